@@ -1,0 +1,61 @@
+//! A directory of files. Every call may block: make it through [`crate::Host::unblock`].
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// The alignment that [`Access::Direct`] needs, and the unit in which space is freed.
+pub const BLOCK: usize = 4096;
+
+/// Whether a file's bytes pass through the kernel's cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// They do.
+    Cached,
+    /// They do not, where the file system allows it. Offsets, lengths and buffers must be multiples of
+    /// [`BLOCK`].
+    Direct,
+}
+
+/// Room on the file system that holds a directory, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    /// Its size.
+    pub total: u64,
+    /// What is left.
+    pub free: u64,
+}
+
+/// A flat directory that one process owns.
+pub trait Disk: Send + Sync {
+    /// Opens a file, making it if need be.
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>>;
+    /// The names of the files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Renames a file in one step, replacing any other.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the names durable.
+    fn sync(&self) -> io::Result<()>;
+    /// How much room there is.
+    fn space(&self) -> io::Result<Space>;
+}
+
+/// An open file. Nothing written is durable before [`DiskFile::sync`].
+pub trait DiskFile: Send + Sync {
+    /// Fills `buffer`, unless the file ends first. Returns how much was read.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+    /// Writes all of `bytes`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the contents and the length durable. A failure is final: what was lost cannot be known.
+    fn sync(&self) -> io::Result<()>;
+    /// The length in bytes.
+    fn length(&self) -> io::Result<u64>;
+    /// Cuts or extends the file.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Gives a range's space back. It then reads as zeros.
+    fn punch(&self, range: Range<u64>) -> io::Result<()>;
+    /// The space that the file takes.
+    fn allocated(&self) -> io::Result<u64>;
+}

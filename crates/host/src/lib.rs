@@ -1,0 +1,123 @@
+//! The machine that a node runs on: its tasks, wall clock, randomness, network and disk.
+//!
+//! This is the seam for simulation. Node code reaches the outside world only through a [`Host`], and
+//! tells time only through `tokio::time`, so the simulator can run the same code from a seed.
+
+mod disk;
+mod real;
+mod task;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
+pub use task::Task;
+
+/// What a real or a simulated machine provides. Node code uses [`Host`].
+pub trait Machine: Send + Sync + 'static {
+    /// Runs a task until it ends or the machine stops.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs a job that may block, away from the tasks.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// The time of day, which may be wrong and may jump.
+    fn wall_clock(&self) -> SystemTime;
+    /// A number that nobody else can predict.
+    fn random(&self) -> u64;
+    /// Opens a connection to `HOST:PORT`.
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Stream>>;
+    /// Accepts connections at `HOST:PORT`.
+    fn listen(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>>;
+    /// Opens a directory, making it if need be. Fails with `WouldBlock` while anyone else has it open.
+    fn open_disk(&self, directory: &Path) -> io::Result<Arc<dyn Disk>>;
+}
+
+/// One end of a connection.
+pub struct Stream {
+    /// The other end's address, for messages.
+    pub peer: String,
+    /// What the other end sends.
+    pub reader: Box<dyn AsyncRead + Send + Unpin>,
+    /// What it receives.
+    pub writer: Box<dyn AsyncWrite + Send + Unpin>,
+}
+
+/// A port that accepts connections.
+pub trait Listener: Send {
+    /// Waits for the next connection.
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>>;
+}
+
+/// A cheap handle on the machine.
+#[derive(Clone)]
+pub struct Host(Arc<dyn Machine>);
+
+tokio::task_local! {
+    static CURRENT: Host;
+}
+
+impl Host {
+    /// Wraps a machine.
+    pub fn new(machine: Arc<dyn Machine>) -> Self {
+        Self(machine)
+    }
+
+    /// This computer, with tasks on the tokio runtime that the caller is in.
+    pub fn real() -> Self {
+        Self::new(Arc::new(real::Computer::new()))
+    }
+
+    /// The host that spawned the running task, for libraries whose hooks take no argument.
+    pub fn current() -> Option<Self> {
+        CURRENT.try_with(Self::clone).ok()
+    }
+
+    /// Starts a task, which is cancelled when its handle is dropped.
+    pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        let (task, running) = Task::new(work);
+        self.detach(running);
+        task
+    }
+
+    /// Starts a task that runs to its end.
+    pub fn detach(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(Box::pin(CURRENT.scope(self.clone(), work)));
+    }
+
+    /// Runs a job that may block, such as disk I/O. It runs to its end even if the caller stops waiting.
+    pub async fn unblock<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = tokio::sync::oneshot::channel();
+        self.0.spawn_blocking(Box::new(move || drop(done.send(job()))));
+        task::outcome(result).await
+    }
+
+    /// The time of day, in nanoseconds since 1970. It may be wrong and may jump.
+    pub fn wall_nanos(&self) -> u64 {
+        let since = self.0.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        since.as_nanos() as u64
+    }
+
+    /// A number that nobody else can predict.
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// Opens a connection to `HOST:PORT`.
+    pub async fn connect(&self, address: &str) -> io::Result<Stream> {
+        self.0.connect(address).await
+    }
+
+    /// Accepts connections at `HOST:PORT`.
+    pub async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.0.listen(address).await
+    }
+
+    /// Opens a directory, making it if need be. Fails with `WouldBlock` while anyone else has it open.
+    pub fn open_disk(&self, directory: &Path) -> io::Result<Arc<dyn Disk>> {
+        self.0.open_disk(directory)
+    }
+}

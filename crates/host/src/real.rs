@@ -1,0 +1,171 @@
+//! The computer that this process runs on.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rustix::fs::{FallocateFlags, OFlags};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+
+use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
+
+pub(crate) struct Computer(Handle);
+
+impl Computer {
+    pub(crate) fn new() -> Self {
+        Self(Handle::current())
+    }
+}
+
+impl Machine for Computer {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_blocking(job);
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn random(&self) -> u64 {
+        // Straight from the kernel, so that a forked child does not repeat its parent.
+        rand::TryRngCore::try_next_u64(&mut rand::rngs::OsRng).expect("the kernel supplies randomness")
+    }
+
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Stream>> {
+        let address = address.to_owned();
+        async move { stream(TcpStream::connect(address).await?) }.boxed()
+    }
+
+    fn listen(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
+        let address = address.to_owned();
+        async move { Ok(Box::new(TcpListener::bind(address).await?) as Box<dyn Listener>) }.boxed()
+    }
+
+    fn open_disk(&self, directory: &Path) -> io::Result<Arc<dyn Disk>> {
+        let path = std::path::absolute(directory)?;
+        fs::create_dir_all(&path)?;
+        if let Some(parent) = path.parent() {
+            File::open(parent)?.sync_all()?;
+        }
+        let handle = File::open(&path)?;
+        handle.try_lock()?;
+        Ok(Arc::new(Directory { path, handle }))
+    }
+}
+
+impl Listener for TcpListener {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>> {
+        async { stream(TcpListener::accept(self).await?.0) }.boxed()
+    }
+}
+
+fn stream(socket: TcpStream) -> io::Result<Stream> {
+    socket.set_nodelay(true)?;
+    let peer = socket.peer_addr()?.to_string();
+    let (reader, writer) = socket.into_split();
+    Ok(Stream { peer, reader: Box::new(reader), writer: Box::new(writer) })
+}
+
+struct Directory {
+    path: PathBuf,
+    /// Holds the lock.
+    handle: File,
+}
+
+impl Disk for Directory {
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
+        let path = self.path.join(name);
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        // A file system that refuses direct I/O is used through the cache.
+        let direct = access == Access::Direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+        Ok(Arc::new(OpenFile { file, direct }))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.push(entry.file_name().to_string_lossy().into_owned());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let stats = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
+    }
+}
+
+struct OpenFile {
+    file: File,
+    direct: bool,
+}
+
+impl DiskFile for OpenFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                // Only the end of the file stops a direct read off a boundary, and it cannot go on from there.
+                Ok(read) if self.direct && read % BLOCK != 0 => return Ok(filled + read),
+                Ok(read) => filled += read,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length)
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start)?)
+    }
+
+    fn allocated(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.blocks() * 512)
+    }
+}
