@@ -1,0 +1,163 @@
+//! The first level of striping: a file is cut into chunks, and the chunks are dealt to groups.
+//!
+//! Invariants: each *run* of G chunks gives one chunk to each of the layout's G groups, in an order
+//! drawn afresh from the seed; and a group's rotation steps by one from each run to the next.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Code, Error};
+
+/// The stripe unit of a file that asks for no other.
+pub const DEFAULT_UNIT: u32 = 4096;
+/// The largest chunk, and so the largest record.
+pub const MAX_CHUNK: u32 = 16 << 20;
+/// No byte of a file lies at or beyond this offset.
+pub const MAX_FILE_SIZE: u64 = i64::MAX as u64;
+/// The most groups that one file can spread over.
+pub const MAX_GROUPS: usize = 1 << 16;
+
+const USUAL_CHUNK: u64 = 8 << 20;
+
+/// Names a group: an ordered list of servers, which the metadata service keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u32);
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// All that a client needs to find any byte of a file. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The code of each of the groups.
+    pub code: Code,
+    /// The bytes that go to one column before the next takes its turn.
+    pub unit: u32,
+    /// The bytes that go to one group before another takes its turn.
+    pub chunk: u32,
+    /// The groups that hold the file.
+    pub groups: Vec<GroupId>,
+    /// Decides the order in which chunks are dealt.
+    pub seed: u64,
+}
+
+/// What a group must know of a chunk to place its bytes, without the file's layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The file offset of its first byte.
+    pub start: u64,
+    /// The file's stripe unit.
+    pub unit: u32,
+    /// The seat that has column 0.
+    pub rotation: u8,
+}
+
+/// The part of a range of a file that falls in one chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The group that holds the chunk.
+    pub group: GroupId,
+    /// The chunk.
+    pub chunk: Chunk,
+    /// The bytes, counted from the start of the chunk.
+    pub range: Range<u32>,
+}
+
+impl Piece {
+    /// The same bytes, counted from the start of the file.
+    pub fn in_file(&self) -> Range<u64> {
+        self.chunk.start + u64::from(self.range.start)..self.chunk.start + u64::from(self.range.end)
+    }
+}
+
+impl Layout {
+    /// The usual chunk size, about 8 MiB, in whole rows of units. [`Layout::check`] judges the unit.
+    pub fn chunk_for(code: Code, unit: u32) -> u32 {
+        let row = (code.k() as u64 * u64::from(unit)).max(1);
+        u32::try_from((USUAL_CHUNK / row).max(1) * row).unwrap_or(u32::MAX)
+    }
+
+    /// Refuses a layout that cannot place every byte.
+    pub fn check(&self) -> Result<(), Error> {
+        let row = row_len(self.code, self.unit)?;
+        if !(row..=MAX_CHUNK).contains(&self.chunk) || !self.chunk.is_multiple_of(row) {
+            return Err(Error::Chunk { chunk: self.chunk, row });
+        }
+        let distinct = BTreeSet::from_iter(&self.groups).len();
+        if !(1..=MAX_GROUPS).contains(&distinct) || distinct != self.groups.len() {
+            return Err(Error::Groups);
+        }
+        Ok(())
+    }
+
+    /// Cuts a range of the file at the edges of chunks.
+    pub fn pieces(&self, mut range: Range<u64>) -> impl Iterator<Item = Piece> {
+        std::iter::from_fn(move || {
+            if range.is_empty() {
+                return None;
+            }
+            let mut piece = self.piece_at(range.start);
+            piece.range.end = (range.end - piece.chunk.start).min(self.chunk.into()) as u32;
+            range.start = piece.in_file().end;
+            Some(piece)
+        })
+    }
+
+    /// The empty piece that starts at `offset`.
+    pub fn piece_at(&self, offset: u64) -> Piece {
+        let (index, within) = (offset / u64::from(self.chunk), offset % u64::from(self.chunk));
+        let groups = self.groups.len() as u64;
+        let (run, turn) = (index / groups, index % groups);
+        let dealt = self.deal(run, turn);
+        let rotation = self.rotation(run, dealt);
+        Piece {
+            group: self.groups[dealt as usize],
+            chunk: Chunk { start: offset - within, unit: self.unit, rotation },
+            range: within as u32..within as u32,
+        }
+    }
+
+    /// The group that holds the first chunk.
+    pub fn first_group(&self) -> GroupId {
+        self.piece_at(0).group
+    }
+
+    /// Which of the groups takes this turn of this run.
+    ///
+    /// A random start and a random stride that is prime to G visit every group once, at no cost in
+    /// memory. The start alone makes writers in different runs independent of one another.
+    fn deal(&self, run: u64, turn: u64) -> u64 {
+        let groups = self.groups.len() as u64;
+        let draw = xxh3_64_with_seed(&run.to_le_bytes(), self.seed);
+        let (start, mut stride) = ((draw >> 32) % groups, u64::from(draw as u32) % groups);
+        while gcd(stride, groups) != 1 {
+            stride += 1;
+        }
+        (start + turn * stride) % groups
+    }
+
+    /// Starts elsewhere for each file and group, so that small files spread their data seats too.
+    fn rotation(&self, run: u64, dealt: u64) -> u8 {
+        let seats = self.code.n() as u64;
+        let first = xxh3_64_with_seed(&dealt.to_le_bytes(), !self.seed);
+        ((first % seats + run % seats) % seats) as u8
+    }
+}
+
+/// The bytes in one row of units, if a chunk can hold one.
+pub(crate) fn row_len(code: Code, unit: u32) -> Result<u32, Error> {
+    let k = code.k() as u32;
+    let most = MAX_CHUNK / k;
+    if (1..=most).contains(&unit) { Ok(k * unit) } else { Err(Error::Unit { unit, most }) }
+}
+
+fn gcd(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { gcd(b, a % b) }
+}

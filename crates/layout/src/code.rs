@@ -1,0 +1,121 @@
+//! The shape of an erasure code, and the seats of a group that uses it.
+//!
+//! Invariant: every [`Code`], however it was made, is one for which the quorum rules hold.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The most members that a group can have.
+pub const MAX_SEATS: usize = 32;
+
+/// A position in a group's list of members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat(pub u8);
+
+impl Seat {
+    /// The seat as an index into anything that is listed by seat.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl fmt::Display for Seat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// `k` data fragments and `m` parity fragments, of which any `k` give back the rest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "(u8, u8)", into = "(u8, u8)")]
+pub struct Code {
+    k: u8,
+    m: u8,
+}
+
+impl Code {
+    /// Three copies: the only code with one data fragment.
+    pub const COPIES: Code = Code { k: 1, m: 2 };
+
+    /// The code `k`+`m`, if the quorum rules hold for it.
+    pub fn new(k: usize, m: usize) -> Result<Code, Error> {
+        let usable = match k {
+            0 | MAX_SEATS.. => false,
+            1 => m == 2,
+            _ => (1..=k + 1).contains(&m) && k + m <= MAX_SEATS,
+        };
+        if usable { Ok(Code { k: k as u8, m: m as u8 }) } else { Err(Error::Code { k, m }) }
+    }
+
+    /// The widest usual code that leaves a failure domain spare for rebuilding. Three get copies.
+    pub fn default_for(domains: usize) -> Result<Code, Error> {
+        match domains {
+            0..3 => Err(Error::TooFewDomains(domains)),
+            3..5 => Ok(Code::COPIES),
+            5..7 => Code::new(2, 2),
+            7..11 => Code::new(4, 2),
+            11.. => Code::new(8, 2),
+        }
+    }
+
+    /// The number of data fragments.
+    pub fn k(self) -> usize {
+        self.k.into()
+    }
+
+    /// The number of parity fragments.
+    pub fn m(self) -> usize {
+        self.m.into()
+    }
+
+    /// The number of fragments, and so of seats.
+    pub fn n(self) -> usize {
+        self.k() + self.m()
+    }
+
+    /// Every seat, in order.
+    pub fn seats(self) -> impl DoubleEndedIterator<Item = Seat> + ExactSizeIterator + Clone {
+        (0..self.k + self.m).map(Seat)
+    }
+}
+
+impl TryFrom<(u8, u8)> for Code {
+    type Error = Error;
+
+    fn try_from((k, m): (u8, u8)) -> Result<Code, Error> {
+        Code::new(k.into(), m.into())
+    }
+}
+
+impl From<Code> for (u8, u8) {
+    fn from(code: Code) -> (u8, u8) {
+        (code.k, code.m)
+    }
+}
+
+impl FromStr for Code {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Code, Error> {
+        let count = |digits: &str| digits.trim().parse().ok();
+        let shape = text.split_once('+').and_then(|(k, m)| count(k).zip(count(m)));
+        let (k, m) = shape.ok_or_else(|| Error::CodeSyntax(text.to_owned()))?;
+        Code::new(k, m)
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}+{}", self.k, self.m)
+    }
+}
+
+impl fmt::Debug for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

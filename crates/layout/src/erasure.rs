@@ -1,0 +1,63 @@
+//! Reed-Solomon over GF(2^8) with the polynomial 0x11d, byte for byte as ISA-L computes it.
+//!
+//! Up to two parity columns are RAID-6's P and Q, which makes 1+2 three plain copies. More come from
+//! a Cauchy matrix, for which any k columns decode at every size. The arithmetic is `rusty_erasure`'s,
+//! which picks GFNI, AVX2, SSSE3, NEON or scalar code at run time.
+
+use rusty_erasure::Matrix;
+use rusty_erasure::kernel::Kernels;
+
+use crate::Code;
+
+/// Computes some columns of a codeword from k others.
+pub(crate) struct Coder {
+    kernels: Kernels,
+    /// A coefficient for each source and target, target by target, expanded for `kernels`.
+    tables: Vec<u8>,
+}
+
+impl Coder {
+    /// From the data columns to the parity columns.
+    pub fn parity(code: Code) -> Coder {
+        Coder::new(generator(code).parity_bytes())
+    }
+
+    /// From k different columns to any one.
+    pub fn decoder(code: Code, sources: &[usize], target: usize) -> Coder {
+        let generator = generator(code);
+        let row = generator
+            .select_rows(sources)
+            .and_then(|known| generator.select_rows(&[target])?.multiply(&known.invert()?))
+            .expect("any k different columns determine the codeword");
+        Coder::new(row.as_bytes())
+    }
+
+    fn new(coefficients: &[u8]) -> Coder {
+        let kernels = rusty_erasure::best_kernels();
+        Coder { tables: (kernels.init)(coefficients), kernels }
+    }
+
+    /// Fills `targets`, which are zeroed and equally long. Sources are cut or zero-padded to match.
+    pub fn apply(&self, sources: &[&[u8]], targets: &mut [&mut [u8]]) {
+        let len = targets[0].len();
+        if sources.iter().all(|source| source.len() == len) {
+            return (self.kernels.encode)(&self.tables, sources, targets);
+        }
+        // Padding adds nothing to a sum, so each source is added over its own length alone.
+        let mut tables = self.tables.chunks(self.kernels.table_bytes);
+        for target in targets {
+            for (source, table) in sources.iter().zip(&mut tables) {
+                let shared = source.len().min(len);
+                if shared > 0 {
+                    (self.kernels.mad)(table, &source[..shared], &mut target[..shared]);
+                }
+            }
+        }
+    }
+}
+
+/// The n x k matrix that takes the data columns to all the columns.
+fn generator(code: Code) -> Matrix {
+    let build = if code.m() <= 2 { Matrix::reed_solomon } else { Matrix::cauchy };
+    build(code.k(), code.m()).expect("every code fits the field")
+}

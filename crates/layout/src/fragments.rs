@@ -1,0 +1,153 @@
+//! From a record's bytes to its sealed fragments, and back. Every byte of every file passes through here.
+//!
+//! Block j of the n fragments is one codeword, so any range of blocks verifies and decodes alone.
+//! Work goes a codeword at a time: each byte is copied, coded and summed while it is still in cache.
+
+use std::ops::Range;
+
+use bytes::{Bytes, BytesMut};
+
+use crate::erasure::Coder;
+use crate::seal::{self, BLOCK, Corrupt, SEALED_BLOCK, Seal};
+use crate::{MAX_SEATS, Seat, Stripe};
+
+impl Stripe {
+    /// The sealed fragments of a record with these bytes, by seat. They share one allocation.
+    ///
+    /// # Panics
+    /// If `bytes` is not as long as the stripe's range.
+    pub fn encode(&self, bytes: &[u8]) -> Vec<Bytes> {
+        assert_eq!(bytes.len(), self.range.len(), "a record's bytes fill its range");
+        let k = self.code.k();
+        let coder = Coder::parity(self.code);
+        let mut drafts = self.drafts();
+        for block in self.all_blocks(self.seat(k)) {
+            let (data, parity) = drafts.split_at_mut(k);
+            for (column, draft) in data.iter_mut().enumerate() {
+                self.gather(column, block, bytes, draft);
+            }
+            add_parity(&coder, block, data, parity);
+            drafts.iter_mut().for_each(|draft| draft.seal(block));
+        }
+        drafts.rotate_right(self.chunk.rotation.into());
+        drafts.into_iter().map(|draft| draft.sealed.freeze()).collect()
+    }
+
+    /// Checks that `sealed` is exactly these blocks of a seat's fragment, as far as it has them.
+    pub fn verify(&self, seat: Seat, blocks: Range<u32>, sealed: &[u8]) -> Result<(), Corrupt> {
+        let expected = self.sealed_range(seat, blocks.clone()).len();
+        if sealed.len() != expected {
+            return Err(Corrupt::Length { expected, found: sealed.len() });
+        }
+        let seal = Seal { salt: self.salt, seat };
+        blocks.zip(sealed.chunks(SEALED_BLOCK)).try_for_each(|(block, bytes)| seal.verify(block, bytes))
+    }
+
+    /// Copies whatever these verified blocks of a seat hold of `wanted`, a range of the chunk, to its
+    /// place in `out`, which starts at `wanted.start`. The rest of `out` is left alone.
+    pub fn scatter(&self, seat: Seat, blocks: Range<u32>, sealed: &[u8], wanted: Range<u32>, out: &mut [u8]) {
+        let column = self.column(seat);
+        let span = self.span(column, &wanted);
+        for (block, sealed_block) in blocks.zip(sealed.chunks(SEALED_BLOCK)) {
+            let base = block as usize * BLOCK;
+            let part = span.start.max(base)..span.end.min(base + BLOCK);
+            let mut from = part.start - base;
+            for stretch in self.stretches(column, part) {
+                let to = stretch.start - wanted.start as usize;
+                out[to..][..stretch.len()].copy_from_slice(&sealed_block[from..][..stretch.len()]);
+                from += stretch.len();
+            }
+        }
+    }
+
+    /// These blocks of a seat's sealed fragment, as far as it has them, decoded from the same blocks
+    /// of k other seats, which must have been verified.
+    ///
+    /// # Panics
+    /// Unless the first k sources are from k different seats.
+    pub fn rebuild(&self, seat: Seat, blocks: Range<u32>, sources: &[(Seat, Bytes)]) -> Bytes {
+        let sources = &sources[..self.code.k()];
+        let columns: Vec<usize> = sources.iter().map(|(seat, _)| self.column(*seat)).collect();
+        let coder = Coder::decoder(self.code, &columns, self.column(seat));
+        let room = BytesMut::with_capacity(self.sealed_range(seat, blocks.clone()).len());
+        let mut draft = self.draft(self.column(seat), room);
+        let mut known = Vec::with_capacity(sources.len());
+        for (nth, block) in (blocks.start..blocks.end.min(self.all_blocks(seat).end)).enumerate() {
+            known.clear();
+            known.extend(sources.iter().map(|(_, sealed)| seal::unseal(sealed, nth)));
+            coder.apply(&known, &mut [draft.blank(block)]);
+            draft.seal(block);
+        }
+        draft.sealed.freeze()
+    }
+
+    /// An empty draft for each column, with just the room that it will need.
+    fn drafts(&self) -> Vec<Draft> {
+        let mut drafts: Vec<Draft> = (0..self.code.n()).map(|at| self.draft(at, BytesMut::new())).collect();
+        let mut room = BytesMut::with_capacity(drafts.iter().map(|draft| seal::sealed_len(draft.len)).sum());
+        for draft in &mut drafts {
+            let rest = room.split_off(seal::sealed_len(draft.len));
+            draft.sealed = std::mem::replace(&mut room, rest);
+        }
+        drafts
+    }
+
+    fn draft(&self, column: usize, room: BytesMut) -> Draft {
+        let seal = Seal { salt: self.salt, seat: self.seat(column) };
+        Draft { seal, len: self.fragment_len(column), sealed: room }
+    }
+
+    /// Appends one block of a data column, picked out of the record's bytes.
+    fn gather(&self, column: usize, block: u32, bytes: &[u8], draft: &mut Draft) {
+        let base = block as usize * BLOCK;
+        for stretch in self.stretches(column, base..base + seal::block_len(draft.len, block)) {
+            draft
+                .sealed
+                .extend_from_slice(&bytes[stretch.start - self.range.start as usize..][..stretch.len()]);
+        }
+    }
+}
+
+/// Appends to each parity draft its block of the codeword that the data drafts end with.
+fn add_parity(coder: &Coder, block: u32, data: &[Draft], parity: &mut [Draft]) {
+    let (k, m) = (data.len(), parity.len());
+    let mut sources = [&[][..]; MAX_SEATS];
+    let mut targets: [&mut [u8]; MAX_SEATS] = Default::default();
+    for (source, draft) in sources.iter_mut().zip(data) {
+        *source = draft.unsealed(block);
+    }
+    for (target, draft) in targets.iter_mut().zip(parity) {
+        *target = draft.blank(block);
+    }
+    coder.apply(&sources[..k], &mut targets[..m]);
+}
+
+/// A sealed fragment in the making: append a block, seal it, and go on to the next.
+struct Draft {
+    seal: Seal,
+    /// The length of the whole fragment, without checksums.
+    len: usize,
+    sealed: BytesMut,
+}
+
+impl Draft {
+    /// Appends a block of zeros, to be filled in.
+    fn blank(&mut self, block: u32) -> &mut [u8] {
+        let start = self.sealed.len();
+        self.sealed.resize(start + seal::block_len(self.len, block), 0);
+        &mut self.sealed[start..]
+    }
+
+    /// The block that was just appended.
+    fn unsealed(&self, block: u32) -> &[u8] {
+        &self.sealed[self.sealed.len() - seal::block_len(self.len, block)..]
+    }
+
+    fn seal(&mut self, block: u32) {
+        let bytes = self.unsealed(block);
+        if !bytes.is_empty() {
+            let checksum = self.seal.checksum(block, bytes);
+            self.sealed.extend_from_slice(&checksum);
+        }
+    }
+}
