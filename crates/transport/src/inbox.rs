@@ -1,0 +1,96 @@
+//! The receiving half of a connection: bytes in, frames out.
+//!
+//! Small frames are read many at a time, and copied out so that one which is kept pins no others. The
+//! rest of a large frame is read straight into its final buffer, which has a little room to spare for
+//! the next prefix: a stream of large frames takes one read each. A body is allocated only once the
+//! owner has accepted its prefix, and the read-ahead is freed whenever the socket runs dry.
+
+use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::Message;
+use crate::frame::{CallId, Prefix};
+
+const READ_AHEAD: usize = 32 << 10;
+const SPARE: usize = 256;
+/// Up to this length, copying a body from the read-ahead is cheaper than a read of its own.
+const SMALL: usize = READ_AHEAD / 2;
+
+pub(crate) struct Inbox {
+    reader: Box<dyn AsyncRead + Send + Unpin>,
+    ahead: Vec<u8>,
+    /// How much of `ahead` has been used.
+    taken: usize,
+    arriving: Option<Body>,
+    /// Whether the last frame was small, which is the guess for the next.
+    expects_small: bool,
+}
+
+struct Body {
+    prefix: Prefix,
+    bytes: Vec<u8>,
+}
+
+impl Inbox {
+    pub(crate) fn new(reader: Box<dyn AsyncRead + Send + Unpin>) -> Self {
+        Self { reader, ahead: Vec::new(), taken: 0, arriving: None, expects_small: true }
+    }
+
+    /// The next frame's prefix, if it is here and waits to be accepted.
+    pub(crate) fn offered(&self) -> io::Result<Option<Prefix>> {
+        let bytes = self.ahead[self.taken..].first_chunk().filter(|_| self.arriving.is_none());
+        bytes.map(Prefix::decode).transpose()
+    }
+
+    /// Makes room for the frame that was offered.
+    pub(crate) fn accept(&mut self, prefix: Prefix) {
+        self.taken += Prefix::LEN;
+        self.expects_small = prefix.body() <= SMALL;
+        let spare = if self.expects_small { 0 } else { SPARE };
+        self.arriving = Some(Body { prefix, bytes: Vec::with_capacity(prefix.body() + spare) });
+    }
+
+    /// The frame that was accepted, once it is whole.
+    pub(crate) fn take(&mut self) -> io::Result<Option<(CallId, Message)>> {
+        if let Some(Body { prefix, bytes }) = &mut self.arriving {
+            let ahead = &self.ahead[self.taken..];
+            let wanted = ahead.len().min(prefix.body() - bytes.len());
+            bytes.extend_from_slice(&ahead[..wanted]);
+            self.taken += wanted;
+        }
+        let whole = self.arriving.take_if(|body| body.bytes.len() == body.prefix.body());
+        let Some(Body { prefix, bytes }) = whole else { return Ok(None) };
+        let mut head = Bytes::from(bytes);
+        let bulk = if prefix.bulk == 0 { Vec::new() } else { vec![head.split_off(prefix.head)] };
+        prefix.verify(&head)?;
+        Ok(Some((prefix.call, Message { head, bulk })))
+    }
+
+    /// Reads once. Call it only when nothing is offered and nothing can be taken.
+    pub(crate) fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.ahead.drain(..std::mem::take(&mut self.taken));
+        let read = match &mut self.arriving {
+            Some(Body { prefix, bytes }) if !self.expects_small => {
+                let read = pin!(self.reader.read_buf(bytes)).poll(context);
+                self.ahead.extend(bytes.drain(prefix.body().min(bytes.len())..));
+                read
+            }
+            _ => {
+                let room = if self.expects_small { READ_AHEAD } else { SPARE };
+                self.ahead.reserve_exact(room - self.ahead.len());
+                pin!(self.reader.read_buf(&mut self.ahead)).poll(context)
+            }
+        };
+        if read.is_pending() {
+            self.ahead.shrink_to_fit();
+        }
+        Poll::Ready(match ready!(read)? {
+            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed it")),
+            _ => Ok(()),
+        })
+    }
+}

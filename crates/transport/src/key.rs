@@ -1,0 +1,106 @@
+//! The cluster key, and the credentials that come from it. Neither ever prints its secret.
+
+use std::fmt;
+
+use bytes::Bytes;
+use host::Host;
+use serde::{Deserialize, Serialize};
+
+/// The longest claim that a guest may present.
+pub const MAX_CLAIM: usize = 4096;
+
+/// The secret that every daemon and mount of one cluster holds.
+#[derive(Clone)]
+pub struct ClusterKey([u8; 32]);
+
+/// The text is not a key.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("a cluster key is 64 hexadecimal digits; make one with `stripeline keygen`")]
+pub struct BadKey;
+
+impl ClusterKey {
+    /// A new key.
+    pub fn generate(host: &Host) -> Self {
+        Self(random_bytes(host))
+    }
+
+    /// The key with these bytes.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// Reads a key file's text.
+    pub fn from_hex(text: &str) -> Result<Self, BadKey> {
+        blake3::Hash::from_hex(text.trim()).map(|digits| Self(digits.into())).map_err(|_| BadKey)
+    }
+
+    /// A key file's text.
+    pub fn to_hex(&self) -> String {
+        blake3::Hash::from(self.0).to_hex().to_string()
+    }
+
+    /// Signs `bytes`. A signature for one context says nothing about another.
+    pub fn mac(&self, context: &str, bytes: &[u8]) -> [u8; 32] {
+        mac(&self.0, context, bytes).into()
+    }
+
+    /// Whether `signature` is [`Self::mac`] of `bytes`, compared in constant time.
+    pub fn verify(&self, context: &str, bytes: &[u8], signature: &[u8; 32]) -> bool {
+        mac(&self.0, context, bytes) == *signature
+    }
+
+    /// A credential for a guest that must not see the key. Servers learn the claim, and can trust it.
+    pub fn delegate(&self, claim: Bytes) -> Credential {
+        Credential { secret: self.mac("delegate", &claim), claim: Some(claim) }
+    }
+}
+
+impl fmt::Debug for ClusterKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ClusterKey").finish_non_exhaustive()
+    }
+}
+
+/// What a caller proves that it holds: the cluster key, or a secret delegated for one claim.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credential {
+    secret: [u8; 32],
+    claim: Option<Bytes>,
+}
+
+impl Credential {
+    /// The claim, if this is a guest's credential.
+    pub fn claim(&self) -> Option<&Bytes> {
+        self.claim.as_ref()
+    }
+
+    /// The result compares in constant time.
+    pub(crate) fn prove(&self, role: &str, transcript: &[u8]) -> blake3::Hash {
+        mac(&self.secret, role, transcript)
+    }
+}
+
+impl From<ClusterKey> for Credential {
+    fn from(key: ClusterKey) -> Self {
+        Self { secret: key.0, claim: None }
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Credential").field("claim", &self.claim).finish_non_exhaustive()
+    }
+}
+
+fn mac(secret: &[u8; 32], context: &str, bytes: &[u8]) -> blake3::Hash {
+    let length = (context.len() as u64).to_le_bytes();
+    blake3::Hasher::new_keyed(secret).update(&length).update(context.as_bytes()).update(bytes).finalize()
+}
+
+pub(crate) fn random_bytes<const N: usize>(host: &Host) -> [u8; N] {
+    let mut bytes = [0; N];
+    for word in bytes.chunks_mut(8) {
+        word.copy_from_slice(&host.random().to_le_bytes()[..word.len()]);
+    }
+    bytes
+}

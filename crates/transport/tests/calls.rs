@@ -1,0 +1,147 @@
+//! Calls over real sockets.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use host::{Host, Task};
+use stripeline_transport::{
+    Caller, ClusterKey, Credential, Error, Handler, Link, MAX_BULK, Message, Service, serve,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+/// Sends a request back, or a guest its claim.
+struct Echo;
+
+impl Handler for Echo {
+    fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
+        std::future::ready(caller.claim.clone().map_or(request, Message::new)).boxed()
+    }
+}
+
+fn key() -> ClusterKey {
+    ClusterKey::from_bytes([7; 32])
+}
+
+async fn free_port() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("a free port");
+    let address = listener.local_addr().expect("a bound port").to_string();
+    (listener, address)
+}
+
+async fn serve_at(address: &str) -> Task {
+    let services: Vec<(_, Arc<dyn Handler>)> =
+        vec![(Service::Store, Arc::new(Echo)), (Service::Raft, Arc::new(Echo))];
+    serve(&Host::real(), address, key(), services).await.expect("the port is free")
+}
+
+async fn server() -> (Task, String) {
+    let (_, address) = free_port().await;
+    (serve_at(&address).await, address)
+}
+
+async fn call(address: &str, service: Service, credential: impl Into<Credential>) -> Result<Message, Error> {
+    Link::new(&Host::real(), address, service, credential.into()).call(Message::new("hello")).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_calls_of_every_size_get_their_own_replies() {
+    let (_server, address) = server().await;
+    let link = Link::new(&Host::real(), &address, Service::Store, key().into());
+    let noise: Bytes = (0..MAX_BULK as u32).map(|at| (at.wrapping_mul(2_654_435_761) >> 24) as u8).collect();
+    let sizes = (0..2000).map(|n| n * n % 70_001).chain([0, 1, MAX_BULK, 0, 1 << 20, 5]);
+    let calls = sizes.enumerate().map(|(n, size)| {
+        let (head, bulk) = (noise.slice(n..n + n % 1500), noise.slice(MAX_BULK - size..));
+        let reply = link
+            .call(Message { head: head.clone(), bulk: vec![bulk.slice(..size / 3), bulk.slice(size / 3..)] });
+        reply.map(move |reply| reply.is_ok_and(|reply| reply.head == head && reply.into_bulk() == bulk))
+    });
+    assert!(join_all(calls).await.into_iter().all(|right| right));
+}
+
+#[tokio::test]
+async fn a_wrong_key_is_named() {
+    let (_server, address) = server().await;
+    let outcome = call(&address, Service::Store, ClusterKey::from_bytes([8; 32])).await;
+    assert_eq!(outcome, Err(Error::WrongKey { address }));
+}
+
+#[tokio::test]
+async fn a_missing_service_is_named() {
+    let (_server, address) = server().await;
+    assert_eq!(
+        call(&address, Service::Meta, key()).await,
+        Err(Error::NoService { address, service: Service::Meta })
+    );
+}
+
+#[tokio::test]
+async fn a_guest_shows_its_claim_and_reaches_only_the_store() {
+    let (_server, address) = server().await;
+    let guest = key().delegate("file 9".into());
+    assert_eq!(call(&address, Service::Store, guest.clone()).await, Ok(Message::new("file 9")));
+    assert!(matches!(call(&address, Service::Raft, guest).await, Err(Error::NoService { .. })));
+}
+
+#[tokio::test]
+async fn a_caller_names_a_server_of_another_version() {
+    let (listener, address) = free_port().await;
+    let _server = Host::real().spawn(async move {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.write_all(b"STRPLINE\x63\0").await.unwrap();
+        socket.read_to_end(&mut Vec::new()).await
+    });
+    assert!(matches!(call(&address, Service::Store, key()).await, Err(Error::Version { theirs: 99, .. })));
+}
+
+#[tokio::test]
+async fn a_server_tells_its_version_to_a_caller_of_another() {
+    let (_server, address) = server().await;
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(b"STRPLINE\x63\0 and a hello of the future").await.unwrap();
+    let mut answer = [0; 10];
+    socket.read_exact(&mut answer).await.unwrap();
+    assert_eq!(&answer, b"STRPLINE\x01\0");
+}
+
+#[tokio::test]
+async fn a_caller_with_a_false_proof_is_not_served() {
+    let (_server, address) = server().await;
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(&[&b"STRPLINE\x01\0\x01\0\0\0"[..], &[0; 16]].concat()).await.unwrap();
+    let mut answer = [0; 59];
+    socket.read_exact(&mut answer).await.unwrap();
+    let reflected = &answer[27..];
+    socket.write_all(reflected).await.unwrap();
+    assert_eq!(socket.read(&mut answer).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn an_oversized_request_is_refused_before_it_is_sent() {
+    let link = Link::new(&Host::real(), "127.0.0.1:1", Service::Store, key().into());
+    let request = Message { head: Bytes::new(), bulk: vec![vec![0; MAX_BULK + 1].into()] };
+    assert!(matches!(link.call(request).await, Err(Error::TooLarge { .. })));
+}
+
+#[tokio::test]
+async fn a_link_works_again_after_its_server_restarts() {
+    let (server, address) = server().await;
+    let link = Link::new(&Host::real(), &address, Service::Store, key().into());
+    link.call(Message::default()).await.unwrap();
+    drop(server);
+    while !matches!(link.call(Message::default()).await, Err(Error::Unreachable { .. })) {}
+    let _server = serve_at(&address).await;
+    while link.call(Message::default()).await.is_err() {
+        tokio::task::yield_now().await;
+    }
+}
+
+#[test]
+fn a_key_survives_its_text_form() {
+    let text = format!("{}\n", key().to_hex());
+    assert_eq!(ClusterKey::from_hex(&text).unwrap().mac("a", b"b"), key().mac("a", b"b"));
+    assert!(ClusterKey::from_hex("0123").is_err());
+    assert_ne!(key().mac("a", b"b"), key().mac("ab", b""));
+}
