@@ -1,0 +1,129 @@
+//! Groups: who holds which fragment, in which epoch.
+
+use layout::{Code, GroupId, Seat};
+use serde::{Deserialize, Serialize};
+
+use crate::{Boot, Epoch, ServerId};
+
+/// An ordered list of servers. Only the metadata service changes one, and every change has a new epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// Its name in layouts.
+    pub id: GroupId,
+    /// [`Epoch::FIRST`] at birth.
+    pub epoch: Epoch,
+    /// Its erasure code.
+    pub code: Code,
+    /// One for each seat.
+    pub members: Vec<Member>,
+    /// The one member that may fill in or drop unmarked records of earlier epochs.
+    pub settler: Seat,
+}
+
+/// The server in one seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Who it is.
+    pub server: ServerId,
+    /// Where it listens.
+    pub address: String,
+    /// The run that last registered. No other run of that server may act in this seat.
+    pub boot: Boot,
+    /// The epoch in which it took the seat.
+    pub since: Epoch,
+    /// The epoch that it got when it last registered, or `since` if that is later.
+    pub joined: Epoch,
+    /// Those that had the seat before. They stay sources of its fragments until it is healed.
+    pub formers: Vec<Former>,
+}
+
+/// A server that has left a seat, and keeps what it held there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Former {
+    /// Who it is.
+    pub server: ServerId,
+    /// Where it listens.
+    pub address: String,
+}
+
+impl Group {
+    /// The group in its present epoch.
+    pub fn at(&self) -> At {
+        At { group: self.id, epoch: self.epoch }
+    }
+
+    /// Who has a seat. Panics unless the seat is one of the code's.
+    pub fn member(&self, seat: Seat) -> &Member {
+        &self.members[usize::from(seat.0)]
+    }
+
+    /// The seat that a server has now.
+    pub fn seat_of(&self, server: ServerId) -> Option<Seat> {
+        self.code.seats().find(|&seat| self.member(seat).server == server)
+    }
+
+    /// Whether a server is still wanted as a source for a seat that it has left.
+    pub fn has_former(&self, server: ServerId) -> bool {
+        self.members.iter().flat_map(|member| &member.formers).any(|former| former.server == server)
+    }
+
+    /// Whether it has a member for each seat, and a settler among them.
+    pub fn is_well_formed(&self) -> bool {
+        self.members.len() == self.code.n() && usize::from(self.settler.0) < self.code.n()
+    }
+}
+
+/// A group in one epoch. A member in any other epoch refuses a request that carries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct At {
+    /// The group.
+    pub group: GroupId,
+    /// The epoch.
+    pub epoch: Epoch,
+}
+
+/// A set of seats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seats(u32);
+
+impl Seats {
+    /// Adds a seat.
+    pub fn insert(&mut self, seat: Seat) {
+        self.0 |= Self::bit(seat);
+    }
+
+    /// Takes a seat out.
+    pub fn remove(&mut self, seat: Seat) {
+        self.0 &= !Self::bit(seat);
+    }
+
+    /// Whether a seat is in the set.
+    pub fn contains(self, seat: Seat) -> bool {
+        self.0 & Self::bit(seat) != 0
+    }
+
+    /// How many there are.
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// The seats, in order.
+    pub fn iter(self) -> impl Iterator<Item = Seat> {
+        (0..u32::BITS as u8).map(Seat).filter(move |&seat| self.contains(seat))
+    }
+
+    fn bit(seat: Seat) -> u32 {
+        1u32.checked_shl(seat.0.into()).unwrap_or(0)
+    }
+}
+
+impl FromIterator<Seat> for Seats {
+    fn from_iter<I: IntoIterator<Item = Seat>>(seats: I) -> Self {
+        Self(seats.into_iter().fold(0, |set, seat| set | Self::bit(seat)))
+    }
+}

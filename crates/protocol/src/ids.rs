@@ -1,0 +1,81 @@
+//! Names and counters.
+
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(out, $format, self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, out)
+            }
+        }
+    };
+}
+
+number! {
+    /// A file, directory or other inode. Ids are never reused.
+    FileId(u64), "{}"
+}
+number! {
+    /// A node's directory, named at random when it is first used. A wiped server is a new server.
+    ServerId(u64), "{:016x}"
+}
+number! {
+    /// One run of a storage server, named at random when it starts.
+    Boot(u64), "{:016x}"
+}
+number! {
+    /// Whoever draws versions for one open file, named at random.
+    WriterId(u64), "{:x}"
+}
+number! {
+    /// Counts the changes to a group. The service never gives one out twice.
+    Epoch(u32), "{}"
+}
+number! {
+    /// Counts a file's truncates.
+    Generation(u64), "{}"
+}
+number! {
+    /// Nanoseconds since 1970, by somebody's clock.
+    Timestamp(u64), "{}"
+}
+
+impl Epoch {
+    /// The epoch in which a group is born.
+    pub const FIRST: Self = Self(1);
+
+    /// The epoch after this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl Generation {
+    /// The generation after this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl FromStr for ServerId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}

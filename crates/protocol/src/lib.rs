@@ -1,0 +1,24 @@
+//! Records, versions, the quorum rules, and the messages between nodes. Nothing here does I/O.
+//!
+//! Each rule of the design is written once, in [`quorum`], [`resolve`] or [`size`], as a function over
+//! plain values. Writers, readers, joiners and settlers all call the same ones.
+
+pub mod cluster;
+pub mod quorum;
+pub mod resolve;
+pub mod size;
+pub mod store;
+pub mod wire;
+
+mod group;
+mod ids;
+mod ranges;
+mod record;
+mod sabotage;
+
+pub use group::{At, Former, Group, Member, Seats};
+pub use ids::{Boot, Epoch, FileId, Generation, ServerId, Timestamp, WriterId};
+pub use layout::{GroupId, Seat};
+pub use ranges::{Ranges, overlap};
+pub use record::{Cut, Fact, Header, Holding, Mark, Sighting, Version};
+pub use sabotage::*;

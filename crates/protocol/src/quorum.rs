@@ -1,0 +1,195 @@
+//! The definitions that carry the protocol: complete, witness set, absent.
+//!
+//! Each counts only answers given in one and the same epoch; the caller sees to that. `model/` checks them.
+
+use std::collections::BTreeMap;
+
+use layout::{Code, Seat};
+use serde::{Deserialize, Serialize};
+
+use crate::{Header, Holding, Seats, Sighting, Version};
+
+/// How far a member's word can be trusted, least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// It is known to have lost what it held, and has not caught up since.
+    Blank,
+    /// It has started, perhaps with an old disk, and has not caught up since.
+    Joining,
+    /// It has inherited what a witness set knew after it started.
+    CaughtUp,
+}
+
+/// Counts members by their standing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    blank: usize,
+    joining: usize,
+    caught_up: usize,
+}
+
+impl Tally {
+    /// Counts one more.
+    pub fn add(&mut self, standing: Standing) {
+        match standing {
+            Standing::Blank => self.blank += 1,
+            Standing::Joining => self.joining += 1,
+            Standing::CaughtUp => self.caught_up += 1,
+        }
+    }
+
+    /// How many were counted.
+    pub fn size(&self) -> usize {
+        self.blank + self.joining + self.caught_up
+    }
+
+    /// Whether they include a witness set. Every complete record is known to a member of every witness set.
+    pub fn has_witness_set(&self, code: Code) -> bool {
+        self.caught_up >= code.m() || self.caught_up + self.joining + self.blank.min(1) > code.m()
+    }
+
+    /// Whether their acknowledgements let a write return.
+    pub fn completes_write(&self, code: Code) -> bool {
+        is_complete(code, self.size()) && self.has_witness_set(code)
+    }
+
+    /// Whether their answers are enough for a read.
+    pub fn serves_read(&self, code: Code) -> bool {
+        self.size() >= read_quorum(code) && self.has_witness_set(code)
+    }
+}
+
+impl FromIterator<Standing> for Tally {
+    fn from_iter<I: IntoIterator<Item = Standing>>(standings: I) -> Self {
+        let mut tally = Self::default();
+        standings.into_iter().for_each(|standing| tally.add(standing));
+        tally
+    }
+}
+
+/// Whether a record that this many members hold is complete.
+pub fn is_complete(code: Code, holders: usize) -> bool {
+    holders > code.k()
+}
+
+/// How many members a read must hear.
+pub fn read_quorum(code: Code) -> usize {
+    code.m() + usize::from(code.k() > 1)
+}
+
+/// How many members must have left an epoch before it can serve no read. A replacement acknowledges no
+/// write until then.
+pub fn fence_quorum(code: Code) -> usize {
+    code.n() - read_quorum(code) + 1
+}
+
+/// What is known about a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// More than k members have held it.
+    Complete,
+    /// It was not complete when the members were asked.
+    Absent,
+    /// These answers cannot tell.
+    Undecided,
+}
+
+/// What the members that answered say about one record.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Evidence {
+    /// Those that have their fragment.
+    pub holders: Seats,
+    inherited: Seats,
+    inherited_blank: Seats,
+    marked: bool,
+}
+
+impl Evidence {
+    /// Adds the word of a member that knows the record.
+    pub fn add(&mut self, seat: Seat, holding: Holding, marked: bool) {
+        self.marked |= marked;
+        match holding {
+            Holding::Fragment => self.holders.insert(seat),
+            Holding::Inherited { blank: false } => self.inherited.insert(seat),
+            Holding::Inherited { blank: true } => self.inherited_blank.insert(seat),
+        }
+    }
+
+    /// Judges the record. `heard` has every member that answered, whether or not it knows the record.
+    ///
+    /// A member that has reclaimed the record is no evidence of absence. It reports the marks that cover
+    /// it instead, so callers must go by those first.
+    pub fn verdict(&self, code: Code, heard: &[(Seat, Standing)]) -> Verdict {
+        if self.marked || is_complete(code, self.holders.len()) {
+            return Verdict::Complete;
+        }
+        let lacking: Tally =
+            heard.iter().filter_map(|&(seat, standing)| self.lacks(seat, standing)).collect();
+        if lacking.has_witness_set(code) { Verdict::Absent } else { Verdict::Undecided }
+    }
+
+    /// What a member counts as, if it lacks the record. One that inherited it counts as what it was then.
+    fn lacks(&self, seat: Seat, standing: Standing) -> Option<Standing> {
+        if self.holders.contains(seat) {
+            None
+        } else if self.inherited_blank.contains(seat) {
+            Some(Standing::Blank)
+        } else if self.inherited.contains(seat) {
+            Some(Standing::Joining)
+        } else {
+            Some(standing)
+        }
+    }
+}
+
+/// Gathers the evidence on each record of one file that any member reports, by version.
+pub(crate) fn weigh<'a>(
+    sightings: impl Iterator<Item = (Seat, &'a Sighting)>,
+) -> BTreeMap<Version, (&'a Header, Evidence)> {
+    let mut records = BTreeMap::new();
+    for (seat, Sighting { header, holding, marked }) in sightings {
+        let (_, evidence) = records.entry(header.version).or_insert((header, Evidence::default()));
+        evidence.add(seat, *holding, *marked);
+    }
+    records
+}
+
+/// Why a set of answers is not enough.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// More members must be heard.
+    TooFew,
+    /// This record matters, and is neither complete nor absent.
+    Undecided(Header),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Standing::{Blank, CaughtUp, Joining};
+    use super::*;
+
+    fn code() -> Code {
+        Code::new(4, 2).unwrap()
+    }
+
+    #[test]
+    fn a_witness_set_is_m_caught_up_or_one_more_with_one_blank_at_most() {
+        let witness = |members: &[Standing]| Tally::from_iter(members.to_vec()).has_witness_set(code());
+        assert!(witness(&[CaughtUp, CaughtUp]));
+        assert!(witness(&[Joining, Joining, Blank]));
+        assert!(!witness(&[CaughtUp, Joining]));
+        assert!(!witness(&[CaughtUp, Blank, Blank, Blank]));
+    }
+
+    #[test]
+    fn a_member_that_inherited_a_header_counts_as_it_was_then() {
+        let heard: Vec<_> = code().seats().map(|seat| (seat, CaughtUp)).collect();
+        let mut evidence = Evidence::default();
+        (0..4).for_each(|seat| evidence.add(Seat(seat), Holding::Fragment, false));
+        assert_eq!(evidence.verdict(code(), &heard), Verdict::Absent);
+        evidence.add(Seat(4), Holding::Inherited { blank: false }, false);
+        assert_eq!(evidence.verdict(code(), &heard), Verdict::Undecided);
+        evidence.add(Seat(5), Holding::Fragment, false);
+        assert_eq!(evidence.verdict(code(), &heard), Verdict::Complete);
+    }
+}

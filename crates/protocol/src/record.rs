@@ -1,0 +1,128 @@
+//! Records, and the facts about a file that are kept beside them.
+
+use std::ops::Range;
+
+use layout::{GroupId, Stripe};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, FileId, Generation, Seats, Timestamp, WriterId};
+
+/// Orders records: each byte of a file is the byte of the highest complete record that covers it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    /// The newest truncate that the writer had heard of.
+    pub generation: Generation,
+    /// Seeded by the writer's clock, which decides nothing. Zero only in a cut.
+    pub counter: u64,
+    /// Makes it unique.
+    pub writer: WriterId,
+}
+
+/// Describes the part of one write that falls in one chunk.
+///
+/// A record with no bytes covers nothing, but the file still reaches to its end: that is `fallocate`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// The file.
+    pub file: FileId,
+    /// Its place among the records that overlap it.
+    pub version: Version,
+    /// The group's epoch when it was sent.
+    pub epoch: Epoch,
+    /// The file's mtime, unless another record has a later one.
+    pub time: Timestamp,
+    /// Which bytes it has, and how they are cut into fragments.
+    pub stripe: Stripe,
+}
+
+impl Header {
+    /// The bytes that it covers, counted from the start of its chunk.
+    pub fn range(&self) -> Range<u32> {
+        self.stripe.range.clone()
+    }
+
+    /// The file offset of its chunk.
+    pub fn chunk(&self) -> u64 {
+        self.stripe.chunk.start
+    }
+
+    /// The file offset at which it ends.
+    pub fn end(&self) -> u64 {
+        self.chunk() + u64::from(self.stripe.range.end)
+    }
+}
+
+/// A truncate: it covers everything of earlier generations, from one offset on.
+///
+/// The service commits a cut before it sends it, so a cut counts as complete wherever it is seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The generation that it begins.
+    pub generation: Generation,
+    /// The least length of the truncates that were merged into it.
+    pub from: u64,
+    /// The length of the last of them.
+    pub size: u64,
+}
+
+impl Cut {
+    /// Below every record of its own generation, and above all earlier ones.
+    pub fn version(&self) -> Version {
+        Version { generation: self.generation, ..Version::default() }
+    }
+
+    /// The bytes that it covers in the chunk that starts at file offset `chunk`.
+    pub fn range_in(&self, chunk: u64) -> Range<u32> {
+        u32::try_from(self.from.saturating_sub(chunk)).unwrap_or(u32::MAX)..u32::MAX
+    }
+}
+
+/// Something about a file in a group that is true for good once anyone says it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// It was truncated.
+    Cut(Cut),
+    /// It may have records beyond this, its first group.
+    Spilled,
+    /// A compaction began: writes below this version must go round again.
+    Floor {
+        /// The file offset of the chunk.
+        chunk: u64,
+        /// The version at which the compaction writes.
+        version: Version,
+    },
+}
+
+/// Says that a record is complete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The record's group.
+    pub group: GroupId,
+    /// The record.
+    pub header: Header,
+    /// Members that acknowledged it in its own epoch, and so need not be told of it.
+    pub holders: Seats,
+}
+
+/// How a member knows of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// It has its fragment.
+    Fragment,
+    /// It has only the header, and may once have had more.
+    Inherited {
+        /// Whether it was blank when it inherited the header.
+        blank: bool,
+    },
+}
+
+/// One member's word on one record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The record.
+    pub header: Header,
+    /// What the member has of it.
+    pub holding: Holding,
+    /// Whether the member knows that it is complete.
+    pub marked: bool,
+}

@@ -1,0 +1,340 @@
+//! What clients and peers ask of a storage server.
+//!
+//! A member checks the epoch and changes its state in one step, and answers only once that state is on disk.
+
+use std::ops::Range;
+
+use layout::{GroupId, Seat};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::GraveCursor;
+use crate::quorum::Standing;
+use crate::size::Outline;
+use crate::{At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Sighting, Version};
+
+crate::calls! {
+    /// Every request to a storage server. The reply on the wire is an [`Answer`].
+    pub enum Request {
+        Write => Ack,
+        Marks => (),
+        Lookup => Found,
+        Fetch => (),
+        Measure => Vec<Answer<Extent>>,
+        Announce => Vec<Answer<Standing>>,
+        Learn => (),
+        Decide => (),
+        Follow => Page,
+        Poll => Polled,
+        Rebuild => (),
+        Settle => (),
+        Fill => (),
+        Discard => (),
+    }
+}
+
+/// A reply, or the reason for none.
+pub type Answer<T> = Result<T, Refusal>;
+
+/// Why a storage server did not do as it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The member is in an earlier epoch, or knows no such group. Send it a [`Learn`].
+    #[error("it has not heard of that epoch")]
+    Behind,
+    /// The member is in a later epoch: this one.
+    #[error("it is in epoch {}", .0.epoch)]
+    Ahead(Box<Group>),
+    /// It is starting, stopping or fenced. Try again.
+    #[error("it is not ready")]
+    NotReady,
+    /// It does not have the fragment.
+    #[error("it lacks the fragment")]
+    Missing,
+    /// A write or a truncate above a compaction's floor is complete.
+    #[error("the compaction was overtaken")]
+    Overtaken,
+    /// The file has a tombstone.
+    #[error("the file was deleted")]
+    Deleted,
+    /// Its disk is full.
+    #[error("its disk is full")]
+    Full,
+    /// The fragment that was sent fails its checksum.
+    #[error("the fragment arrived damaged")]
+    Damaged,
+    /// The caller may not ask that.
+    #[error("permission denied")]
+    Denied,
+    /// The request makes no sense.
+    #[error("bad request: {0}")]
+    Invalid(String),
+}
+
+/// Whose time a request spends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    /// An application waits for it.
+    Client,
+    /// It queues behind client traffic.
+    Background,
+}
+
+/// Stores a record, in the epoch that its header names. The bulk is this member's fragment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    /// The record's group.
+    pub group: GroupId,
+    /// The record.
+    pub header: Header,
+    /// Background for a compaction.
+    pub priority: Priority,
+    /// Marks on earlier records, which ride along.
+    pub marks: Vec<Mark>,
+}
+
+/// A record is on disk, or is wholly covered by complete ones.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ack {
+    /// The member's standing.
+    pub standing: Standing,
+    /// The highest version that it knows to overlap the record.
+    pub highest: Version,
+    /// The chunk's floor.
+    pub floor: Version,
+}
+
+/// Marks that found no write to ride on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Marks(pub Vec<Mark>);
+
+/// Asks which records cover a range of a chunk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The chunk's group.
+    pub at: At,
+    /// The file.
+    pub file: FileId,
+    /// The file offset of the chunk.
+    pub chunk: u64,
+    /// The bytes wanted.
+    pub range: Range<u32>,
+    /// Which blocks to send with the headers.
+    pub share: Share,
+    /// For a compaction: set this floor first, and report only what lies below it. A member with a mark
+    /// above it says [`Refusal::Overtaken`].
+    pub floor: Option<Version>,
+}
+
+/// The blocks of each record that a [`Lookup`] asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Share {
+    /// None: headers only.
+    None,
+    /// Those that hold the member's own part of the range.
+    Own,
+    /// Those from which any seat's part of the range can be decoded.
+    Wide,
+}
+
+/// One member's view of a range. The bulk has the blocks that `sent` lists, in that order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    /// The member's standing.
+    pub standing: Standing,
+    /// The answer is for the range up to here.
+    pub end: u32,
+    /// The generation of the file's newest cut.
+    pub generation: Generation,
+    /// The cuts that matter to the range.
+    pub cuts: Vec<Cut>,
+    /// Every record that it knows to overlap the range.
+    pub records: Vec<Sighting>,
+    /// Indexes into `records`, each with the blocks of its fragment that were sent.
+    pub sent: Vec<(u32, Range<u32>)>,
+}
+
+/// Asks for blocks of a fragment, which come as the bulk. Fragments never change, so no epoch is needed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    /// The record's group.
+    pub group: GroupId,
+    /// The record.
+    pub header: Header,
+    /// The seat that the server has, or had.
+    pub seat: Seat,
+    /// The blocks.
+    pub blocks: Range<u32>,
+    /// Background for healing.
+    pub priority: Priority,
+}
+
+/// Asks how far a file reaches in each of several groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measure {
+    /// The file.
+    pub file: FileId,
+    /// The groups, in the order of the answers.
+    pub groups: Vec<At>,
+}
+
+/// One member's view of where a file ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    /// The member's standing.
+    pub standing: Standing,
+    /// What it knows for certain.
+    pub outline: Outline,
+    /// Its unmarked records that reach further.
+    pub beyond: Vec<Sighting>,
+}
+
+/// Stores facts. Each is acknowledged as a write would be.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announce(pub Vec<(At, FileId, Fact)>);
+
+/// Tells a member of an epoch. One that knows a later one says [`Refusal::Ahead`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Learn(pub Group);
+
+/// A reader waits for a record that is neither complete nor absent: have it marked or settled now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decide {
+    /// The record's group.
+    pub group: GroupId,
+    /// The record.
+    pub header: Header,
+}
+
+/// A place in a member's header log. Each start brings a new epoch, so an old disk never reuses one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The epoch in which the entry was logged.
+    pub epoch: Epoch,
+    /// Rises with each entry.
+    pub count: u64,
+}
+
+/// Asks a peer what it knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Follow {
+    /// The group.
+    pub at: At,
+    /// The asker's seat.
+    pub seat: Seat,
+    /// Which page.
+    pub from: Start,
+}
+
+/// Where a [`Page`] starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Start {
+    /// For a joiner, first: the unmarked records, after this one.
+    Unmarked(Option<Header>),
+    /// For a joiner, then: the whole log after this place.
+    Log(Cursor),
+    /// For a member that is caught up: what it may lack, after this place. The answer waits a while for some.
+    News(Cursor),
+}
+
+/// An entry of a header log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum News {
+    /// A record is complete.
+    Marked(Header),
+    /// A fact about a file.
+    Fact(FileId, Fact),
+    /// A record that may or may not be complete. These are kept apart from the log.
+    Unmarked(Header),
+}
+
+/// Part of what a member knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// The member's standing.
+    pub standing: Standing,
+    /// Whether it is a replacement that may not acknowledge writes yet.
+    pub fenced: bool,
+    /// The entries.
+    pub news: Vec<News>,
+    /// Where the next page of the log starts.
+    pub next: Cursor,
+    /// Whether this page reaches the end.
+    pub last: bool,
+    /// How far it has read the asker's log. This shows the asker if its own disk went back.
+    pub followed: Cursor,
+    /// The tombstones that it has acted on. A joiner must have these too.
+    pub graves: GraveCursor,
+}
+
+/// Asks what a member has of some records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Poll {
+    /// The records' group.
+    pub at: At,
+    /// The records.
+    pub headers: Vec<Header>,
+}
+
+/// The answer to a [`Poll`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Polled {
+    /// The member's standing.
+    pub standing: Standing,
+    /// One for each record.
+    pub votes: Vec<Vote>,
+}
+
+/// What a member has of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    /// Nothing.
+    Lacks,
+    /// Its header at least.
+    Knows {
+        /// What it has.
+        holding: Holding,
+        /// Whether it knows that the record is complete.
+        marked: bool,
+    },
+    /// Marks that cover all of it, or a tombstone. It may have held the record, and dropped it.
+    Covered,
+}
+
+/// Asks a healthy peer to decode a fragment, which comes as the bulk. The k sources then cross the peer's
+/// link, and only one fragment crosses the link of the member that is behind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rebuild {
+    /// The record's group.
+    pub group: GroupId,
+    /// The record.
+    pub header: Header,
+    /// The fragment's seat.
+    pub seat: Seat,
+}
+
+/// Asks the settler to decide unmarked records of earlier epochs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settle {
+    /// The records' group.
+    pub at: At,
+    /// The records.
+    pub headers: Vec<Header>,
+}
+
+/// From the settler: store this record of an earlier epoch. The bulk is the member's fragment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fill {
+    /// The settler's epoch.
+    pub at: At,
+    /// The record.
+    pub header: Header,
+}
+
+/// From the settler: drop these records, which are absent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Discard {
+    /// The settler's epoch.
+    pub at: At,
+    /// The records.
+    pub headers: Vec<Header>,
+}
