@@ -1,0 +1,189 @@
+//! What the metadata service knows about a file.
+
+use std::time::{Duration, SystemTime};
+
+use layout::Layout;
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, Generation, Timestamp};
+
+const NANOS_PER_SECOND: u32 = 1_000_000_000;
+
+/// A time of day, which may be before 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time {
+    /// Whole seconds since 1970, rounded down.
+    pub seconds: i64,
+    /// The rest, less than a second.
+    pub nanos: u32,
+}
+
+impl Time {
+    /// Whether `nanos` is less than a second.
+    pub fn is_valid(self) -> bool {
+        self.nanos < NANOS_PER_SECOND
+    }
+}
+
+impl From<Timestamp> for Time {
+    fn from(time: Timestamp) -> Self {
+        (SystemTime::UNIX_EPOCH + Duration::from_nanos(time.0)).into()
+    }
+}
+
+impl From<SystemTime> for Time {
+    fn from(time: SystemTime) -> Self {
+        let nanos = match time.duration_since(SystemTime::UNIX_EPOCH) {
+            Ok(after) => after.as_nanos() as i128,
+            Err(before) => -(before.duration().as_nanos() as i128),
+        };
+        let second = i128::from(NANOS_PER_SECOND);
+        Self { seconds: nanos.div_euclid(second) as i64, nanos: nanos.rem_euclid(second) as u32 }
+    }
+}
+
+impl From<Time> for SystemTime {
+    fn from(time: Time) -> Self {
+        let seconds = Duration::from_secs(time.seconds.unsigned_abs());
+        let whole = if time.seconds < 0 {
+            Self::UNIX_EPOCH.checked_sub(seconds)
+        } else {
+            Self::UNIX_EPOCH.checked_add(seconds)
+        };
+        let rest = Duration::from_nanos(time.nanos.into());
+        whole.and_then(|whole| whole.checked_add(rest)).unwrap_or(Self::UNIX_EPOCH)
+    }
+}
+
+/// What sort of thing an inode is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// A regular file, the only kind with bytes on the storage servers.
+    File,
+    /// A directory.
+    Directory,
+    /// A symbolic link.
+    Symlink,
+    /// A named pipe.
+    Fifo,
+    /// A Unix socket.
+    Socket,
+    /// A character device.
+    CharDevice,
+    /// A block device.
+    BlockDevice,
+}
+
+/// What `stat` shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    /// The inode's number.
+    pub id: FileId,
+    /// What it is.
+    pub kind: Kind,
+    /// The permission, setuid, setgid and sticky bits.
+    pub mode: u16,
+    /// The names that it has. A directory also counts its `.` and its subdirectories' `..`.
+    pub links: u32,
+    /// Its owner.
+    pub uid: u32,
+    /// Its group.
+    pub gid: u32,
+    /// A device's number.
+    pub device: u32,
+    /// Its length. For a regular file this is 0 until it is measured.
+    pub size: u64,
+    /// The time of last access. Reads do not change it.
+    pub atime: Time,
+    /// The time of last modification.
+    pub mtime: Time,
+    /// The time of the last change of any sort.
+    pub ctime: Time,
+}
+
+/// The owner and mode of a new inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permissions {
+    /// The permission bits, with the umask applied.
+    pub mode: u16,
+    /// The owner.
+    pub uid: u32,
+    /// The group, unless the directory is setgid.
+    pub gid: u32,
+}
+
+impl Default for Permissions {
+    fn default() -> Self {
+        Self { mode: 0o644, uid: 0, gid: 0 }
+    }
+}
+
+/// Wishes for a layout. What is left open is inherited from the directory, or else is the cluster's default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Striping {
+    /// The stripe unit, in bytes.
+    pub unit: Option<u32>,
+    /// The least number of servers to spread over.
+    pub count: Option<u32>,
+}
+
+impl Striping {
+    /// Fills in what this leaves open.
+    pub fn or(self, inherited: Self) -> Self {
+        Self { unit: self.unit.or(inherited.unit), count: self.count.or(inherited.count) }
+    }
+}
+
+/// An inode as the service reports it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inode {
+    /// What every kind has.
+    pub attributes: Attributes,
+    /// What its kind adds.
+    pub body: Body,
+}
+
+/// The part of an inode that depends on its kind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Where a regular file's bytes are.
+    File(Contents),
+    /// The striping that a directory hands down.
+    Directory(Striping),
+    /// Nothing more.
+    Other,
+}
+
+/// All that a client needs to read and write a regular file without the service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// Where its bytes go.
+    pub layout: Layout,
+    /// Its last complete truncate.
+    pub generation: Generation,
+    /// The inode's mtime stands until there is a write stamped later than this.
+    pub mtime_order: Timestamp,
+}
+
+impl Contents {
+    /// The attributes of this file once its size and its latest write are known.
+    pub fn measured(&self, attributes: Attributes, size: u64, written: Timestamp) -> Attributes {
+        let mtime = if written > self.mtime_order { written.into() } else { attributes.mtime };
+        Attributes { size, mtime, ctime: attributes.ctime.max(written.into()), ..attributes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_on_both_sides_of_1970_survive_conversion() {
+        for (seconds, nanos) in [(0, 0), (-1, 999_999_999), (-86_400, 1), (1 << 33, 5)] {
+            let time = Time { seconds, nanos };
+            assert_eq!(Time::from(SystemTime::from(time)), time);
+        }
+        let just_before = SystemTime::UNIX_EPOCH - Duration::from_nanos(1);
+        assert_eq!(Time::from(just_before), Time { seconds: -1, nanos: 999_999_999 });
+    }
+}

@@ -1,0 +1,89 @@
+//! Leases, and the opens that are held under them.
+//!
+//! Leases and holds are committed like names, so a new leader knows them all. Only locks, and the time that
+//! each lease has left, live in the leader's memory.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Claim;
+use crate::FileId;
+
+/// A lease lasts at least this long from the sending of a renewal that succeeds, whoever leads.
+pub const LEASE_TIME: Duration = Duration::from_secs(15);
+
+/// Names a lease. Ids are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaseId(pub u64);
+
+/// A client's own name for one of its holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HoldId(pub u64);
+
+/// Counts leaders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+/// What keeps a file alive, even with no name, until it is closed or its lease ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Whose it is.
+    pub lease: LeaseId,
+    /// Used for one open only.
+    pub id: HoldId,
+}
+
+/// Takes a new lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginLease {
+    /// What the client had open under a lease that lapsed. Files that have been buried since are left out.
+    pub holds: Vec<(HoldId, FileId)>,
+}
+
+/// Gives a lease back, with all its holds and locks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndLease(pub LeaseId);
+
+/// Keeps a lease alive. The leader delays its reply for some seconds and the client then asks again, so a
+/// renewal is always under way, and finds a new leader as soon as there is one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewLease {
+    /// The lease.
+    pub lease: LeaseId,
+    /// The leader that the client believes in.
+    pub term: Term,
+    /// All the client's claims, until a renewal has succeeded in this term.
+    pub reclaim: Option<Vec<Claim>>,
+}
+
+/// What a client must put right before it can renew or lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setback {
+    /// There is a new leader. From now on the client must ignore grants of earlier terms.
+    NewTerm(Term),
+    /// The lease is gone, and its locks with it.
+    Lapsed,
+    /// The lease has no hold on the file.
+    NotOpen,
+}
+
+/// Opens a regular file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    /// The file.
+    pub id: FileId,
+    /// Whether to empty it.
+    pub truncate: bool,
+    /// What keeps it open.
+    pub hold: Hold,
+}
+
+/// Lets go of holds, even ones whose open is still on its way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Close {
+    /// Whose they are.
+    pub lease: LeaseId,
+    /// Which.
+    pub holds: Vec<HoldId>,
+}

@@ -1,0 +1,133 @@
+//! Advisory locks.
+//!
+//! A client never sends "lock" or "unlock". It declares its whole [`Claim`] on a file, what it holds and what
+//! it wishes for, and the claim with the highest serial stands. So a message may be repeated or overtaken, and
+//! unlocking, cancelling a wait and reclaiming after a failover are all the same request.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::{LeaseId, Term};
+use crate::FileId;
+
+/// Tells apart the holders of locks on one client: a process for fcntl, an open file for flock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LockOwner(pub u64);
+
+/// Whether a lock admits others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockMode {
+    /// It admits other shared locks.
+    Shared,
+    /// It admits none.
+    Exclusive,
+}
+
+/// Locks of different families never conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockFamily {
+    /// fcntl's.
+    Range,
+    /// flock's.
+    Whole,
+    /// The file system's own, which order appends.
+    Append,
+}
+
+/// A lock on some bytes of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    /// Which call takes it.
+    pub family: LockFamily,
+    /// Who holds it.
+    pub owner: LockOwner,
+    /// Whether it admits others.
+    pub mode: LockMode,
+    /// The bytes.
+    pub range: RangeInclusive<u64>,
+    /// The holder's process, for `F_GETLK` to show.
+    pub pid: u32,
+}
+
+impl Lock {
+    /// The range of a lock on a whole file.
+    pub const EVERYTHING: RangeInclusive<u64> = 0..=u64::MAX;
+
+    /// Whether it covers any of these bytes.
+    pub fn overlaps(&self, range: &RangeInclusive<u64>) -> bool {
+        self.range.start() <= range.end() && range.start() <= self.range.end()
+    }
+
+    /// Whether different owners could not hold both.
+    pub fn excludes(&self, other: &Self) -> bool {
+        let either_exclusive = self.mode == LockMode::Exclusive || other.mode == LockMode::Exclusive;
+        self.family == other.family && either_exclusive && self.overlaps(&other.range)
+    }
+}
+
+/// A client's own name for one of its wishes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// What a wish does about a lock in its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Patience {
+    /// It waits its turn.
+    Wait,
+    /// It gives up.
+    Try,
+    /// It only asks whether there is one, and takes nothing.
+    Test,
+}
+
+/// A lock that is asked for. Once granted it counts as held, for as long as claims go on listing it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wish {
+    /// Its name.
+    pub ticket: Ticket,
+    /// The lock.
+    pub lock: Lock,
+    /// Whether it waits.
+    pub patience: Patience,
+}
+
+/// How a wish was decided.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Nothing was in its way.
+    Granted,
+    /// This was.
+    Blocked(Lock),
+}
+
+/// All that one client holds and wants on one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The file.
+    pub file: FileId,
+    /// Rises with each claim that the client makes.
+    pub serial: u64,
+    /// What it has been granted and has not given up.
+    pub held: Vec<Lock>,
+    /// What it is asking for, oldest first.
+    pub wishes: Vec<Wish>,
+}
+
+impl Claim {
+    /// The most locks and wishes that one client may have on one file.
+    pub const MAX_LOCKS: usize = 4096;
+}
+
+/// Replaces a client's claim on a file that it has open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Declare {
+    /// The client.
+    pub lease: LeaseId,
+    /// The leader that it believes in.
+    pub term: Term,
+    /// Its claim.
+    pub claim: Claim,
+    /// The wish whose verdict the reply waits for. There is none if a later claim withdraws it.
+    pub awaited: Option<Ticket>,
+}

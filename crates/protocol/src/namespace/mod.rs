@@ -1,0 +1,343 @@
+//! What clients ask of the metadata service: names, inodes, opens and locks.
+//!
+//! The service checks no permissions: whoever has the cluster key is trusted to, as the kernel does for a
+//! mount. It stores no sizes either. A regular file is measured on the storage servers.
+
+mod inode;
+mod lease;
+mod lock;
+mod refusal;
+
+use serde::{Deserialize, Serialize};
+
+pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
+pub use lease::{
+    BeginLease, Close, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Setback, Term,
+};
+pub use lock::{Claim, Declare, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict, Wish};
+pub use refusal::{Answer, Refusal};
+
+use crate::{FileId, Timestamp};
+
+/// The root directory.
+pub const ROOT: FileId = FileId(1);
+/// The longest name of a directory entry or an extended attribute, in bytes.
+pub const MAX_NAME: usize = 255;
+/// The longest target of a symbolic link, in bytes.
+pub const MAX_TARGET: usize = 4095;
+/// The most bytes in one extended attribute's value, and in the list of an inode's attribute names.
+pub const MAX_XATTR: usize = 65536;
+/// The most hard links to one inode.
+pub const MAX_LINKS: u32 = 65000;
+/// The most entries in one page of a directory.
+pub const MAX_PAGE: u32 = 1024;
+
+crate::calls! {
+    /// Every request about the namespace.
+    pub enum Request {
+        Find => Answer<Inode>,
+        Describe => Answer<Inode>,
+        List => Answer<Vec<Entry>>,
+        ListInodes => Answer<Vec<(Entry, Inode)>>,
+        ReadLink => Answer<Vec<u8>>,
+        GetXattr => Answer<Vec<u8>>,
+        ListXattrs => Answer<Vec<Vec<u8>>>,
+        StatFs => Capacity,
+        Make => Answer<Inode>,
+        Create => Answer<Opened>,
+        Link => Answer<Inode>,
+        Unlink => Answer<()>,
+        RemoveDirectory => Answer<()>,
+        Rename => Answer<()>,
+        SetAttributes => Answer<Inode>,
+        SetXattr => Answer<()>,
+        RemoveXattr => Answer<()>,
+        SetStriping => Answer<()>,
+        Open => Answer<Inode>,
+        Close => Answer<()>,
+        BeginLease => Answer<LeaseId>,
+        EndLease => Answer<()>,
+        RenewLease => Result<(), Setback>,
+        Declare => Result<Option<Verdict>, Setback>,
+    }
+}
+
+impl Request {
+    /// The name under which the service counts it. Renewals have their own, for time alone causes them.
+    pub fn kind(&self) -> &'static str {
+        self.name()
+    }
+}
+
+/// A name in a directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The directory.
+    pub parent: FileId,
+    /// Any bytes but `/` and NUL, and neither `.` nor `..`.
+    pub name: Vec<u8>,
+}
+
+impl Place {
+    /// The place of `name` in `parent`.
+    pub fn new(parent: FileId, name: &[u8]) -> Self {
+        Self { parent, name: name.to_vec() }
+    }
+}
+
+/// Looks a name up. Unlike any other request, it understands `.` and `..`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Find(pub Place);
+
+/// Reads an inode.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Describe(pub FileId);
+
+/// A position in a directory. An entry keeps its own for as long as it stays in the directory, so a listing
+/// shows it exactly once, whatever else comes and goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cookie(pub u64);
+
+impl Cookie {
+    /// Before every entry.
+    pub const START: Self = Self(0);
+    /// The position of `.`.
+    pub const DOT: Self = Self(1);
+    /// The position of `..`.
+    pub const DOT_DOT: Self = Self(2);
+}
+
+/// One line of a directory's listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its name.
+    pub name: Vec<u8>,
+    /// What it names.
+    pub id: FileId,
+    /// What sort of thing that is.
+    pub kind: Kind,
+    /// Where to resume after it.
+    pub cookie: Cookie,
+}
+
+/// Reads a page of a directory, which is empty only at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct List {
+    /// The directory.
+    pub directory: FileId,
+    /// The last entry already seen.
+    pub after: Cookie,
+    /// The most entries wanted, up to [`MAX_PAGE`].
+    pub limit: u32,
+}
+
+/// Reads a page of a directory, with the inode of each entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListInodes(pub List);
+
+/// Reads a symbolic link's target.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLink(pub FileId);
+
+/// Asks how full the file system is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatFs;
+
+/// How full the file system is. Bytes are those of payload, without parity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// What the servers can hold.
+    pub total: u64,
+    /// What they can still take.
+    pub free: u64,
+    /// The inodes in use.
+    pub files: u64,
+}
+
+/// Makes an inode under a name that must be free.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Make {
+    /// Its name.
+    pub place: Place,
+    /// Its owner and mode.
+    pub permissions: Permissions,
+    /// What it is.
+    pub blueprint: Blueprint,
+}
+
+/// What to make.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Blueprint {
+    /// A regular file. What the striping leaves open comes from the directory's.
+    File(Striping),
+    /// A directory.
+    Directory,
+    /// A symbolic link to this target.
+    Symlink(Vec<u8>),
+    /// A pipe, a socket or a device, with its device number.
+    Special(Kind, u32),
+}
+
+/// Opens a regular file by name, making it if there is none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Create {
+    /// Its name.
+    pub place: Place,
+    /// Its owner and mode, if it is made.
+    pub permissions: Permissions,
+    /// What to do about a file that is there already, and how to stripe one that is not.
+    pub options: OpenOptions,
+    /// What keeps it open.
+    pub hold: Hold,
+}
+
+/// The flags of an open that may create.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OpenOptions {
+    /// Refuse a file that exists.
+    pub exclusive: bool,
+    /// Empty a file that exists.
+    pub truncate: bool,
+    /// The striping of a file that is made.
+    pub striping: Striping,
+}
+
+/// The reply to [`Create`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opened {
+    /// The file.
+    pub inode: Inode,
+    /// Whether it was there already, so that the caller has still to check its permissions.
+    pub existed: bool,
+}
+
+/// Gives an inode one more name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    /// Anything but a directory.
+    pub id: FileId,
+    /// The new name, which must be free.
+    pub place: Place,
+}
+
+/// Removes the name of anything but a directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unlink(pub Place);
+
+/// Removes an empty directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveDirectory(pub Place);
+
+/// Moves a name, atomically.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rename {
+    /// The old name.
+    pub from: Place,
+    /// The new name.
+    pub to: Place,
+    /// What happens to whatever has the new name.
+    pub mode: RenameMode,
+}
+
+/// What a rename does to whatever has the new name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    /// It loses the name.
+    Replace,
+    /// There must be no such thing.
+    NoReplace,
+    /// It gets the old name.
+    Exchange,
+}
+
+/// Changes an inode. If that truncates it, the reply waits until the cut is complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetAttributes {
+    /// The inode.
+    pub id: FileId,
+    /// What changes.
+    pub changes: Changes,
+    /// The time of the file's latest write, which a new mtime must outrank.
+    pub written: Timestamp,
+}
+
+/// New values for an inode's attributes. `None` leaves one alone.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Changes {
+    /// The permission bits.
+    pub mode: Option<u16>,
+    /// The owner.
+    pub uid: Option<u32>,
+    /// The group.
+    pub gid: Option<u32>,
+    /// The length of a regular file.
+    pub size: Option<u64>,
+    /// The time of last access.
+    pub atime: Option<SetTime>,
+    /// The time of last modification.
+    pub mtime: Option<SetTime>,
+}
+
+/// A new value for a time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SetTime {
+    /// The service's time of day.
+    Now,
+    /// This time.
+    At(Time),
+}
+
+/// Sets the striping that a directory hands down to what is made in it from now on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetStriping {
+    /// The directory.
+    pub directory: FileId,
+    /// Its new default.
+    pub striping: Striping,
+}
+
+/// Reads an extended attribute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetXattr {
+    /// The inode.
+    pub id: FileId,
+    /// The attribute.
+    pub name: Vec<u8>,
+}
+
+/// Reads the names of an inode's extended attributes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListXattrs(pub FileId);
+
+/// Writes an extended attribute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetXattr {
+    /// The inode.
+    pub id: FileId,
+    /// The attribute.
+    pub name: Vec<u8>,
+    /// Its value.
+    pub value: Vec<u8>,
+    /// Whether it must exist already.
+    pub mode: XattrMode,
+}
+
+/// Whether an extended attribute must exist before it is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrMode {
+    /// It may.
+    Any,
+    /// It must not.
+    Create,
+    /// It must.
+    Replace,
+}
+
+/// Removes an extended attribute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveXattr {
+    /// The inode.
+    pub id: FileId,
+    /// The attribute.
+    pub name: Vec<u8>,
+}

@@ -1,0 +1,72 @@
+//! Why the namespace says no.
+
+use serde::{Deserialize, Serialize};
+
+/// The reply to a request that may be refused. A refused request has changed nothing.
+pub type Answer<T> = Result<T, Refusal>;
+
+/// A definite no: asking again will not help until something changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant means")]
+pub enum Refusal {
+    #[error("no such file or directory")]
+    NotFound,
+    #[error("the name is taken")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("too many links")]
+    TooManyLinks,
+    #[error("a directory cannot be hard-linked")]
+    LinkToDirectory,
+    #[error("a directory cannot be moved into itself")]
+    IntoItself,
+    #[error("invalid argument")]
+    Invalid,
+    #[error("the file would be too large")]
+    TooLarge,
+    #[error("{0}")]
+    BadStriping(String),
+    #[error("no such extended attribute")]
+    NoXattr,
+    #[error("the extended attribute's name or value is too long")]
+    XattrTooLong,
+    #[error("the file has too many extended attributes")]
+    TooManyXattrs,
+    #[error("someone else holds a conflicting lock")]
+    WouldBlock,
+    #[error("this client has too many locks on the file")]
+    TooManyLocks,
+    #[error("this client was silent for too long, and lost its lease and its locks")]
+    Lapsed,
+}
+
+impl Refusal {
+    /// What a system call reports.
+    pub fn errno(&self) -> i32 {
+        match self {
+            Self::NotFound => libc::ENOENT,
+            Self::Exists => libc::EEXIST,
+            Self::NotDirectory => libc::ENOTDIR,
+            Self::IsDirectory => libc::EISDIR,
+            Self::NotEmpty => libc::ENOTEMPTY,
+            Self::NameTooLong => libc::ENAMETOOLONG,
+            Self::TooManyLinks => libc::EMLINK,
+            Self::LinkToDirectory => libc::EPERM,
+            Self::IntoItself | Self::Invalid | Self::BadStriping(_) => libc::EINVAL,
+            Self::TooLarge => libc::EFBIG,
+            Self::NoXattr => libc::ENODATA,
+            Self::XattrTooLong => libc::ERANGE,
+            Self::TooManyXattrs => libc::ENOSPC,
+            Self::WouldBlock => libc::EAGAIN,
+            Self::TooManyLocks => libc::ENOLCK,
+            Self::Lapsed => libc::EIO,
+        }
+    }
+}
