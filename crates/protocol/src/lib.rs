@@ -4,6 +4,7 @@
 //! plain values. Writers, readers, joiners and settlers all call the same ones.
 
 pub mod cluster;
+pub mod meta;
 pub mod namespace;
 pub mod quorum;
 pub mod resolve;

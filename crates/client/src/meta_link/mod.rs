@@ -1,0 +1,209 @@
+//! Calls to the metadata service, wherever its leader is.
+//!
+//! A call keeps one request id through all its retries, so it takes effect once. It has no time-out of its
+//! own short of the deadline: it waits for as long as the node that has it still leads, and moves as soon as
+//! another does.
+
+mod format;
+mod search;
+mod slots;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use host::Host;
+use parking_lot::Mutex;
+use protocol::meta::{Answer, Ask, Directory, Edition, FormatError, Question, Request, Verdict};
+use protocol::wire::{self, Call};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use transport::{Credential, Link, Message};
+
+use search::{Leader, Map};
+use slots::Slots;
+
+/// How long a call keeps trying, unless it is told otherwise.
+const DEADLINE: Duration = Duration::from_secs(60);
+/// A leader that says nothing for this long, with a call waiting, is asked whether it still leads.
+const SUSPICION: Duration = Duration::from_millis(800);
+/// The pause before a call is sent for the third time or more.
+const RETRY: Duration = Duration::from_millis(50);
+
+/// Why the metadata service gave no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MetaError {
+    /// No leader answered before the deadline. The request may have taken effect.
+    #[error("cannot reach the metadata service: {0}; check --meta, and that most of its voters are running")]
+    Unreachable(String),
+    /// The nodes that answer have no file system.
+    #[error("{0} has no file system yet; run `stripeline format`")]
+    Unformatted(String),
+    /// The key or the version is wrong. Trying again will not help.
+    #[error("{0}")]
+    Refused(String),
+    /// The reply made no sense.
+    #[error("the metadata service sent a {0}")]
+    Malformed(#[from] wire::Malformed),
+    /// A format was refused.
+    #[error(transparent)]
+    Format(#[from] FormatError),
+}
+
+/// A cheap handle on the metadata service.
+#[derive(Clone)]
+pub struct MetaLink {
+    shared: Arc<Shared>,
+    deadline: Option<Duration>,
+}
+
+struct Shared {
+    host: Host,
+    credential: Credential,
+    slots: Slots,
+    map: Mutex<Map>,
+    /// The directory of the cluster that this link belongs to. It belongs to the first whose leader answers.
+    directory: watch::Sender<Option<Directory>>,
+    /// Held by whoever is looking for the leader, so that one search serves every call.
+    searching: tokio::sync::Mutex<()>,
+}
+
+impl MetaLink {
+    /// A link that starts from the addresses of any nodes, and learns the rest.
+    pub fn new(host: &Host, addresses: Vec<String>, credential: impl Into<Credential>) -> Self {
+        let shared = Shared {
+            host: host.clone(),
+            credential: credential.into(),
+            slots: Slots::new(host.random()),
+            map: Mutex::new(Map::new(addresses)),
+            directory: watch::Sender::new(None),
+            searching: tokio::sync::Mutex::new(()),
+        };
+        Self { shared: Arc::new(shared), deadline: Some(DEADLINE) }
+    }
+
+    /// The same link, whose calls give up after `deadline`. With none, they also wait for a format.
+    pub fn with_deadline(&self, deadline: Option<Duration>) -> Self {
+        Self { shared: self.shared.clone(), deadline }
+    }
+
+    /// Has the leader serve a request, once.
+    pub async fn call<C: Call<Request: Into<Request>>>(&self, call: C) -> Result<C::Reply, MetaError> {
+        let slot = self.shared.slots.take();
+        let delivery = self.deliver(Question::Call(slot.id(), call.into().into()));
+        let reply = match self.deadline {
+            Some(deadline) => timeout(deadline, delivery).await.map_err(|_| self.shared.unreachable())?,
+            None => delivery.await,
+        };
+        Ok(wire::decode(&reply?)?)
+    }
+
+    /// Follows the directory of this link's cluster. There is none until a leader has answered.
+    pub fn directory(&self) -> watch::Receiver<Option<Directory>> {
+        self.shared.directory.subscribe()
+    }
+
+    /// Takes a directory as this link's own, unless it has a later one, or another cluster's.
+    pub fn adopt(&self, directory: Directory) {
+        self.shared.adopt(directory);
+    }
+
+    /// Notes a directory from a node that does not lead, as a place to look.
+    pub fn hear_of(&self, directory: Directory) {
+        self.shared.hear_of(directory);
+    }
+
+    /// The address of the node that last answered as the leader.
+    pub fn leader(&self) -> Option<String> {
+        self.shared.map.lock().leader.as_ref().map(|leader| leader.address.to_string())
+    }
+
+    async fn deliver(&self, question: Question) -> Result<Bytes, MetaError> {
+        let mut pause = Duration::ZERO;
+        loop {
+            let known = self.shared.map.lock().leader.clone();
+            let leader = match known {
+                Some(leader) => leader,
+                None => self.shared.search(self.deadline.is_none()).await?,
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.shared.ask(&leader.link, question.clone()) => outcome,
+                () = self.superseded(&leader) => continue,
+            };
+            match outcome {
+                Ok((Verdict::Leading, reply)) => {
+                    self.shared.map.lock().heard_from(&leader);
+                    return Ok(reply);
+                }
+                Ok((Verdict::Rejected(reason), _)) => return Err(MetaError::Refused(reason)),
+                Ok(_) | Err(_) => self.shared.map.lock().forget(&leader),
+            }
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            pause = RETRY;
+        }
+    }
+
+    /// Resolves once another node is found to lead. A leader that is frozen or cut off says nothing.
+    async fn superseded(&self, leader: &Leader) {
+        loop {
+            let since = Instant::now();
+            sleep(SUSPICION).await;
+            let heard = self.shared.map.lock().heard_since(since);
+            let current = match heard {
+                Some(current) => Ok(current),
+                None => self.shared.search(true).await,
+            };
+            if current.is_ok_and(|current| current.address != leader.address) {
+                return;
+            }
+        }
+    }
+}
+
+impl Shared {
+    fn edition(&self) -> Option<Edition> {
+        self.directory.borrow().as_ref().map(Directory::edition)
+    }
+
+    fn adopt(&self, directory: Directory) {
+        self.directory.send_if_modified(|own| {
+            let later = |own: &Directory| own.cluster == directory.cluster && own.version < directory.version;
+            let news = own.as_ref().is_none_or(later);
+            if news {
+                *own = Some(directory);
+            }
+            news
+        });
+    }
+
+    fn hear_of(&self, directory: Directory) {
+        if self.edition().is_some() {
+            self.adopt(directory);
+        } else {
+            self.map.lock().hear_of(directory);
+        }
+    }
+
+    /// Asks one node, and learns from its answer where the voters are.
+    async fn ask(&self, link: &Link, question: Question) -> Result<(Verdict, Bytes), transport::Error> {
+        let head = wire::encode(&Ask { knows: self.edition(), question });
+        let message = link.call(Message::new(head)).await?;
+        let Answer { directory, verdict, reply } = match wire::decode(&message.head) {
+            Ok(answer) => answer,
+            Err(error) => return Ok((Verdict::Rejected(error.to_string()), Bytes::new())),
+        };
+        match directory {
+            Some(directory) if verdict == Verdict::Leading => self.adopt(directory),
+            Some(directory) => self.hear_of(directory),
+            None => {}
+        }
+        Ok((verdict, reply))
+    }
+
+    fn unreachable(&self) -> MetaError {
+        MetaError::Unreachable(self.map.lock().trouble.clone())
+    }
+}

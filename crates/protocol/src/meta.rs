@@ -1,0 +1,254 @@
+//! The envelope of every request to the metadata service, and the requests that concern the service itself:
+//! where it is, who votes, and how it is first formed.
+//!
+//! Every node answers an [`Ask`], if only to say where the voters are.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use layout::Code;
+use serde::{Deserialize, Serialize};
+
+use crate::{ServerId, cluster, namespace};
+
+/// A file system, named at random when it is formatted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:016x}", self.0)
+    }
+}
+
+/// Names a request across its retries.
+///
+/// A client has at most one request in each slot, so the service need remember only one answer for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId {
+    /// Who asks, named at random.
+    pub client: u64,
+    /// One of its slots.
+    pub slot: u32,
+    /// Rises with each request in that slot.
+    pub sequence: u64,
+}
+
+/// A node that votes, or might.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Voter {
+    /// Where it listens.
+    pub address: String,
+    /// Which storage server it is. A metadata node has none.
+    pub server: Option<ServerId>,
+}
+
+/// Where a cluster's metadata service is to be found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// Rises whenever the voters change.
+    pub version: u64,
+    /// The voters.
+    pub voters: Vec<Voter>,
+}
+
+impl Directory {
+    /// Names this directory without listing it.
+    pub fn edition(&self) -> Edition {
+        Edition { cluster: self.cluster, version: self.version }
+    }
+}
+
+/// Names a [`Directory`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition {
+    /// Its cluster.
+    pub cluster: ClusterId,
+    /// Its version.
+    pub version: u64,
+}
+
+/// A message to a node's metadata port.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    /// The directory that the asker has. A node of another cluster does nothing that it asks.
+    pub knows: Option<Edition>,
+    /// What it wants.
+    pub question: Question,
+}
+
+/// What can be asked of a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// Whether it leads, and if not, who does.
+    Locate,
+    /// The same, from a node that introduces itself.
+    Greet(Greeting),
+    /// To get ready to vote. The reply is its voter id, if it can.
+    Enlist,
+    /// To form a cluster, or to say how far that has got. The reply is a [`FormatProgress`].
+    Format(Format),
+    /// A request for the leader.
+    Call(RequestId, Request),
+}
+
+/// A request for the leader, by the module that serves it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// About the service itself.
+    Service(ServiceRequest),
+    /// About servers and groups.
+    Cluster(cluster::Request),
+    /// About names, leases and locks.
+    Namespace(namespace::Request),
+}
+
+impl From<ServiceRequest> for Request {
+    fn from(request: ServiceRequest) -> Self {
+        Self::Service(request)
+    }
+}
+
+impl From<cluster::Request> for Request {
+    fn from(request: cluster::Request) -> Self {
+        Self::Cluster(request)
+    }
+}
+
+impl From<namespace::Request> for Request {
+    fn from(request: namespace::Request) -> Self {
+        Self::Namespace(request)
+    }
+}
+
+/// What a node says to an [`Ask`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The node's directory, unless the asker has it or a later one.
+    pub directory: Option<Directory>,
+    /// What became of the question.
+    pub verdict: Verdict,
+    /// The encoded reply, if the verdict says that one follows.
+    pub reply: Bytes,
+}
+
+/// What became of a question.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// This node leads, and its reply follows.
+    Leading,
+    /// The question was for this node alone, and its reply follows.
+    Answered,
+    /// This node does not lead.
+    Elsewhere {
+        /// Who did, when it last heard.
+        leader: Option<String>,
+    },
+    /// This node belongs to no cluster.
+    Blank {
+        /// The metadata node that would form one.
+        founder: Option<String>,
+    },
+    /// This node belongs to another cluster.
+    Foreign(ClusterId),
+    /// The question made no sense, or is not for the asker to ask.
+    Rejected(String),
+}
+
+/// A node introduces itself: so that it can be counted if it is blank, and followed if it is not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The node.
+    pub from: Voter,
+    /// Its failure domain, if it shares one.
+    pub domain: Option<String>,
+    /// Its cluster, if it has one.
+    pub directory: Option<Directory>,
+}
+
+/// Creates a file system. It is sent again and again until it is done or refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Format {
+    /// The name of the new cluster. It tells this format from any other.
+    pub cluster: ClusterId,
+    /// How many storage servers to wait for.
+    pub servers: u32,
+    /// The erasure code, if not the default.
+    pub code: Option<Code>,
+}
+
+/// What a format still waits for, if anything.
+pub type FormatProgress = Result<Option<Waiting>, FormatError>;
+
+/// What a format is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Waiting {
+    /// No blank metadata node has answered.
+    MetadataNode,
+    /// Too few storage servers have come.
+    Servers {
+        /// How many have.
+        seen: u32,
+        /// How many must.
+        wanted: u32,
+    },
+    /// The groups and the voters are being chosen.
+    Forming,
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::MetadataNode => write!(out, "waiting for a metadata node"),
+            Self::Servers { seen, wanted } => write!(out, "waiting for storage servers: {seen} of {wanted}"),
+            Self::Forming => write!(out, "choosing groups and voters"),
+        }
+    }
+}
+
+/// A file system that has just been created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formatted {
+    /// Its name.
+    pub cluster: ClusterId,
+    /// Its first voters.
+    pub voters: Vec<Voter>,
+}
+
+/// Why a format was refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FormatError {
+    /// A node has a file system already.
+    #[error(
+        "already formatted: {address} belongs to file system {cluster}; to start afresh, stop every node and \
+         empty its directory"
+    )]
+    Belongs {
+        /// The node.
+        address: String,
+        /// Its file system.
+        cluster: ClusterId,
+    },
+    /// These servers cannot make such a file system.
+    #[error("cannot format: {0}")]
+    Impossible(String),
+}
+
+crate::calls! {
+    /// Every request to the leader about the service itself.
+    pub enum ServiceRequest {
+        Volunteer => (),
+        Counters => BTreeMap<String, u64>,
+    }
+}
+
+/// A metadata node, at this address, is up and would like to vote. It says so every few seconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Volunteer(pub String);
+
+/// Asks how many requests of each kind the leader's process has served.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Counters;
