@@ -1,0 +1,52 @@
+//! Judges what clients sent and got back against the promises, byte by byte.
+//!
+//! This crate knows nothing of records, versions or quorums, and depends on no other part of
+//! Stripeline. It sees calls, their times and their outcomes, and asks three questions:
+//!
+//! - `bytes`: does every byte read come from a write that may still be there, and do readers agree?
+//! - `size`: does every size, and every end of file, fit the writes and truncates around it?
+//! - `names`: did creates, renames and unlinks each happen once or not at all, in some order?
+//!
+//! It allows all that the design leaves open. A call that failed, or never returned, may take effect
+//! at any later time, in whole or in part. No call is atomic over more than one byte. A read that
+//! overlaps a write in time may see either side of it.
+//!
+//! It takes the design's strict reading of durability: a write counts from the moment it returns, so
+//! `fsync` changes no verdict.
+
+mod bytes;
+mod contents;
+mod history;
+mod names;
+mod size;
+mod timeline;
+mod verdict;
+
+pub use contents::{Contents, Stamp};
+pub use history::{Call, Event, History, Outcome, Ticket};
+pub use verdict::{Kind, Summary, Violation};
+
+use std::collections::BTreeMap;
+use timeline::Timeline;
+
+/// Judges a history in which every file began empty and every name absent.
+pub fn check(history: &History) -> Result<Summary, Violation> {
+    let mut by_file = BTreeMap::<u64, Vec<&Event>>::new();
+    let mut on_names = Vec::new();
+    for event in history.events() {
+        if !event.is_well_formed() {
+            return Err(Violation::new(Kind::Malformed, event, "this outcome does not fit this call"));
+        }
+        match event.call.file() {
+            Some(file) => by_file.entry(file).or_default().push(event),
+            None => on_names.push(event),
+        }
+    }
+    for events in by_file.into_values() {
+        let timeline = Timeline::new(events);
+        bytes::check(&timeline)?;
+        size::check(&timeline)?;
+    }
+    names::check(on_names)?;
+    Ok(Summary::of(history))
+}

@@ -1,0 +1,180 @@
+//! Hand-made histories: one for each way to break a promise, and one for each thing left open.
+
+use std::ops::Range;
+use stripeline_checker::{Call, Contents, Event, History, Kind, Outcome, Stamp, check};
+
+const FILE: u64 = 7;
+const HOLE: u64 = 0;
+
+fn event(time: Range<u64>, call: Call, outcome: Outcome) -> Event {
+    Event { client: 0, start: time.start, end: time.end, call, outcome }
+}
+
+fn write(time: Range<u64>, bytes: Range<u64>, stamp: u64) -> Event {
+    let call =
+        Call::Write { file: FILE, offset: bytes.start, len: bytes.end - bytes.start, stamp: Stamp(stamp) };
+    event(time, call, Outcome::Done)
+}
+
+fn read_raw(time: Range<u64>, bytes: &[u8]) -> Event {
+    event(time, Call::Read { file: FILE, offset: 0, len: 1000 }, Outcome::Data(Contents::new(0, bytes)))
+}
+
+/// A read of the whole file, which finds each stamp up to each offset.
+fn read(time: Range<u64>, runs: &[(u64, usize)]) -> Event {
+    let mut bytes = Vec::new();
+    for &(stamp, end) in runs {
+        match stamp {
+            HOLE => bytes.resize(end, 0),
+            _ => bytes.extend(Stamp(stamp).bytes(bytes.len() as u64, end - bytes.len())),
+        }
+    }
+    read_raw(time, &bytes)
+}
+
+fn truncate(time: Range<u64>, size: u64) -> Event {
+    event(time, Call::Truncate { file: FILE, size }, Outcome::Done)
+}
+
+fn allocate(time: Range<u64>, size: u64) -> Event {
+    event(time, Call::Allocate { file: FILE, size }, Outcome::Done)
+}
+
+fn stat(time: Range<u64>, size: u64) -> Event {
+    event(time, Call::Stat { file: FILE }, Outcome::Size(size))
+}
+
+fn create(time: Range<u64>, name: &str, outcome: Outcome) -> Event {
+    event(time, Call::Create { name: name.into(), exclusive: true }, outcome)
+}
+
+fn lookup(time: Range<u64>, name: &str, file: Option<u64>) -> Event {
+    event(time, Call::Lookup { name: name.into() }, file.map_or(Outcome::NotFound, Outcome::File))
+}
+
+fn rename(time: Range<u64>, from: &str, to: &str) -> Event {
+    event(time, Call::Rename { from: from.into(), to: to.into() }, Outcome::Done)
+}
+
+fn unlink(time: Range<u64>, name: &str) -> Event {
+    event(time, Call::Unlink { name: name.into() }, Outcome::Done)
+}
+
+fn failed(event: Event) -> Event {
+    Event { outcome: Outcome::Failed("EIO".into()), ..event }
+}
+
+fn verdict(events: impl IntoIterator<Item = Event>) -> Option<Kind> {
+    check(&events.into_iter().collect()).err().map(|violation| violation.kind)
+}
+
+macro_rules! verdicts {
+    ($($name:ident: $expected:expr => [$($event:expr),* $(,)?];)*) => {$(
+        #[test]
+        fn $name() {
+            assert_eq!(verdict([$($event),*]), $expected);
+        }
+    )*};
+}
+
+verdicts! {
+    an_overwritten_byte_is_stale: Some(Kind::Stale) =>
+        [write(1..2, 0..40, 1), write(3..4, 20..21, 2), read(5..6, &[(1, 40)])];
+    a_lost_write_is_caught: Some(Kind::Zeros) =>
+        [write(1..2, 0..40, 1), read(3..4, &[(1, 20), (HOLE, 21), (1, 40)])];
+    a_write_that_spills_onto_its_neighbour_is_caught: Some(Kind::Garbage) =>
+        [write(1..4, 0..21, 1), write(1..4, 21..40, 2), read(5..6, &[(1, 22), (2, 40)])];
+    bytes_from_another_offset_are_garbage: Some(Kind::Garbage) =>
+        [write(1..2, 0..40, 1), read_raw(3..4, &Stamp(1).bytes(8, 40))];
+    a_read_cannot_see_the_future: Some(Kind::Garbage) =>
+        [write(1..2, 0..40, 1), read(3..4, &[(2, 40)]), write(5..6, 0..40, 2)];
+    truncated_bytes_must_not_come_back: Some(Kind::Stale) =>
+        [write(1..2, 0..40, 1), truncate(3..4, 10), truncate(5..6, 40), read(7..8, &[(1, 40)])];
+    a_truncate_must_not_cut_a_later_write: Some(Kind::Zeros) =>
+        [truncate(1..2, 0), write(3..4, 0..20, 1), write(3..4, 20..40, 2), read(7..8, &[(HOLE, 20), (2, 40)])];
+    fallocate_covers_nothing: Some(Kind::Zeros) =>
+        [write(1..2, 0..20, 1), allocate(3..4, 40), read(5..6, &[(HOLE, 40)])];
+
+    overlapping_writes_may_mix: None =>
+        [write(1..4, 0..40, 1), write(2..3, 0..40, 2), read(5..6, &[(1, 3), (2, 4), (1, 20), (2, 40)])];
+    readers_must_agree_once_the_writes_have_returned: Some(Kind::Disagreement) =>
+        [write(1..4, 0..40, 1), write(2..3, 0..40, 2), read(5..6, &[(1, 40)]), read(7..8, &[(1, 39), (2, 40)])];
+    readers_at_the_same_time_must_agree_too: Some(Kind::Disagreement) =>
+        [write(1..4, 0..40, 1), write(2..3, 0..40, 2), read(5..9, &[(1, 40)]), read(6..8, &[(2, 40)])];
+    reads_beside_a_write_may_see_either_in_any_order: None =>
+        [write(1..2, 0..40, 1), write(3..9, 0..40, 2), read(4..5, &[(2, 40)]), read(6..7, &[(1, 40)])];
+    calls_that_touch_in_time_are_concurrent: None =>
+        [write(1..2, 0..40, 1), write(3..4, 0..40, 2), read(4..5, &[(1, 40)])];
+
+    a_failed_write_may_land_in_part_even_after_later_writes: None =>
+        [failed(write(1..2, 0..40, 1)), write(3..4, 0..40, 2), read(5..6, &[(2, 40)]), read(7..8, &[(1, 9), (2, 40)])];
+    a_failed_write_may_land_during_a_slow_read: None =>
+        [write(1..2, 0..40, 1), failed(write(3..4, 0..40, 2)), read(5..9, &[(2, 40)]), read(6..7, &[(1, 40)])];
+    a_failed_write_that_was_seen_must_stay: Some(Kind::Disagreement) =>
+        [write(1..2, 0..40, 1), failed(write(3..4, 0..40, 2)), read(5..6, &[(2, 40)]), read(7..8, &[(1, 40)])];
+    a_failed_write_excuses_no_other_bytes: Some(Kind::Zeros) =>
+        [write(1..2, 0..40, 1), failed(write(3..4, 0..40, 2)), read(5..6, &[(HOLE, 40)])];
+    a_failed_truncate_may_land_at_any_later_time: None =>
+        [failed(truncate(1..2, 10)), write(3..4, 0..40, 1), stat(5..6, 40), stat(7..8, 10), read(9..10, &[(1, 10)])];
+
+    the_size_covers_every_acknowledged_byte: Some(Kind::TooShort) => [write(1..2, 0..40, 1), stat(3..4, 39)];
+    a_read_must_not_end_early: Some(Kind::TooShort) => [write(1..2, 0..40, 1), read(3..4, &[(1, 39)])];
+    fallocate_raises_the_size: Some(Kind::TooShort) => [allocate(1..2, 40), write(3..4, 0..9, 1), stat(5..6, 9)];
+    a_truncate_shrinks_the_size: Some(Kind::TooLong) => [write(1..2, 0..40, 1), truncate(3..4, 9), stat(5..6, 40)];
+    a_read_must_not_pass_the_end: Some(Kind::TooLong) => [write(1..2, 0..40, 1), read(3..4, &[(1, 40), (HOLE, 41)])];
+    a_truncate_is_not_left_half_done: Some(Kind::TooLong) => [truncate(1..2, 40), truncate(3..9, 10), stat(4..5, 20)];
+    an_append_never_shows_as_a_hole: Some(Kind::TooLong) => [write(1..9, 0..40, 1), read(3..4, &[(HOLE, 40)])];
+    an_append_may_show_its_end_first: None => [write(1..9, 0..40, 1), read(3..4, &[(HOLE, 20), (1, 40)])];
+    a_write_that_races_a_truncate_may_survive_in_part: None =>
+        [write(1..4, 0..40, 1), truncate(2..3, 10), stat(5..6, 20), read(7..8, &[(1, 20)])];
+    sizes_must_agree_once_the_race_is_over: Some(Kind::Disagreement) =>
+        [write(1..4, 0..40, 1), truncate(2..3, 10), stat(5..6, 40), stat(7..8, 10)];
+    a_size_that_lost_the_race_must_not_come_back: Some(Kind::TooLong) =>
+        [write(1..4, 0..40, 1), truncate(2..3, 10), stat(5..6, 10), stat(7..8, 40)];
+
+    a_name_must_not_vanish: Some(Kind::Names) => [create(1..2, "a", Outcome::File(1)), lookup(3..4, "a", None)];
+    an_unlinked_name_must_not_return: Some(Kind::Names) =>
+        [create(1..2, "a", Outcome::File(1)), unlink(3..4, "a"), lookup(5..6, "a", Some(1))];
+    only_one_exclusive_create_wins: Some(Kind::Names) =>
+        [create(1..4, "a", Outcome::File(1)), create(2..3, "a", Outcome::File(2))];
+    a_retried_create_must_not_meet_itself: Some(Kind::Names) => [create(1..2, "a", Outcome::Exists)];
+    ids_are_never_reused: Some(Kind::Names) =>
+        [create(1..2, "a", Outcome::File(1)), unlink(3..4, "a"), create(5..6, "b", Outcome::File(1))];
+    a_rename_is_atomic: Some(Kind::Names) =>
+        [create(1..2, "a", Outcome::File(1)), rename(3..9, "a", "b"), lookup(4..5, "a", None), lookup(6..7, "b", None)];
+    a_failed_create_may_land_late: None =>
+        [failed(create(1..2, "a", Outcome::Exists)), lookup(3..4, "a", None), lookup(5..6, "a", Some(9))];
+    a_failed_unlink_lands_at_most_once: Some(Kind::Names) => [
+        create(1..2, "a", Outcome::File(1)),
+        failed(unlink(3..4, "a")),
+        create(5..6, "a", Outcome::File(2)),
+        lookup(7..8, "a", None),
+    ];
+
+    an_outcome_of_the_wrong_kind_is_refused: Some(Kind::Malformed) =>
+        [event(1..2, Call::Stat { file: FILE }, Outcome::Done)];
+}
+
+#[test]
+fn a_violation_names_the_byte_its_origin_and_what_was_expected() {
+    let history =
+        [write(1..2, 0..40, 1), write(3..4, 20..30, 2), read(5..6, &[(1, 40)])].into_iter().collect();
+    let text = check(&history).unwrap_err().to_string();
+    for part in
+        ["stale read", "byte at 20", "write 0..40 of file 7, stamp 0x1", "write 20..30 of file 7, stamp 0x2"]
+    {
+        assert!(text.contains(part), "{part:?} is missing from:\n{text}");
+    }
+}
+
+#[test]
+fn recording_keeps_order_while_the_clock_stands_still() {
+    let mut history = History::default();
+    for Event { call, outcome, .. } in [write(0..0, 0..40, 1), stat(0..0, 0)] {
+        let ticket = history.begin(0, 5, call);
+        history.finish(ticket, 5, outcome);
+    }
+    assert_eq!(check(&history).unwrap_err().kind, Kind::TooShort);
+    history.widen(1);
+    assert!(check(&history).is_ok());
+}
