@@ -1,0 +1,87 @@
+//! Chunks spread evenly over groups and seats, and impossible codes and layouts are refused.
+
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use stripeline_layout::{Code, DEFAULT_UNIT, Error, GroupId, Layout, MAX_CHUNK, MAX_FILE_SIZE, Piece};
+
+fn layout(groups: u32, seed: u64) -> Layout {
+    let code = Code::new(8, 2).expect("a usable code");
+    let chunk = Layout::chunk_for(code, DEFAULT_UNIT);
+    Layout { code, unit: DEFAULT_UNIT, chunk, groups: (0..groups).map(GroupId).collect(), seed }
+}
+
+fn nth_chunk(layout: &Layout, index: u64) -> Piece {
+    layout.piece_at(index * u64::from(layout.chunk))
+}
+
+proptest! {
+    #[test]
+    fn pieces_tile_a_range(start in prop_oneof![0..1_u64 << 40, Just(MAX_FILE_SIZE - (1 << 26))], len in 0..1_u64 << 26) {
+        let layout = layout(7, start);
+        let mut next = start;
+        for piece in layout.pieces(start..start + len) {
+            prop_assert!(!piece.range.is_empty() && piece.range.end <= layout.chunk);
+            prop_assert_eq!(piece.in_file().start, next);
+            prop_assert_eq!(piece.group, layout.piece_at(piece.in_file().end - 1).group);
+            next = piece.in_file().end;
+        }
+        prop_assert_eq!(next, start + len);
+    }
+
+    #[test]
+    fn in_n_runs_each_group_has_each_rotation_once(groups in 1..1100_u64, seed: u64, run in 0..1_u64 << 20) {
+        let layout = layout(groups as u32, seed);
+        let pieces = (run * groups..(run + 10) * groups).map(|index| nth_chunk(&layout, index));
+        let distinct: BTreeSet<_> = pieces.map(|piece| (piece.group, piece.chunk.rotation)).collect();
+        prop_assert_eq!(distinct.len() as u64, 10 * groups);
+    }
+}
+
+/// Slabs of exactly two runs are the worst case: round robin would put all 512 ranks on one group.
+#[test]
+fn equal_slabs_do_not_move_over_the_groups_in_lockstep() {
+    for seed in 0..20 {
+        let layout = layout(64, seed);
+        for step in 0..128 {
+            let mut ranks_on = [0; 64];
+            for rank in 0..512 {
+                ranks_on[nth_chunk(&layout, rank * 128 + step).group.0 as usize] += 1;
+            }
+            assert!(ranks_on.iter().all(|&ranks| ranks <= 4 * 8), "seed {seed}, step {step}: {ranks_on:?}");
+        }
+    }
+}
+
+#[test]
+fn the_default_code_leaves_a_domain_spare() {
+    let chosen = [3, 4, 5, 6, 7, 10, 11, 1000].map(|domains| Code::default_for(domains).unwrap().to_string());
+    assert_eq!(chosen, ["1+2", "1+2", "2+2", "2+2", "4+2", "4+2", "8+2", "8+2"]);
+    assert_eq!(Code::default_for(2), Err(Error::TooFewDomains(2)));
+}
+
+#[test]
+fn impossible_codes_are_refused_however_they_arrive() {
+    for text in ["", "8", "8+", "8+2+1", "0+2", "1+1", "1+3", "2+4", "8+0", "31+2", "2+18446744073709551615"]
+    {
+        assert!(text.parse::<Code>().is_err(), "{text}");
+    }
+    assert_eq!(postcard::from_bytes(&[8, 2]), Ok(Code::new(8, 2).unwrap()));
+    assert!(postcard::from_bytes::<Code>(&[0, 2]).is_err());
+}
+
+#[test]
+fn impossible_layouts_are_refused() {
+    let sound = layout(3, 0);
+    assert_eq!(sound.check(), Ok(()));
+    for unit in [0, MAX_CHUNK / 8 + 1, u32::MAX] {
+        let layout = Layout { unit, chunk: Layout::chunk_for(sound.code, unit), ..sound.clone() };
+        assert!(matches!(layout.check(), Err(Error::Unit { .. })));
+    }
+    for chunk in [0, 4096, sound.chunk + 1, 2 * MAX_CHUNK] {
+        assert!(matches!(Layout { chunk, ..sound.clone() }.check(), Err(Error::Chunk { .. })));
+    }
+    for groups in [vec![], vec![GroupId(1), GroupId(1)]] {
+        assert_eq!(Layout { groups, ..sound.clone() }.check(), Err(Error::Groups));
+    }
+}
