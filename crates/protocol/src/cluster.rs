@@ -4,6 +4,7 @@ use layout::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::Standing;
+use crate::status::Status;
 use crate::{At, Boot, FileId, Group, Seats, ServerId};
 
 crate::calls! {
@@ -13,6 +14,8 @@ crate::calls! {
         Heartbeat => Option<Orders>,
         NewEpoch => Option<Group>,
         FetchGroups => Vec<Group>,
+        GetStatus => Status,
+        Retire => Result<(), Objection>,
     }
 }
 
@@ -45,7 +48,10 @@ pub struct Space {
     pub total: u64,
 }
 
-/// Sent every second. The reply is `None` if this is not the run that registered last: it must register again.
+/// A server's report. The service holds the reply for up to a second, unless it has news or wants a fresh
+/// report, so the next heartbeat should follow the reply at once.
+///
+/// The reply is `None` if this is not the run that registered last: it must register again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// Who it is.
@@ -126,7 +132,7 @@ pub struct Orders {
     pub graves: Vec<Grave>,
     /// Its cursor once it has those.
     pub cursor: GraveCursor,
-    /// Whether more graves follow.
+    /// Whether more graves follow. Until none do, the cursor does not vouch for every earlier tombstone.
     pub more: bool,
 }
 
@@ -158,3 +164,72 @@ pub struct NewEpoch {
 /// Asks for groups as they are now. Unknown ids are left out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchGroups(pub Vec<GroupId>);
+
+/// Asks how the cluster is doing. The answer rests on reports that servers made after the request arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+
+/// Takes a server out of service, or puts it back. The reply comes at once; [`GetStatus`] shows progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retire {
+    /// Which server.
+    pub server: ServerId,
+    /// In what way.
+    pub how: Retirement,
+}
+
+/// What is to become of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retirement {
+    /// It is up: move everything off it, and give it no more.
+    Drain,
+    /// It is down: rebuild what it held without waiting for it, and then forget it.
+    Remove,
+    /// Use it again.
+    Cancel,
+}
+
+/// Why a server cannot be retired.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Objection {
+    /// No such server has registered.
+    #[error("there is no such server; `stripeline status` lists them")]
+    Unknown,
+    /// Only a server that is up can be drained.
+    #[error("it is down; start it, or give up on it with `stripeline server remove`")]
+    Down,
+    /// Only a server that is down can be removed.
+    #[error("it is running; empty it with `stripeline server drain`, stop it, and then remove it")]
+    Running,
+    /// Too few of a group's other members are left to rebuild from.
+    #[error(
+        "that would lose data: only {sound} other members of group {group} are up and complete, and rebuilding \
+         needs {needed}; bring back the servers that are down"
+    )]
+    WouldLoseData {
+        /// The group.
+        group: GroupId,
+        /// How many could be rebuilt from.
+        sound: usize,
+        /// How many it takes.
+        needed: usize,
+    },
+    /// No other server can take one of its seats.
+    #[error(
+        "no other server can take its seat in group {group}, which needs {width} failure domains; add a server first"
+    )]
+    NoSpare {
+        /// The group.
+        group: GroupId,
+        /// How many seats it has.
+        width: usize,
+    },
+    /// The other servers' disks are too full.
+    #[error("it holds {needed} bytes, and the other servers have room for {room}; add a server or delete files")]
+    NoRoom {
+        /// The bytes that would move.
+        needed: u64,
+        /// The bytes that are free elsewhere.
+        room: u64,
+    },
+}

@@ -25,7 +25,7 @@ pub struct Group {
 pub struct Member {
     /// Who it is.
     pub server: ServerId,
-    /// Where it listens.
+    /// Where it listens. Empty once another server has taken that address.
     pub address: String,
     /// The run that last registered. No other run of that server may act in this seat.
     pub boot: Boot,

@@ -9,6 +9,7 @@ pub mod namespace;
 pub mod quorum;
 pub mod resolve;
 pub mod size;
+pub mod status;
 pub mod store;
 pub mod wire;
 

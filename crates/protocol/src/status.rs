@@ -1,0 +1,191 @@
+//! The cluster as an administrator sees it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use layout::Code;
+use serde::{Deserialize, Serialize};
+
+use crate::ServerId;
+use crate::cluster::{Space, Traffic};
+
+/// How the cluster is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The verdict.
+    pub health: Health,
+    /// What is wrong or slow, worst first, as sentences that name the server.
+    pub findings: Vec<String>,
+    /// The erasure code, once the cluster is formatted.
+    pub code: Option<Code>,
+    /// How many groups there are.
+    pub groups: usize,
+    /// Those that can be read and written, but await healing.
+    pub degraded_groups: usize,
+    /// Those with too few members up to be written.
+    pub unavailable_groups: usize,
+    /// Healing, rebuilding and rebalancing.
+    pub rebuild: Rebuild,
+    /// Every storage server, by address.
+    pub servers: Vec<ServerStatus>,
+    /// The clients that moved data in the last few seconds, busiest first.
+    pub clients: Vec<ClientStatus>,
+    /// The servers' bandwidth in all, once a second, oldest first.
+    pub history: Vec<Bandwidth>,
+    /// The address of the metadata service's leader.
+    pub leader: String,
+    /// The addresses of its voters.
+    pub voters: Vec<String>,
+    /// The requests that this leader has served, by kind.
+    pub requests: BTreeMap<String, u64>,
+}
+
+/// The verdict on a cluster or a group, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Every server that has a seat is caught up, and nothing awaits healing or moving.
+    Ok,
+    /// Everything can be read and written.
+    Degraded,
+    /// Some calls must wait.
+    Unavailable,
+}
+
+/// Progress since the cluster was last whole, or since the leader changed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Rebuild {
+    /// Seats whose new member is still being filled.
+    pub seats_filling: usize,
+    /// Seats that are yet to be moved.
+    pub seats_waiting: usize,
+    /// Bytes healed so far.
+    pub done_bytes: u64,
+    /// Bytes that members know they lack.
+    pub remaining_bytes: u64,
+    /// Bytes healed in a second, lately.
+    pub bytes_per_second: u64,
+}
+
+/// One storage server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// Who it is.
+    pub id: ServerId,
+    /// Where it listens.
+    pub address: String,
+    /// Its failure domain, if it shares one.
+    pub domain: Option<String>,
+    /// What it is doing.
+    pub state: ServerState,
+    /// The groups in which it has a seat.
+    pub seats: usize,
+    /// The groups that it has left, and is still a source for.
+    pub former_seats: usize,
+    /// Whether it votes in the metadata service.
+    pub votes: bool,
+    /// Its disk, when it last reported.
+    pub space: Space,
+    /// Whether its disk is nearly full.
+    pub full: bool,
+    /// Whether it is far behind its peers, by latency or by throughput.
+    pub slow: bool,
+    /// Whether it still has space to give back.
+    pub freeing: bool,
+    /// The bytes of fragments that it lacks.
+    pub wanted_bytes: u64,
+    /// What it has done in the last few seconds.
+    pub rates: Rates,
+    /// What it has done since it started.
+    pub traffic: Traffic,
+}
+
+/// What a storage server is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ServerState {
+    /// It has all that it should.
+    Up,
+    /// It is catching up with its groups.
+    Joining,
+    /// It lacks fragments, which are being healed.
+    Healing,
+    /// It does not answer, and still has seats.
+    Down,
+    /// It does not answer, and other servers have its seats.
+    Replaced,
+    /// Its data is being moved off.
+    Draining,
+    /// Nothing depends on it any more, and it can be switched off.
+    Drained,
+}
+
+/// Traffic for each second, and mean latencies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rates {
+    /// Bytes stored for clients.
+    pub write_bytes: u64,
+    /// Bytes read for clients.
+    pub read_bytes: u64,
+    /// Bytes healed.
+    pub heal_bytes: u64,
+    /// Fragments stored for clients.
+    pub writes: u64,
+    /// Reads served to clients.
+    pub reads: u64,
+    /// The mean time of a write.
+    pub write_micros: u64,
+    /// The mean time of a read.
+    pub read_micros: u64,
+}
+
+/// One client machine, summed over the servers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClientStatus {
+    /// Its address, without a port.
+    pub address: String,
+    /// What it has done in the last few seconds.
+    pub rates: Rates,
+}
+
+/// Bytes of fragments in one second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bandwidth {
+    /// Stored for clients.
+    pub write_bytes: u64,
+    /// Read for clients.
+    pub read_bytes: u64,
+    /// Healed.
+    pub heal_bytes: u64,
+}
+
+impl Status {
+    /// The servers' disks in all, but for those that nothing is kept on any more.
+    pub fn space(&self) -> Space {
+        let present = self.servers.iter().filter(|server| server.state != ServerState::Replaced);
+        present.fold(Space::default(), |sum, server| Space {
+            used: sum.used.saturating_add(server.space.used),
+            free: sum.free.saturating_add(server.space.free),
+            total: sum.total.saturating_add(server.space.total),
+        })
+    }
+}
+
+impl Space {
+    /// How much of the disk cannot be used for more, whoever has taken it.
+    pub fn percent_full(&self) -> u64 {
+        (u128::from(self.total.saturating_sub(self.free)) * 100 / u128::from(self.total.max(1))) as u64
+    }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl fmt::Display for ServerState {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.pad(&format!("{self:?}").to_lowercase())
+    }
+}
