@@ -1,0 +1,189 @@
+//! One machine's disk: directories of files, a capacity, and what a power loss does to names.
+//!
+//! Changes to a directory's names reach the disk in order, but only its own sync says how many have:
+//! syncing a file does not make its name durable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Weak;
+
+use libc::{EIO, ENOSPC};
+
+use crate::Dice;
+use crate::disk::Lock;
+use crate::file::File;
+
+const DEFAULT_CAPACITY: u64 = 1 << 40;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Inode(u64);
+
+type Names = BTreeMap<String, Inode>;
+
+/// The contents of a disk.
+#[derive(Clone, Default)]
+pub struct Image {
+    directories: BTreeMap<PathBuf, Directory>,
+    files: BTreeMap<Inode, File>,
+    last: Inode,
+}
+
+#[derive(Clone, Default)]
+struct Directory {
+    names: Names,
+    /// What the names have been since the last sync.
+    former: Vec<Names>,
+}
+
+impl Image {
+    fn lose_power(&mut self, dice: &Dice) {
+        for Directory { names, former } in self.directories.values_mut() {
+            former.push(names.clone());
+            *names = dice.pick(&std::mem::take(former));
+        }
+        self.forget_nameless(&BTreeMap::new());
+        self.files.values_mut().for_each(|file| file.tear(dice));
+    }
+
+    fn forget_nameless(&mut self, open: &BTreeMap<Inode, u32>) {
+        let all_names = self.directories.values().flat_map(|it| it.former.iter().chain([&it.names]));
+        let named: BTreeSet<_> = all_names.flat_map(Names::values).collect();
+        self.files.retain(|inode, _| named.contains(inode) || open.contains_key(inode));
+    }
+
+    fn paths(&self) -> impl Iterator<Item = (String, Inode)> {
+        self.directories.iter().flat_map(|(path, directory)| {
+            directory.names.iter().map(|(name, &inode)| (path.join(name).display().to_string(), inode))
+        })
+    }
+}
+
+pub(crate) struct Drive {
+    dice: Dice,
+    image: Image,
+    /// How many handles each open file has.
+    open: BTreeMap<Inode, u32>,
+    /// Who has each open directory.
+    pub(crate) locks: BTreeMap<PathBuf, Weak<Lock>>,
+    pub(crate) capacity: u64,
+    /// The share of writes and syncs that fail.
+    pub(crate) failing: f64,
+}
+
+impl Drive {
+    pub(crate) fn new(dice: Dice) -> Self {
+        let (open, locks) = Default::default();
+        Self { dice, image: Image::default(), open, locks, capacity: DEFAULT_CAPACITY, failing: 0.0 }
+    }
+
+    pub(crate) fn list(&mut self, directory: &Path) -> Vec<String> {
+        self.directory(directory).names.keys().cloned().collect()
+    }
+
+    pub(crate) fn open(&mut self, directory: &Path, name: &str) -> Inode {
+        let inode = self.directory(directory).names.get(name).copied().unwrap_or_else(|| {
+            self.image.last.0 += 1;
+            let inode = self.image.last;
+            self.change_names(directory).insert(name.to_owned(), inode);
+            inode
+        });
+        self.file(inode);
+        *self.open.entry(inode).or_default() += 1;
+        inode
+    }
+
+    pub(crate) fn close(&mut self, inode: Inode) {
+        if let Some(handles @ 2..) = self.open.remove(&inode) {
+            self.open.insert(inode, handles - 1);
+        }
+    }
+
+    /// With no new name, removes the file.
+    pub(crate) fn rename(&mut self, directory: &Path, from: &str, to: Option<&str>) -> io::Result<()> {
+        let names = self.change_names(directory);
+        let inode = names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        names.extend(to.map(|name| (name.to_owned(), inode)));
+        Ok(())
+    }
+
+    pub(crate) fn sync_names(&mut self, directory: &Path) -> io::Result<()> {
+        self.survive()?;
+        self.directory(directory).former.clear();
+        self.image.forget_nameless(&self.open);
+        Ok(())
+    }
+
+    pub(crate) fn file(&mut self, inode: Inode) -> &mut File {
+        self.image.files.entry(inode).or_default()
+    }
+
+    /// A write that fails may have been made in part.
+    pub(crate) fn write(&mut self, inode: Inode, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let growth = self.file(inode).growth(offset..offset + bytes.len() as u64);
+        if growth > 0 && self.capacity != DEFAULT_CAPACITY && self.used() + growth > self.capacity {
+            return Err(io::Error::from_raw_os_error(ENOSPC));
+        }
+        let outcome = self.survive();
+        let written = if outcome.is_ok() { bytes.len() } else { self.dice.range(0..=bytes.len()) };
+        self.file(inode).write(offset, &bytes[..written]);
+        outcome
+    }
+
+    /// A sync that fails loses what it likes, and a second one would not say so.
+    pub(crate) fn sync(&mut self, inode: Inode) -> io::Result<()> {
+        let (outcome, dice) = (self.survive(), self.dice.clone());
+        match outcome {
+            Ok(()) => self.file(inode).sync(),
+            Err(_) => self.file(inode).tear(&dice),
+        }
+        outcome
+    }
+
+    pub(crate) fn used(&self) -> u64 {
+        let named = self.image.directories.values().flat_map(|directory| directory.names.values());
+        let kept: BTreeSet<_> = named.chain(self.open.keys()).collect();
+        kept.into_iter().filter_map(|inode| self.image.files.get(inode)).map(File::allocated).sum()
+    }
+
+    pub(crate) fn files(&self) -> Vec<(String, u64)> {
+        self.image.paths().map(|(path, inode)| (path, self.image.files[&inode].allocated())).collect()
+    }
+
+    pub(crate) fn rot(&mut self, eligible: impl Fn(&str) -> bool) -> Option<(String, u64)> {
+        let holds_data = |inode: &Inode| self.image.files[inode].allocated() > 0;
+        let files: Vec<_> =
+            self.image.paths().filter(|(path, inode)| eligible(path) && holds_data(inode)).collect();
+        let (path, inode) = (!files.is_empty()).then(|| self.dice.pick(&files))?;
+        Some((path, self.image.files.get_mut(&inode)?.rot(&self.dice)?))
+    }
+
+    pub(crate) fn lose_power(&mut self) {
+        self.image.lose_power(&self.dice);
+    }
+
+    pub(crate) fn snapshot(&self) -> Image {
+        let mut image = self.image.clone();
+        image.lose_power(&self.dice);
+        image
+    }
+
+    pub(crate) fn restore(&mut self, image: Image) {
+        // Inodes are never used twice, for the dead process may not yet have closed its files.
+        self.image = Image { last: self.image.last.max(image.last), ..image };
+    }
+
+    fn survive(&self) -> io::Result<()> {
+        if self.dice.chance(self.failing) { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
+    }
+
+    fn directory(&mut self, path: &Path) -> &mut Directory {
+        self.image.directories.entry(path.to_owned()).or_default()
+    }
+
+    fn change_names(&mut self, path: &Path) -> &mut Names {
+        let directory = self.directory(path);
+        directory.former.push(directory.names.clone());
+        &mut directory.names
+    }
+}

@@ -1,0 +1,189 @@
+//! The network: who listens where, which paths are cut, and how long bytes take.
+//!
+//! It behaves as TCP does for a program. A lost packet is a long delay, a cut path is silence, a closed
+//! port refuses, and a machine without power says nothing until it is back to reset the connection.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use host::{Listener, Stream};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use crate::pipe::Wire;
+use crate::process::Process;
+use crate::{Dice, Latency};
+
+const BACKLOG: usize = 4096;
+
+/// A machine's place on the network.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Station(pub(crate) usize);
+
+pub(crate) struct Network {
+    pub(crate) dice: Dice,
+    state: Mutex<State>,
+}
+
+struct State {
+    latency: Latency,
+    names: BTreeMap<String, Station>,
+    links: Vec<Link>,
+    ports: BTreeMap<String, (Arc<Process>, mpsc::Sender<Stream>)>,
+    /// How many times over each path is cut.
+    cuts: BTreeMap<(Station, Station), u32>,
+    /// Those who wait for a path to be mended.
+    held: Vec<Waker>,
+    wires: Vec<Weak<Wire>>,
+}
+
+struct Link {
+    powered: bool,
+    latency: Option<Latency>,
+}
+
+impl Network {
+    pub(crate) fn new(dice: Dice) -> Self {
+        Self { dice, state: Mutex::new(State::new()) }
+    }
+
+    pub(crate) fn attach(&self, name: &str) -> Station {
+        let mut state = self.state.lock();
+        let station = Station(state.links.len());
+        state.links.push(Link { powered: true, latency: None });
+        state.names.insert(name.to_owned(), station);
+        station
+    }
+
+    pub(crate) fn set_latency(&self, latency: Latency) {
+        self.state.lock().latency = latency;
+    }
+
+    pub(crate) fn set_link_latency(&self, station: Station, latency: Option<Latency>) {
+        self.state.lock().links[station.0].latency = latency;
+    }
+
+    pub(crate) fn set_powered(&self, station: Station, powered: bool) {
+        self.state.lock().links[station.0].powered = powered;
+    }
+
+    pub(crate) fn is_powered(&self, station: Station) -> bool {
+        self.state.lock().links[station.0].powered
+    }
+
+    pub(crate) fn cut(&self, from: Station, to: Station) {
+        *self.state.lock().cuts.entry((from, to)).or_default() += 1;
+    }
+
+    pub(crate) fn mend(&self, from: Station, to: Station) {
+        let mut state = self.state.lock();
+        if let Some(times @ 2..) = state.cuts.remove(&(from, to)) {
+            state.cuts.insert((from, to), times - 1);
+        }
+        state.held.drain(..).for_each(Waker::wake);
+    }
+
+    pub(crate) fn poll_path(&self, context: &mut Context<'_>, from: Station, to: Station) -> Poll<()> {
+        let mut state = self.state.lock();
+        if !state.cuts.contains_key(&(from, to)) {
+            return Poll::Ready(());
+        }
+        state.held.push(context.waker().clone());
+        Poll::Pending
+    }
+
+    pub(crate) fn delay(&self, from: Station, to: Station) -> Duration {
+        let state = self.state.lock();
+        state.links[from.0].latency.or(state.links[to.0].latency).unwrap_or(state.latency).draw(&self.dice)
+    }
+
+    pub(crate) fn reset_connections(&self, station: Station, share: f64) {
+        let wires: Vec<_> = self.state.lock().wires.iter().filter_map(Weak::upgrade).collect();
+        wires
+            .iter()
+            .filter(|wire| wire.touches(station) && self.dice.chance(share))
+            .for_each(|wire| wire.reset());
+    }
+
+    pub(crate) fn listen(&self, process: Arc<Process>, address: &str) -> io::Result<Box<dyn Listener>> {
+        let mut state = self.state.lock();
+        if !process.is_alive() || state.port(address).is_some() {
+            return Err(io::ErrorKind::AddrInUse.into());
+        }
+        let (arrivals, backlog) = mpsc::channel(BACKLOG);
+        let former = state.ports.insert(address.to_owned(), (process, arrivals));
+        drop((state, former));
+        Ok(Box::new(Port(backlog)))
+    }
+
+    pub(crate) async fn connect(
+        self: Arc<Self>,
+        caller: Arc<Process>,
+        address: String,
+    ) -> io::Result<Stream> {
+        let name = address.split_once(':').map_or(&*address, |(name, _)| name);
+        let to = *self.state.lock().names.get(name).ok_or(io::ErrorKind::HostUnreachable)?;
+        let from = caller.node.station();
+        for (from, to) in [(from, to), (to, from)] {
+            sleep(self.delay(from, to)).await;
+            poll_fn(|context| self.poll_path(context, from, to)).await;
+        }
+        if !self.is_powered(to) {
+            std::future::pending::<()>().await;
+        }
+        let (server, arrivals) = self.state.lock().port(&address).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let (wire, [near, far]) = Wire::lay([caller, server]);
+        self.state.lock().remember(wire);
+        arrivals.try_send(far).map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        Ok(near)
+    }
+
+    pub(crate) fn dismantle(&self) {
+        let mut state = self.state.lock();
+        let remains = (std::mem::take(&mut state.ports), std::mem::take(&mut state.held));
+        drop((state, remains));
+    }
+}
+
+impl State {
+    fn new() -> Self {
+        Self {
+            latency: Latency::QUICK,
+            names: BTreeMap::new(),
+            links: Vec::new(),
+            ports: BTreeMap::new(),
+            cuts: BTreeMap::new(),
+            held: Vec::new(),
+            wires: Vec::new(),
+        }
+    }
+
+    fn port(&self, address: &str) -> Option<(Arc<Process>, mpsc::Sender<Stream>)> {
+        self.ports
+            .get(address)
+            .filter(|(process, arrivals)| process.is_alive() && !arrivals.is_closed())
+            .cloned()
+    }
+
+    fn remember(&mut self, wire: Weak<Wire>) {
+        if self.wires.len() == self.wires.capacity() {
+            self.wires.retain(|wire| wire.strong_count() > 0);
+        }
+        self.wires.push(wire);
+    }
+}
+
+struct Port(mpsc::Receiver<Stream>);
+
+impl Listener for Port {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>> {
+        self.0.recv().map(|stream| stream.ok_or(io::ErrorKind::NotConnected.into())).boxed()
+    }
+}

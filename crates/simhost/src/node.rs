@@ -1,0 +1,225 @@
+//! One machine, and everything that can be done to it. It runs one process at a time.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use host::Host;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::drive::Drive;
+use crate::network::{Network, Station};
+use crate::process::Process;
+use crate::world::Referee;
+use crate::{Dice, Image, Latency};
+
+/// What every true clock reads when a run begins, in seconds since 1970.
+const CREATION: u64 = 1_800_000_000;
+
+/// A simulated machine. Clones are the same machine.
+#[derive(Clone)]
+pub struct Node(Arc<Hardware>);
+
+/// How a process is stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// See [`Node::kill`].
+    Kill,
+    /// See [`Node::power_off`].
+    PowerOff,
+}
+
+struct Hardware {
+    name: Arc<str>,
+    station: Station,
+    dice: Dice,
+    network: Arc<Network>,
+    referee: Arc<Referee>,
+    drive: Mutex<Drive>,
+    state: Mutex<State>,
+}
+
+struct State {
+    process: Option<Arc<Process>>,
+    clock_error_ms: i64,
+    disk_latency: Latency,
+    /// How many more changes the disk takes before the process is stopped.
+    fuse: Option<(u32, Stop)>,
+}
+
+impl Node {
+    pub(crate) fn new(name: &str, dice: Dice, network: Arc<Network>, referee: Arc<Referee>) -> Self {
+        let state =
+            Mutex::new(State { process: None, clock_error_ms: 0, disk_latency: Latency::QUICK, fuse: None });
+        let (station, drive) = (network.attach(name), Mutex::new(Drive::new(dice.fork())));
+        Self(Arc::new(Hardware { name: name.into(), station, dice, network, referee, drive, state }))
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &Arc<str> {
+        &self.0.name
+    }
+
+    /// Starts a new process, killing any other, and turns the power on.
+    pub fn boot(&self) -> Host {
+        self.kill();
+        self.0.network.set_powered(self.0.station, true);
+        let process = Process::new(self.clone());
+        self.0.state.lock().process = Some(process.clone());
+        Host::new(process)
+    }
+
+    /// Whether it has a process, paused or not.
+    pub fn is_running(&self) -> bool {
+        self.0.state.lock().process.is_some()
+    }
+
+    /// Like `kill -9`: connections close, and the disk keeps all that was written, synced or not.
+    pub fn kill(&self) {
+        let mut state = self.0.state.lock();
+        state.fuse = None;
+        let process = state.process.take();
+        drop(state);
+        process.inspect(|process| process.kill());
+    }
+
+    /// Connections fall silent. What was not synced is kept, lost or torn.
+    pub fn power_off(&self) {
+        self.0.network.set_powered(self.0.station, false);
+        self.kill();
+        self.drive().lose_power();
+    }
+
+    /// Stops the process now.
+    pub fn stop(&self, how: Stop) {
+        match how {
+            Stop::Kill => self.kill(),
+            Stop::PowerOff => self.power_off(),
+        }
+    }
+
+    /// Lets the process make this many more changes to its disk, syncs included, and stops it at the next.
+    /// Nothing else can stop it in the middle of a blocking job.
+    pub fn stop_after_disk_changes(&self, changes: u32, how: Stop) {
+        self.0.state.lock().fuse = Some((changes, how));
+    }
+
+    /// Like `SIGSTOP`.
+    pub fn pause(&self) {
+        self.process().inspect(|process| process.pause());
+    }
+
+    /// Like `SIGCONT`.
+    pub fn resume(&self) {
+        self.process().inspect(|process| process.resume());
+    }
+
+    /// Resets each of its connections with this probability. What was on the way is lost.
+    pub fn reset_connections(&self, share: f64) {
+        self.0.network.reset_connections(self.0.station, share);
+    }
+
+    /// Gives all that it sends and receives a latency of its own, or the network's again.
+    pub fn set_link_latency(&self, latency: Option<Latency>) {
+        self.0.network.set_link_latency(self.0.station, latency);
+    }
+
+    /// Puts its wall clock ahead of the truth, or behind.
+    pub fn set_clock_error(&self, millis: i64) {
+        self.0.state.lock().clock_error_ms = millis;
+    }
+
+    /// Sets how long its blocking jobs take.
+    pub fn set_disk_latency(&self, latency: Latency) {
+        self.0.state.lock().disk_latency = latency;
+    }
+
+    /// Sets the size of its disk.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.drive().capacity = bytes;
+    }
+
+    /// Makes this share of its disk's writes and syncs fail.
+    pub fn fail_writes(&self, share: f64) {
+        self.drive().failing = share;
+    }
+
+    /// The space taken on its disk.
+    pub fn used(&self) -> u64 {
+        self.drive().used()
+    }
+
+    /// The path of every file on its disk, and the space that it takes.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        self.drive().files()
+    }
+
+    /// Flips one bit in a file whose path is `eligible`, if any holds data. Says where.
+    pub fn rot(&self, eligible: impl Fn(&str) -> bool) -> Option<(String, u64)> {
+        self.drive().rot(eligible)
+    }
+
+    /// A copy of its disk, as a power loss now might leave it.
+    pub fn snapshot(&self) -> Image {
+        self.drive().snapshot()
+    }
+
+    /// Kills the process, and swaps the disk for a copy.
+    pub fn restore(&self, image: Image) {
+        self.kill();
+        self.drive().restore(image);
+    }
+
+    /// Kills the process, and empties the disk.
+    pub fn wipe(&self) {
+        self.restore(Image::default());
+    }
+
+    pub(crate) fn station(&self) -> Station {
+        self.0.station
+    }
+
+    pub(crate) fn dice(&self) -> &Dice {
+        &self.0.dice
+    }
+
+    pub(crate) fn network(&self) -> &Arc<Network> {
+        &self.0.network
+    }
+
+    pub(crate) fn referee(&self) -> &Referee {
+        &self.0.referee
+    }
+
+    pub(crate) fn drive(&self) -> MutexGuard<'_, Drive> {
+        self.0.drive.lock()
+    }
+
+    pub(crate) fn disk_delay(&self) -> Duration {
+        self.0.state.lock().disk_latency.draw(&self.0.dice)
+    }
+
+    pub(crate) fn wall_clock(&self) -> SystemTime {
+        let truth = Duration::from_secs(CREATION) + self.0.referee.start.elapsed();
+        let millis = (truth.as_millis() as u64).saturating_add_signed(self.0.state.lock().clock_error_ms);
+        SystemTime::UNIX_EPOCH + Duration::from_millis(millis)
+    }
+
+    /// Called before each change to the disk.
+    pub(crate) fn burn_fuse(&self) {
+        let mut state = self.0.state.lock();
+        match &mut state.fuse {
+            Some((0, how)) => {
+                let how = *how;
+                drop(state);
+                tracing::debug!(?how, "stopped in the middle of a disk job");
+                self.stop(how);
+            }
+            Some((changes, _)) => *changes -= 1,
+            None => {}
+        }
+    }
+
+    fn process(&self) -> Option<Arc<Process>> {
+        self.0.state.lock().process.clone()
+    }
+}

@@ -1,0 +1,102 @@
+//! The simulated machines do the harm that they promise, and no more.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use host::{Access, Host};
+use stripeline_simhost::{Abort, Stop, Tracing, World, run};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+/// What a scenario gives, over many seeds.
+fn outcomes<T: Ord>(scenario: impl AsyncFn(World) -> T) -> BTreeSet<T> {
+    (0..200).map(|seed| run(seed, Tracing::Off, &scenario).outcome.expect("no abort")).collect()
+}
+
+/// Syncs a file of ones, then overwrites it with twos and syncs again.
+fn overwrite(host: &Host) -> std::io::Result<()> {
+    let disk = host.open_disk(Path::new("d"))?;
+    let file = disk.open("f", Access::Cached)?;
+    file.write_at(0, &[1; 1024])?;
+    file.sync()?;
+    disk.sync()?;
+    file.write_at(0, &[2; 1024])?;
+    file.sync()
+}
+
+fn first_and_last(host: &Host) -> std::io::Result<(u8, u8)> {
+    let mut bytes = [0; 1024];
+    host.open_disk(Path::new("d"))?.open("f", Access::Cached)?.read_at(0, &mut bytes)?;
+    Ok((bytes[0], bytes[1023]))
+}
+
+fn left_by_stopping(changes: u32, how: Stop) -> BTreeSet<(u8, u8)> {
+    outcomes(async |world| {
+        let node = world.node("a");
+        let host = node.boot();
+        node.stop_after_disk_changes(changes, how);
+        drop(overwrite(&host));
+        node.stop(how);
+        first_and_last(&node.boot()).expect("a sound disk")
+    })
+}
+
+#[test]
+fn power_loss_keeps_loses_or_tears_what_was_not_synced() {
+    assert_eq!(left_by_stopping(5, Stop::PowerOff), [(1, 1), (1, 2), (2, 1), (2, 2)].into());
+    assert_eq!(left_by_stopping(6, Stop::PowerOff), [(2, 2)].into());
+}
+
+#[test]
+fn power_loss_can_lose_a_synced_file_whose_name_was_not() {
+    assert_eq!(left_by_stopping(3, Stop::PowerOff), [(0, 0), (1, 1)].into());
+}
+
+#[test]
+fn a_kill_loses_nothing_that_was_written() {
+    assert_eq!(left_by_stopping(5, Stop::Kill), [(2, 2)].into());
+}
+
+#[test]
+fn a_cut_holds_bytes_one_way_until_it_is_mended() {
+    outcomes(async |world| {
+        let (a, b) = (world.node("a"), world.node("b"));
+        let mut listener = b.boot().listen("b:1").await.unwrap();
+        let mut near = a.boot().connect("b:1").await.unwrap();
+        let mut far = listener.accept().await.unwrap();
+        world.cut(&a, &b);
+        near.writer.write_u8(1).await.unwrap();
+        far.writer.write_u8(2).await.unwrap();
+        assert_eq!(near.reader.read_u8().await.unwrap(), 2);
+        assert!(timeout(Duration::from_secs(60), far.reader.read_u8()).await.is_err());
+        world.mend(&a, &b);
+        assert_eq!(far.reader.read_u8().await.unwrap(), 1);
+    });
+}
+
+#[test]
+fn a_paused_process_does_nothing_until_it_resumes() {
+    outcomes(async |world| {
+        let node = world.node("a");
+        let mut task = node.boot().spawn(sleep(Duration::from_secs(1)));
+        node.pause();
+        assert!(timeout(Duration::from_secs(60), &mut task).await.is_err());
+        node.resume();
+        task.await;
+    });
+}
+
+#[test]
+fn a_panic_or_a_busy_loop_ends_the_run() {
+    let panics =
+        run(0, Tracing::Off, async |world| world.node("a").boot().spawn(async { panic!("oh") }).await);
+    assert!(matches!(panics.outcome, Err(Abort::Panic(message)) if message.contains("oh")));
+    let spin = async {
+        loop {
+            tokio::task::yield_now().await;
+        }
+    };
+    let spins = run(0, Tracing::Off, async |world| world.node("a").boot().spawn(spin).await);
+    assert!(matches!(spins.outcome, Err(Abort::Spin(_))));
+}
