@@ -1,0 +1,62 @@
+//! What can go wrong. Only damage to stored bytes is ever called corruption, for owners wipe on it.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// Why a vault could not do something.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// Someone else has the directory open.
+    #[error("{} is in use by another process", .0.display())]
+    InUse(PathBuf),
+    /// A later release wrote the directory, which is left untouched.
+    #[error("the data is in format {found}, and this release reads only format {supported}: upgrade it")]
+    NewerFormat {
+        /// The directory's format.
+        found: u32,
+        /// Ours.
+        supported: u32,
+    },
+    /// The index or the log is damaged, or a file is missing.
+    #[error("the stored data is corrupt: {0}")]
+    Corrupt(String),
+    /// An intact row is not of the types that its table was declared with.
+    #[error("a row of table {0} is not of the expected type")]
+    WrongType(u8),
+    /// There is no room.
+    #[error("the disk is full")]
+    Full,
+    /// The blob was freed.
+    #[error("the blob was freed")]
+    Gone,
+    /// The vault was closed.
+    #[error("the vault is closed")]
+    Closed,
+    /// The disk refused a call.
+    #[error("disk error: {0}")]
+    Io(Arc<io::Error>),
+}
+
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.downcast::<Self>() {
+            Ok(ours) => ours,
+            Err(error) if is_full(&error) => Self::Full,
+            Err(error) => Self::Io(Arc::new(error)),
+        }
+    }
+}
+
+impl Error {
+    /// A failed sync is never [`Error::Full`], whatever its cause, lest it be tried again.
+    pub(crate) fn failed_sync(error: io::Error) -> Self {
+        Self::Io(Arc::new(error))
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}

@@ -1,0 +1,85 @@
+//! Making, recognising and erasing a vault.
+//!
+//! While the file `void` exists, the vault's other files mean nothing: that makes creation and wiping
+//! atomic. Without it, a directory that has any of the vault's files must have them all.
+//!
+//! In every release, the file `format` begins with the magic and the version and ends with its checksum.
+
+use std::sync::Arc;
+
+use host::{Access, BLOCK};
+
+use crate::batch::{Identity, checksum};
+use crate::directory::{BALLAST, Directory};
+use crate::error::{Error, Result};
+use crate::index::{self, Index};
+use crate::key::Key;
+use crate::segments::SegmentId;
+
+const FORMAT: &str = "format";
+const VOID: &str = "void";
+const MAGIC: u64 = u64::from_be_bytes(*b"SLVAULT\n");
+const VERSION: u32 = 1;
+
+/// Checks the vault's format, making an empty vault first if there is none.
+pub(crate) fn establish(directory: &Arc<Directory>, fresh: Identity) -> Result<Identity> {
+    let names = directory.list()?;
+    let has = |wanted: &str| names.iter().any(|name| name == wanted);
+    if has(VOID) || !names.iter().any(|name| is_ours(name)) {
+        create(directory, fresh)?;
+        return Ok(fresh);
+    }
+    let missing = |name| Error::Corrupt(format!("the file `{name}` is missing"));
+    let identity = if has(FORMAT) { read(directory)? } else { return Err(missing(FORMAT)) };
+    if has(index::FILE) { Ok(identity) } else { Err(missing(index::FILE)) }
+}
+
+pub(crate) fn wipe(directory: &Directory) -> Result<()> {
+    erase(directory)?;
+    finish(directory)
+}
+
+fn is_ours(name: &str) -> bool {
+    [FORMAT, BALLAST, index::FILE, index::DRAFT].contains(&name) || SegmentId::from_name(name).is_some()
+}
+
+fn erase(directory: &Directory) -> Result<()> {
+    directory.file(VOID, Access::Cached)?;
+    directory.sync()?;
+    directory.list()?.iter().filter(|name| is_ours(name)).try_for_each(|name| directory.remove(name))?;
+    directory.sync()
+}
+
+fn finish(directory: &Directory) -> Result<()> {
+    directory.sync()?;
+    directory.remove(VOID)?;
+    directory.sync()
+}
+
+fn create(directory: &Arc<Directory>, identity: Identity) -> Result<()> {
+    erase(directory)?;
+    Index::create(directory, identity)?;
+    directory.file(&SegmentId::default().name(), Access::Direct)?;
+    let mut bytes = Vec::new();
+    (MAGIC, VERSION, identity.0).encode(&mut bytes);
+    checksum(&bytes).encode(&mut bytes);
+    let file = directory.file(FORMAT, Access::Cached)?;
+    file.write_at(0, &bytes)?;
+    file.sync().map_err(Error::failed_sync)?;
+    finish(directory)
+}
+
+fn read(directory: &Directory) -> Result<Identity> {
+    let damaged = || Error::Corrupt(format!("the file `{FORMAT}` is damaged"));
+    let mut bytes = [0; BLOCK];
+    let length = directory.file(FORMAT, Access::Cached)?.read_at(0, &mut bytes)?;
+    let (mut body, sum) = bytes[..length].split_last_chunk().ok_or_else(damaged)?;
+    if checksum(body) != u32::from_be_bytes(*sum) {
+        return Err(damaged());
+    }
+    match Key::decode(&mut body) {
+        Some((MAGIC, VERSION)) => u64::decode(&mut body).map(Identity).ok_or_else(damaged),
+        Some((MAGIC, found)) if found > VERSION => Err(Error::NewerFormat { found, supported: VERSION }),
+        _ => Err(damaged()),
+    }
+}

@@ -1,0 +1,191 @@
+//! The tables on disk, as of the last checkpoint: one B-tree in redb, and a summary beside it.
+//!
+//! Every commit is durable and saves redb's allocator, so opening never walks the tree. The index is never
+//! shut down cleanly: there is one way to open it, and dropping it touches no file.
+
+use std::sync::Arc;
+
+use host::Access;
+use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::{Boundary, Identity};
+use crate::directory::Directory;
+use crate::error::{Error, Result};
+use crate::overlay::Overlay;
+use crate::pages::Pages;
+use crate::scan::{Cursor, Direction, Slice, Span, View};
+use crate::sweep::Litter;
+
+pub(crate) const FILE: &str = "index";
+/// A smaller copy in the making.
+pub(crate) const DRAFT: &str = "index.new";
+
+type Raw = &'static [u8];
+const ROWS: TableDefinition<Raw, Raw> = TableDefinition::new("rows");
+const SUMMARY: TableDefinition<(), Raw> = TableDefinition::new("summary");
+
+/// What a checkpoint records besides the rows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    /// The rows reflect the log up to here.
+    pub boundary: Boundary,
+    /// What may not have been swept yet.
+    pub litter: Litter,
+    /// The length of all keys and values, and the most that it has been in this file.
+    pub row_bytes: u64,
+    pub peak_row_bytes: u64,
+}
+
+pub(crate) struct Index {
+    database: Database,
+    pages: Pages,
+    directory: Arc<Directory>,
+}
+
+impl Drop for Index {
+    fn drop(&mut self) {
+        self.pages.detach();
+    }
+}
+
+impl Index {
+    pub(crate) fn create(directory: &Arc<Directory>, identity: Identity) -> Result<()> {
+        let index = Self::open_file(directory, FILE, identity, 0)?;
+        index.commit(Summary::default(), |_, _| Ok(())).map(drop)
+    }
+
+    pub(crate) fn open(directory: &Arc<Directory>, identity: Identity, cache_bytes: u64) -> Result<Snapshot> {
+        let file = directory.file(FILE, Access::Cached)?;
+        // Given an empty file, redb would start afresh.
+        if file.length()? < 2 * host::BLOCK as u64 {
+            return Err(Error::Corrupt("the index is cut short".into()));
+        }
+        file.sync().map_err(Error::failed_sync)?;
+        directory.remove(DRAFT)?;
+        Self::open_file(directory, FILE, identity, cache_bytes)?.snapshot()
+    }
+
+    fn open_file(
+        directory: &Arc<Directory>,
+        name: &str,
+        identity: Identity,
+        cache: u64,
+    ) -> Result<Arc<Self>> {
+        let pages = Pages::new(directory.clone(), directory.file(name, Access::Cached)?, identity);
+        Self::over(pages, directory, cache)
+    }
+
+    fn over(pages: Pages, directory: &Arc<Directory>, cache_bytes: u64) -> Result<Arc<Self>> {
+        let database =
+            Database::builder().set_cache_size(cache_bytes as usize).create_with_backend(pages.clone());
+        Ok(Arc::new(Self { database: database.map_err(translate)?, pages, directory: directory.clone() }))
+    }
+
+    fn snapshot(self: &Arc<Self>) -> Result<Snapshot> {
+        let read = || -> Result<_, redb::Error> {
+            let transaction = self.database.begin_read()?;
+            let summary = transaction.open_table(SUMMARY)?;
+            let summary = summary.get(())?.and_then(|bytes| postcard::from_bytes(bytes.value()).ok());
+            Ok((transaction.open_table(ROWS)?, summary))
+        };
+        let (rows, summary) = read().map_err(translate)?;
+        let summary = summary.ok_or_else(|| Error::Corrupt("the index has no summary".into()))?;
+        Ok(Snapshot { rows, summary, index: self.clone() })
+    }
+
+    /// Makes `edit`'s changes durable, with the summary as it leaves it.
+    fn commit(
+        self: &Arc<Self>,
+        mut summary: Summary,
+        edit: impl FnOnce(&mut redb::Table<Raw, Raw>, &mut Summary) -> Result<(), redb::Error>,
+    ) -> Result<Snapshot> {
+        let write = || -> Result<(), redb::Error> {
+            let mut transaction = self.database.begin_write()?;
+            transaction.set_quick_repair(true);
+            edit(&mut transaction.open_table(ROWS)?, &mut summary)?;
+            summary.peak_row_bytes = summary.peak_row_bytes.max(summary.row_bytes);
+            let summary = postcard::to_stdvec(&summary).expect("a summary suits postcard");
+            transaction.open_table(SUMMARY)?.insert((), summary.as_slice())?;
+            Ok(transaction.commit()?)
+        };
+        write().map_err(translate)?;
+        self.snapshot()
+    }
+}
+
+fn translate(error: impl Into<redb::Error>) -> Error {
+    match error.into() {
+        redb::Error::Io(error) => error.into(),
+        redb::Error::Corrupted(problem) => Error::Corrupt(format!("in the index: {problem}")),
+        other => std::io::Error::other(other.to_string()).into(),
+    }
+}
+
+/// The index as one checkpoint left it. Its pages stay as they are while it lives.
+pub(crate) struct Snapshot {
+    rows: ReadOnlyTable<Raw, Raw>,
+    pub summary: Summary,
+    index: Arc<Index>,
+}
+
+impl Snapshot {
+    /// The rows with no overlay.
+    pub(crate) fn view(&self) -> View<'_> {
+        View { overlays: [None, None], index: self }
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Slice<'_>>> {
+        Ok(self.rows.get(key).map_err(|error| self.fail(error))?.map(Slice::Index))
+    }
+
+    pub(crate) fn cursor(&self, span: &Span, direction: Direction) -> Cursor<'_> {
+        match self.rows.range(span.start.as_slice()..span.end.as_slice()) {
+            Ok(mut rows) => {
+                Box::new(std::iter::from_fn(move || direction.step(&mut rows)).fuse().map(|row| {
+                    let (key, value) = row.map_err(|error| self.fail(error))?;
+                    Ok((Slice::Index(key), Slice::Index(value)))
+                }))
+            }
+            Err(error) => Box::new(std::iter::once(Err(self.fail(error)))),
+        }
+    }
+
+    fn fail(&self, error: redb::StorageError) -> Error {
+        self.index.directory.stop(translate(error))
+    }
+
+    /// Adds an overlay to the index, of which this must be the latest snapshot.
+    pub(crate) fn absorb(&self, overlay: &Overlay, boundary: Boundary, litter: Litter) -> Result<Self> {
+        let summary = Summary { boundary, litter, ..self.summary };
+        self.index.commit(summary, |rows, summary| {
+            let length = |key: &[u8], value: &[u8]| (key.len() + value.len()) as u64;
+            for key in &overlay.deleted {
+                summary.row_bytes -= rows.remove(key.as_slice())?.map_or(0, |old| length(key, old.value()));
+            }
+            for (key, value) in &overlay.rows {
+                let old = rows.insert(key.as_slice(), value.as_slice())?;
+                summary.row_bytes += length(key, value);
+                summary.row_bytes -= old.map_or(0, |old| length(key, old.value()));
+            }
+            Ok(())
+        })
+    }
+
+    /// Copies the rows into the file [`DRAFT`]. redb's own compaction would shut out readers.
+    pub(crate) fn copy(&self, identity: Identity, cache_bytes: u64) -> Result<Self> {
+        let draft = Index::open_file(&self.index.directory, DRAFT, identity, cache_bytes)?;
+        draft.commit(Summary { peak_row_bytes: 0, ..self.summary.clone() }, |rows, _| {
+            for row in self.rows.iter()? {
+                let (key, value) = row?;
+                rows.insert(key.value(), value.value())?;
+            }
+            Ok(())
+        })
+    }
+
+    /// The same rows, read past redb's cache. This must be the latest snapshot, and outlive the result.
+    pub(crate) fn uncached(&self) -> Result<Self> {
+        Index::over(self.index.pages.read_only(), &self.index.directory, 0)?.snapshot()
+    }
+}

@@ -1,0 +1,150 @@
+//! Durable ordered tables and blobs, in one directory.
+//!
+//! A change takes effect in memory at once, under [`Vault::lock`], and reaches the disk in three steps,
+//! each made by a background task:
+//!
+//! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting. It is now
+//!    durable, and blobs never move again.
+//! 2. `checkpoint` moves table changes from the `overlay` in memory to the `index` on disk.
+//! 3. `sweep` gives back the parts of the log that hold no live blob and that `recover` no longer needs.
+//!
+//! After a crash the vault holds the changes of a prefix of the guards, which includes every durable one.
+
+mod batch;
+mod checkpoint;
+mod commit;
+mod directory;
+mod error;
+mod format;
+mod index;
+mod key;
+mod options;
+mod overlay;
+mod pages;
+mod recover;
+mod scan;
+mod segments;
+mod signal;
+mod state;
+mod sweep;
+mod tables;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use host::{Host, Task};
+
+pub use batch::{Blob, Lsn};
+pub use error::Error;
+pub use key::Key;
+pub use options::Options;
+pub use state::Usage;
+pub use tables::{Table, Tables};
+
+use directory::Directory;
+use state::Shared;
+
+/// A handle on an open vault. Dropping the last one without [`Vault::close`] is like a crash.
+#[derive(Clone)]
+pub struct Vault {
+    shared: Arc<Shared>,
+    workers: Arc<tokio::sync::Mutex<Option<Workers>>>,
+}
+
+struct Workers {
+    commit: Task,
+    checkpoint: Task,
+    sweep: Task,
+}
+
+impl Vault {
+    /// Opens the vault in `path`, or makes an empty one. All that it then holds is durable.
+    pub async fn open(host: &Host, path: &Path, options: Options) -> Result<Self, Error> {
+        let (machine, path) = (host.clone(), path.to_owned());
+        let shared = Arc::new(host.unblock(move || recover::open(machine, &path, options)).await?);
+        let workers = Workers {
+            commit: host.spawn(commit::run(shared.clone())),
+            checkpoint: host.spawn(checkpoint::run(shared.clone())),
+            sweep: host.spawn(sweep::run(shared.clone())),
+        };
+        Ok(Self { shared, workers: Arc::new(Some(workers).into()) })
+    }
+
+    /// Erases the vault in `path`, which must not be open. A crash leaves all of it or none.
+    pub async fn wipe(host: &Host, path: &Path) -> Result<(), Error> {
+        let (machine, path) = (host.clone(), path.to_owned());
+        host.unblock(move || format::wipe(&*Directory::open(&machine, &path)?)).await
+    }
+
+    /// Locks the tables. All changes made under one guard are atomic across a crash.
+    pub fn lock(&self) -> Tables<'_> {
+        Tables::new(&self.shared)
+    }
+
+    /// Waits until every change up to `lsn` is on disk, and starts a commit if none runs.
+    pub async fn durable(&self, lsn: Lsn) -> Result<(), Error> {
+        self.shared.durable(lsn).await
+    }
+
+    /// Reads the part of `range` that lies within a blob. The bytes are not verified, and those of a
+    /// freed blob may be anything, or [`Error::Gone`].
+    pub async fn read_blob(&self, blob: Blob, range: Range<usize>) -> Result<Bytes, Error> {
+        self.shared.directory.check()?;
+        let end = range.end.min(blob.len());
+        if range.start >= end {
+            return Ok(Bytes::new());
+        }
+        if blob.at >= self.shared.committed().next {
+            let lsn = self.lock().lsn();
+            self.durable(lsn).await?;
+        }
+        let shared = self.shared.clone();
+        self.shared.host.unblock(move || shared.read_blob(blob, range.start..end)).await
+    }
+
+    /// Waits while too much is uncommitted or not yet in the index. Those who make changes call this
+    /// first: it is what bounds the vault's memory.
+    pub async fn room(&self) {
+        let shared = &self.shared;
+        shared.progress.until(|| shared.directory.check().is_err() || !shared.is_crowded()).await;
+    }
+
+    /// Resolves at the first failed write or sync, or when the index or the log is found corrupt.
+    /// Nothing becomes durable after that.
+    pub async fn failed(&self) -> Error {
+        match self.shared.directory.stopped().await {
+            Error::Closed => std::future::pending().await,
+            error => error,
+        }
+    }
+
+    /// How much is stored, and how much more would fit.
+    pub fn space(&self) -> Usage {
+        self.shared.directory.measure();
+        self.shared.usage(&self.shared.state.lock())
+    }
+
+    /// Reads the whole index from its file and checks it. Damage also resolves [`Vault::failed`].
+    pub async fn scrub(&self) -> Result<(), Error> {
+        checkpoint::scrub(&self.shared).await
+    }
+
+    /// Commits everything, stops, and releases the directory, even if the vault has failed.
+    pub async fn close(&self) -> Result<(), Error> {
+        let mut workers = self.workers.lock().await;
+        if let Some(Workers { commit, checkpoint, sweep }) = workers.take() {
+            self.shared.begin_closing();
+            checkpoint.await;
+            sweep.await;
+            self.shared.stop(Error::Closed);
+            commit.await;
+        }
+        self.shared.directory.release();
+        match self.shared.directory.stop(Error::Closed) {
+            Error::Closed => Ok(()),
+            error => Err(error),
+        }
+    }
+}

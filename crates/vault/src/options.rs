@@ -1,0 +1,63 @@
+//! The sizes and delays of a vault. Any of them may change from one opening to the next.
+
+use std::time::Duration;
+
+const MIB: u64 = 1 << 20;
+
+/// How a vault is tuned.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The most bytes of blobs and rows to hold, if less than the file system has room for.
+    pub capacity: Option<u64>,
+    /// Room on the file system that blobs may not take, up to an eighth of its size.
+    pub reserve_bytes: u64,
+    /// The most room to hold in a file, against others who may fill the file system.
+    pub ballast_bytes: u64,
+    /// The length at which a segment of the log ends.
+    pub segment_bytes: u64,
+    /// The length at which a batch takes no more guards.
+    pub batch_bytes: u64,
+    /// The table changes in memory that start a checkpoint.
+    pub overlay_bytes: u64,
+    /// The growth of the log that starts a checkpoint.
+    pub replay_bytes: u64,
+    /// Memory for pages of the index.
+    pub cache_bytes: u64,
+    /// How long a change that nobody waits for stays uncommitted.
+    pub commit_delay: Duration,
+    /// How long after a change a checkpoint starts, at the latest. Freed space comes back after it.
+    pub checkpoint_delay: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            capacity: None,
+            reserve_bytes: 256 * MIB,
+            ballast_bytes: 16 * MIB,
+            segment_bytes: 64 * MIB,
+            batch_bytes: 16 * MIB,
+            overlay_bytes: 8 * MIB,
+            replay_bytes: 256 * MIB,
+            cache_bytes: 16 * MIB,
+            commit_delay: Duration::from_millis(200),
+            checkpoint_delay: Duration::from_secs(2),
+        }
+    }
+}
+
+impl Options {
+    /// Sizes so small that a short test meets every mechanism.
+    pub fn tiny() -> Self {
+        Self {
+            reserve_bytes: 512 << 10,
+            ballast_bytes: 256 << 10,
+            segment_bytes: 64 << 10,
+            batch_bytes: 32 << 10,
+            overlay_bytes: 16 << 10,
+            replay_bytes: 256 << 10,
+            cache_bytes: 256 << 10,
+            ..Self::default()
+        }
+    }
+}

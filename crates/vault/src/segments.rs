@@ -1,0 +1,145 @@
+//! The files of the log, and direct reads from them.
+//!
+//! Opening a file makes it, so a segment is opened only while it is known to exist. Few are kept open.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use host::{Access, BLOCK, DiskFile};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::Directory;
+use crate::error::{Error, Result};
+
+const OPEN_FILES: usize = 64;
+
+/// Segments are numbered in the order of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct SegmentId(pub u32);
+
+impl SegmentId {
+    pub(crate) fn name(self) -> String {
+        format!("{:010}.log", self.0)
+    }
+
+    pub(crate) fn from_name(name: &str) -> Option<Self> {
+        let id = Self(name.strip_suffix(".log")?.parse().ok()?);
+        (id.name() == name).then_some(id)
+    }
+
+    pub(crate) fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    pub(crate) fn at(self, offset: u64) -> Position {
+        Position { segment: self, offset }
+    }
+
+    pub(crate) fn corrupt(self, problem: &str) -> Error {
+        Error::Corrupt(format!("the segment `{}` {problem}", self.name()))
+    }
+}
+
+/// A place in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub segment: SegmentId,
+    pub offset: u64,
+}
+
+pub(crate) struct Segments {
+    directory: Arc<Directory>,
+    files: Mutex<Files>,
+}
+
+struct Files {
+    existing: BTreeSet<SegmentId>,
+    /// Open for reading, the most recently used first.
+    open: VecDeque<(SegmentId, Arc<dyn DiskFile>)>,
+}
+
+impl Segments {
+    pub(crate) fn find(directory: Arc<Directory>) -> Result<Self> {
+        let existing = directory.list()?.iter().filter_map(|name| SegmentId::from_name(name)).collect();
+        Ok(Self { directory, files: Mutex::new(Files { existing, open: VecDeque::new() }) })
+    }
+
+    pub(crate) fn list(&self) -> Vec<SegmentId> {
+        self.files.lock().existing.iter().copied().collect()
+    }
+
+    pub(crate) fn create(&self, id: SegmentId) -> Result<()> {
+        self.directory.file(&id.name(), Access::Direct)?;
+        self.files.lock().existing.insert(id);
+        self.directory.sync()
+    }
+
+    pub(crate) fn remove(&self, id: SegmentId) -> Result<()> {
+        let mut files = self.files.lock();
+        files.existing.remove(&id);
+        files.open.retain(|(open, _)| *open != id);
+        drop(files);
+        self.directory.remove(&id.name())?;
+        self.directory.sync()
+    }
+
+    /// A handle of the caller's own: a failed sync is reported only once to each handle.
+    pub(crate) fn writer(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>> {
+        self.open(&self.files.lock(), id)
+    }
+
+    pub(crate) fn reader(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>> {
+        let mut files = self.files.lock();
+        let place = files.open.iter().position(|(open, _)| *open == id);
+        let file = match place.and_then(|place| files.open.remove(place)) {
+            Some((_, file)) => file,
+            None => self.open(&files, id)?,
+        };
+        files.open.push_front((id, file.clone()));
+        files.open.truncate(OPEN_FILES);
+        Ok(file)
+    }
+
+    fn open(&self, files: &Files, id: SegmentId) -> Result<Arc<dyn DiskFile>> {
+        if !files.existing.contains(&id) {
+            return Err(Error::Gone);
+        }
+        self.directory.file(&id.name(), Access::Direct)
+    }
+
+    /// Reads any range of a segment. Gives nothing if the file ends first.
+    pub(crate) fn read(&self, id: SegmentId, range: Range<u64>) -> Result<Option<Bytes>> {
+        let start = range.start - range.start % BLOCK as u64;
+        let (skip, end) = ((range.start - start) as usize, (range.end - start) as usize);
+        let mut buffer = AlignedBuffer::default();
+        let read = self.reader(id)?.read_at(start, buffer.get(end.next_multiple_of(BLOCK)))?;
+        Ok((read >= end).then(|| buffer.into_bytes().slice(skip..end)))
+    }
+}
+
+/// Memory that is fit for direct I/O.
+#[derive(Default)]
+pub(crate) struct AlignedBuffer(Vec<u8>);
+
+impl AlignedBuffer {
+    /// `length` bytes that hold anything.
+    pub(crate) fn get(&mut self, length: usize) -> &mut [u8] {
+        if self.0.len() < length + BLOCK {
+            self.0 = vec![0; (length + BLOCK).max(2 * self.0.len())];
+        }
+        let start = self.start();
+        &mut self.0[start..start + length]
+    }
+
+    fn start(&self) -> usize {
+        self.0.as_ptr().addr().wrapping_neg() % BLOCK
+    }
+
+    fn into_bytes(self) -> Bytes {
+        let start = self.start();
+        Bytes::from(self.0).slice(start..)
+    }
+}

@@ -1,0 +1,242 @@
+//! What a vault's handles and tasks share, and the rules for when each task runs.
+//!
+//! The log's boundaries keep this order: indexed, committed, head. Batches are sealed and overlays frozen
+//! only between guards, and an overlay is frozen only where a batch ends.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use host::{BLOCK, Host};
+use parking_lot::Mutex;
+
+use crate::batch::{Batch, Blob, Boundary, Identity, Lsn};
+use crate::directory::Directory;
+use crate::error::{Error, Result};
+use crate::index::Snapshot;
+use crate::options::Options;
+use crate::overlay::Overlay;
+use crate::scan::View;
+use crate::segments::Segments;
+use crate::signal::{Signal, Urgency};
+use crate::sweep::Litter;
+
+/// Writers wait when this many batches' or checkpoints' worth of work is outstanding.
+const BACKLOG: u64 = 4;
+
+/// A vault's room, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The live blobs, and the rows in the index.
+    pub used: u64,
+    /// How much more blobs may take.
+    pub free: u64,
+    /// The capacity, or the size of the file system.
+    pub total: u64,
+}
+
+/// What the lock on the tables guards.
+pub(crate) struct State {
+    /// The batch that takes changes, and those before it that wait to be written.
+    pub filling: Batch,
+    pub sealed: VecDeque<Batch>,
+    /// The overlay that takes changes, and the one that a checkpoint is moving into the index.
+    pub live: Overlay,
+    pub frozen: Option<Arc<Overlay>>,
+    pub index: Arc<Snapshot>,
+    /// What waits to be swept, and what is being swept.
+    pub litter: Litter,
+    pub sweeping: Litter,
+    pub closing: bool,
+}
+
+impl State {
+    pub(crate) fn new(index: Snapshot, replayed: Overlay, head: Boundary) -> Self {
+        Self {
+            filling: Batch::after(head),
+            sealed: VecDeque::new(),
+            live: replayed,
+            frozen: None,
+            litter: index.summary.litter.clone(),
+            sweeping: Litter::default(),
+            index: Arc::new(index),
+            closing: false,
+        }
+    }
+
+    pub(crate) fn view(&self) -> View<'_> {
+        View { overlays: [Some(&self.live), self.frozen.as_deref()], index: &self.index }
+    }
+
+    /// The boundary after every change so far.
+    pub(crate) fn head(&self) -> Boundary {
+        if self.filling.is_empty() { self.filling.outline.start } else { self.filling.outline.end() }
+    }
+
+    pub(crate) fn seal(&mut self, options: &Options) {
+        if !self.filling.is_empty() {
+            let outline = &mut self.filling.outline;
+            outline.ends_segment = outline.end_offset() >= options.segment_bytes;
+            let next = Batch::after(outline.end());
+            self.sealed.push_back(mem::replace(&mut self.filling, next));
+        }
+    }
+
+    fn unindexed_bytes(&self) -> u64 {
+        self.head().logged_bytes - self.index.summary.boundary.logged_bytes
+    }
+}
+
+pub(crate) struct Shared {
+    pub host: Host,
+    pub options: Options,
+    pub identity: Identity,
+    pub directory: Arc<Directory>,
+    pub segments: Segments,
+    pub state: Mutex<State>,
+    /// Held while the index file changes. Taken before `state`.
+    pub indexing: Mutex<()>,
+    /// Apart from `state`, so that those who wait for a commit do not contend for the tables.
+    committed: Mutex<Boundary>,
+    /// The highest [`Lsn`] that anyone has waited for.
+    wanted: AtomicU64,
+    /// Raised after each commit and checkpoint.
+    pub progress: Signal,
+    pub commit_due: Signal,
+    pub checkpoint_due: Signal,
+    pub sweep_due: Signal,
+}
+
+impl Shared {
+    pub(crate) fn new(
+        host: Host,
+        options: Options,
+        identity: Identity,
+        directory: Arc<Directory>,
+        segments: Segments,
+        state: State,
+    ) -> Self {
+        Self {
+            host,
+            options,
+            identity,
+            directory,
+            segments,
+            committed: Mutex::new(state.head()),
+            state: Mutex::new(state),
+            indexing: Mutex::default(),
+            wanted: AtomicU64::default(),
+            progress: Signal::default(),
+            commit_due: Signal::default(),
+            checkpoint_due: Signal::default(),
+            sweep_due: Signal::default(),
+        }
+    }
+
+    pub(crate) fn committed(&self) -> Boundary {
+        *self.committed.lock()
+    }
+
+    pub(crate) fn note_committed(&self, boundary: Boundary) {
+        *self.committed.lock() = boundary;
+        self.progress.raise();
+    }
+
+    pub(crate) async fn durable(&self, lsn: Lsn) -> Result<()> {
+        if self.wanted.fetch_max(lsn.0, Ordering::SeqCst) < lsn.0 {
+            self.commit_due.raise();
+        }
+        let outcome = || match self.committed().lsn >= lsn {
+            true => Some(Ok(())),
+            false => self.directory.check().err().map(Err),
+        };
+        self.progress.until_some(outcome).await
+    }
+
+    pub(crate) fn commit_urgency(&self, state: &State) -> Urgency {
+        let is_wanted = Lsn(self.wanted.load(Ordering::SeqCst)) > state.filling.outline.start.lsn;
+        if !state.sealed.is_empty() {
+            Urgency::Now
+        } else if state.filling.is_empty() {
+            Urgency::Idle
+        } else if is_wanted {
+            Urgency::Now
+        } else {
+            Urgency::Soon
+        }
+    }
+
+    pub(crate) fn checkpoint_urgency(&self, state: &State) -> Urgency {
+        // On a disk that is nearly full, the log must be given back before it takes what is left.
+        let affordable = (self.directory.space().free / BACKLOG).max(8 * BLOCK as u64);
+        let log_is_long = state.unindexed_bytes() >= self.options.replay_bytes.min(affordable);
+        if state.closing {
+            Urgency::Now
+        } else if state.live.bytes() == 0 {
+            Urgency::Idle
+        } else if log_is_long || state.live.bytes() >= self.options.overlay_bytes {
+            Urgency::Now
+        } else {
+            Urgency::Soon
+        }
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        let state = self.state.lock();
+        self.uncommitted_bytes(&state) > BACKLOG * self.options.batch_bytes.max(BLOCK as u64)
+            || state.live.bytes() > BACKLOG * self.options.overlay_bytes
+            || state.unindexed_bytes() > BACKLOG * self.options.replay_bytes
+    }
+
+    fn uncommitted_bytes(&self, state: &State) -> u64 {
+        state.head().logged_bytes - self.committed().logged_bytes
+    }
+
+    pub(crate) fn usage(&self, state: &State) -> Usage {
+        let space = self.directory.space();
+        let used = state.head().live_bytes + state.index.summary.row_bytes;
+        let total = self.options.capacity.map_or(space.total, |capacity| capacity.min(space.total));
+        let spoken_for = self.options.reserve_bytes.min(space.total / 8) + self.uncommitted_bytes(state);
+        Usage { used, total, free: space.free.saturating_sub(spoken_for).min(total.saturating_sub(used)) }
+    }
+
+    /// Keeps the ballast in proportion to what is stored. The vault can do without it.
+    pub(crate) fn trim_ballast(&self) {
+        let (used, most) = (self.usage(&self.state.lock()).used, self.options.ballast_bytes);
+        let least = most / 16;
+        if let Err(error) = self.directory.trim_ballast((used / 8).next_power_of_two().clamp(least, most)) {
+            tracing::debug!(%error, "could not lay the ballast");
+        }
+    }
+
+    pub(crate) fn read_blob(&self, blob: Blob, range: Range<usize>) -> Result<Bytes> {
+        let offset = |within| blob.at.offset.saturating_add(within as u64);
+        let bytes = self.segments.read(blob.at.segment, offset(range.start)..offset(range.end))?;
+        bytes.ok_or_else(|| self.stop(blob.at.segment.corrupt("is cut short")))
+    }
+
+    pub(crate) fn begin_closing(&self) {
+        self.state.lock().closing = true;
+        self.checkpoint_due.raise();
+        self.sweep_due.raise();
+    }
+
+    /// Stops the vault for good. Returns the first reason that was given.
+    pub(crate) fn stop(&self, reason: Error) -> Error {
+        let first = self.directory.stop(reason);
+        self.progress.raise();
+        first
+    }
+
+    /// Waits for `event`, unless the vault stops first.
+    pub(crate) async fn unless_stopped<T>(&self, event: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            reason = self.directory.stopped() => Err(reason),
+            value = event => Ok(value),
+        }
+    }
+}

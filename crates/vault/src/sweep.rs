@@ -1,0 +1,163 @@
+//! The task that gives space back: it removes segments, and punches holes between live blobs.
+//!
+//! It judges by the index alone, which is durable, and touches only the log before the index's boundary,
+//! which is never replayed. So no crash can bring back a need for what it took. Each checkpoint records
+//! what is still to be swept, and sweeping twice does no harm.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use host::BLOCK;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, Result};
+use crate::index::Snapshot;
+use crate::overlay::Overlay;
+use crate::segments::{Position, SegmentId, Segments};
+use crate::state::Shared;
+use crate::tables::BLOBS;
+
+/// Litter is remembered by the zones of a segment that it begins in.
+const ZONE: u64 = 1 << 20;
+
+/// Why a zone needs sweeping.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Cause {
+    /// Its table changes have reached the index.
+    Indexed,
+    /// A blob in it was freed.
+    Freed,
+}
+
+impl Cause {
+    /// Most batches leave a block or two of changes, and a hole for each would cost more than it saves.
+    fn least_hole(self) -> u64 {
+        match self {
+            Self::Indexed => 16 * BLOCK as u64,
+            Self::Freed => BLOCK as u64,
+        }
+    }
+}
+
+type Zones = BTreeMap<u64, Cause>;
+
+/// The parts of the log that may hold space to give back.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Litter(BTreeMap<SegmentId, Zones>);
+
+impl Litter {
+    /// What a checkpoint of `overlay`, which was logged in `log`, leaves behind.
+    pub(crate) fn left_by(overlay: &Overlay, log: Range<Position>, segments: &Segments) -> Result<Self> {
+        let mut litter = Self::default();
+        for segment in (log.start.segment.0..=log.end.segment.0).map(SegmentId) {
+            let start = if segment == log.start.segment { log.start.offset } else { 0 };
+            let is_last = segment == log.end.segment;
+            let end = if is_last { log.end.offset } else { segments.reader(segment)?.length()? };
+            (start / ZONE..end.div_ceil(ZONE)).for_each(|zone| litter.add(segment, zone, Cause::Indexed));
+        }
+        for key in overlay.deleted.range::<[u8], _>(BLOBS.span(..).bounds()) {
+            let blob = BLOBS.decode_key(key)?;
+            litter.add(blob.segment, blob.offset / ZONE, Cause::Freed);
+        }
+        Ok(litter)
+    }
+
+    pub(crate) fn with(mut self, other: &Self) -> Self {
+        for (&segment, zones) in &other.0 {
+            zones.iter().for_each(|(&zone, &cause)| self.add(segment, zone, cause));
+        }
+        self
+    }
+
+    fn add(&mut self, segment: SegmentId, zone: u64, cause: Cause) {
+        let known = self.0.entry(segment).or_default().entry(zone).or_insert(cause);
+        *known = cause.max(*known);
+    }
+}
+
+pub(crate) async fn run(shared: Arc<Shared>) {
+    if let Err(reason) = keep_sweeping(&shared).await {
+        shared.stop(reason);
+    }
+}
+
+async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
+    let is_due = || {
+        let state = shared.state.lock();
+        state.closing || !state.litter.0.is_empty()
+    };
+    loop {
+        shared.unless_stopped(shared.sweep_due.until(is_due)).await?;
+        if shared.state.lock().closing {
+            return Ok(());
+        }
+        let job = shared.clone();
+        shared.host.unblock(move || sweep_next(&job)).await?;
+    }
+}
+
+fn sweep_next(shared: &Shared) -> Result<()> {
+    let mut state = shared.state.lock();
+    let Some((segment, zones)) = state.litter.0.pop_first() else { return Ok(()) };
+    state.sweeping.0.insert(segment, zones.clone());
+    let index = state.index.clone();
+    drop(state);
+    match sweep(shared, index, segment, &zones) {
+        Ok(()) | Err(Error::Gone) => shared.state.lock().sweeping = Litter::default(),
+        Err(error) => return Err(error),
+    }
+    shared.directory.measure();
+    Ok(())
+}
+
+fn sweep(shared: &Shared, index: Arc<Snapshot>, segment: SegmentId, zones: &Zones) -> Result<()> {
+    let indexed = index.summary.boundary.next;
+    let is_active = segment == indexed.segment;
+    if !is_active && blobs(&index, segment, 0..u64::MAX).next().transpose()?.is_none() {
+        return shared.segments.remove(segment);
+    }
+    let file = shared.segments.writer(segment)?;
+    let holes = holes(&index, segment, zones, if is_active { indexed.offset } else { file.length()? })?;
+    drop(index);
+    if holes.is_empty() {
+        return Ok(());
+    }
+    if let Err(error) =
+        holes.into_iter().try_for_each(|hole| shared.directory.with_room(|| file.punch(hole.clone())))
+    {
+        // Not every file system can. The space then comes back when the whole segment does.
+        tracing::debug!(%error, "could not punch a hole in the log");
+    }
+    file.sync().map_err(Error::failed_sync)
+}
+
+/// The live blobs that begin in a range of a segment.
+fn blobs(
+    index: &Snapshot,
+    segment: SegmentId,
+    range: Range<u64>,
+) -> impl DoubleEndedIterator<Item = Result<Range<u64>>> {
+    let rows = BLOBS.rows(index.view(), BLOBS.span(segment.at(range.start)..segment.at(range.end)));
+    rows.map(|row| row.map(|(at, length)| at.offset..at.offset.saturating_add(length)))
+}
+
+/// The whole blocks, before `end`, of the gaps between live blobs that touch `zones`.
+fn holes(index: &Snapshot, segment: SegmentId, zones: &Zones, end: u64) -> Result<Vec<Range<u64>>> {
+    let mut holes: Vec<Range<u64>> = Vec::new();
+    for (zone, cause) in zones {
+        let zone = zone * ZONE..(zone + 1) * ZONE;
+        let before = blobs(index, segment, 0..zone.start).next_back().transpose()?;
+        let mut gap_start = before.map_or(0, |blob| blob.end);
+        let mut following = blobs(index, segment, zone.start..end);
+        while gap_start < zone.end.min(end) {
+            let blob = following.next().transpose()?.unwrap_or(end..end);
+            let hole = gap_start.next_multiple_of(BLOCK as u64)..blob.start - blob.start % BLOCK as u64;
+            if hole.start + cause.least_hole() <= hole.end && holes.last() != Some(&hole) {
+                holes.push(hole);
+            }
+            gap_start = blob.end;
+        }
+    }
+    Ok(holes)
+}

@@ -1,0 +1,194 @@
+//! Typed tables, and the guard through which they are read and changed.
+//!
+//! All tables share one ordered space of keys: a row's key is its table's number, then its own bytes.
+
+use std::marker::PhantomData;
+use std::ops::{Bound, RangeBounds};
+
+use bytes::Bytes;
+use parking_lot::MutexGuard;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::batch::{Blob, Change, Lsn};
+use crate::error::{Error, Result};
+use crate::key::Key;
+use crate::scan::{Span, View};
+use crate::segments::Position;
+use crate::signal::Urgency;
+use crate::state::{Shared, State};
+
+/// Tables from this number on are the vault's own.
+const FIRST_PRIVATE: u8 = 250;
+
+/// The length of each live blob.
+pub(crate) const BLOBS: Table<Position, u64> = Table { number: FIRST_PRIVATE, types: PhantomData };
+
+/// The name of a table with keys `K` and values `V`.
+pub struct Table<K, V> {
+    number: u8,
+    types: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K, V> Clone for Table<K, V> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<K, V> Copy for Table<K, V> {}
+
+impl<K, V> Table<K, V> {
+    /// The table with this number, which must be below 250.
+    pub const fn new(number: u8) -> Self {
+        assert!(number < FIRST_PRIVATE, "that table number is reserved");
+        Self { number, types: PhantomData }
+    }
+}
+
+impl<K: Key, V> Table<K, V> {
+    fn encode_key(self, key: &K) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(64);
+        bytes.push(self.number);
+        key.encode(&mut bytes);
+        bytes
+    }
+
+    pub(crate) fn decode_key(self, bytes: &[u8]) -> Result<K> {
+        let decode = |mut rest| K::decode(&mut rest).filter(|_| rest.is_empty());
+        bytes.strip_prefix(&[self.number]).and_then(decode).ok_or(Error::WrongType(self.number))
+    }
+
+    pub(crate) fn span(self, range: impl RangeBounds<K>) -> Span {
+        let just_after = |key| {
+            let mut bytes = self.encode_key(key);
+            bytes.push(0);
+            bytes
+        };
+        let start = match range.start_bound() {
+            Bound::Included(key) => self.encode_key(key),
+            Bound::Excluded(key) => just_after(key),
+            Bound::Unbounded => vec![self.number],
+        };
+        let end = match range.end_bound() {
+            Bound::Included(key) => just_after(key),
+            Bound::Excluded(key) => self.encode_key(key),
+            Bound::Unbounded => vec![self.number + 1],
+        };
+        Span { start, end }
+    }
+}
+
+impl<K: Key, V: DeserializeOwned> Table<K, V> {
+    fn decode_value(self, bytes: &[u8]) -> Result<V> {
+        postcard::from_bytes(bytes).map_err(|_| Error::WrongType(self.number))
+    }
+
+    pub(crate) fn rows(self, view: View, span: Span) -> impl DoubleEndedIterator<Item = Result<(K, V)>> {
+        view.scan(span).map(move |row| {
+            let (key, value) = row?;
+            Ok((self.decode_key(&key)?, self.decode_value(&value)?))
+        })
+    }
+}
+
+/// The lock on a vault's tables. Reads see every change so far, durable or not.
+pub struct Tables<'a> {
+    shared: &'a Shared,
+    state: MutexGuard<'a, State>,
+    /// How urgent a commit and a checkpoint were before this guard's first change, if it made any.
+    before: Option<(Urgency, Urgency)>,
+}
+
+impl<'a> Tables<'a> {
+    pub(crate) fn new(shared: &'a Shared) -> Self {
+        Self { shared, state: shared.state.lock(), before: None }
+    }
+
+    /// The value of a key.
+    pub fn get<K: Key, V: DeserializeOwned>(&self, table: Table<K, V>, key: &K) -> Result<Option<V>> {
+        let value = self.state.view().get(&table.encode_key(key))?;
+        value.map(|value| table.decode_value(&value)).transpose()
+    }
+
+    /// The rows in a range of keys, in order, read as they are asked for. It ends after a failed read.
+    pub fn range<K: Key, V: DeserializeOwned, R: RangeBounds<K>>(
+        &self,
+        table: Table<K, V>,
+        range: R,
+    ) -> impl DoubleEndedIterator<Item = Result<(K, V)>> + use<'_, K, V, R> {
+        table.rows(self.state.view(), table.span(range))
+    }
+
+    /// Sets the value of a key.
+    pub fn put<K: Key, V: Serialize>(&mut self, table: Table<K, V>, key: &K, value: &V) {
+        let value = postcard::to_extend(value, Vec::with_capacity(128));
+        self.change((&table.encode_key(key), Some(&value.expect("a table's values suit postcard"))));
+    }
+
+    /// Removes a key, if it is there.
+    pub fn delete<K: Key, V>(&mut self, table: Table<K, V>, key: &K) {
+        self.change((&table.encode_key(key), None));
+    }
+
+    /// Stores bytes until they are freed. [`Error::Full`] leaves room for table changes.
+    pub fn append_blob(&mut self, bytes: Bytes) -> Result<Blob> {
+        self.shared.directory.check()?;
+        if bytes.is_empty() {
+            return Ok(Blob { at: Position::default(), len: 0 });
+        }
+        let fits = || bytes.len() as u64 <= self.shared.usage(&self.state).free;
+        if !fits() {
+            self.shared.directory.measure();
+            if !fits() {
+                return Err(Error::Full);
+            }
+        }
+        let blob = self.state.filling.push_blob(bytes);
+        self.put(BLOBS, &blob.at, &blob.len);
+        Ok(blob)
+    }
+
+    /// Gives up a blob. Its space comes back within seconds. Freeing it again does nothing.
+    pub fn free_blob(&mut self, blob: Blob) {
+        // A failed read of the index stops the vault, so it needs no handling here.
+        if let Ok(Some(length)) = self.get(BLOBS, &blob.at) {
+            let live_bytes = &mut self.state.filling.outline.live_bytes;
+            *live_bytes = live_bytes.saturating_sub(length);
+            self.delete(BLOBS, &blob.at);
+        }
+    }
+
+    /// Covers every change so far, this guard's included.
+    pub fn lsn(&self) -> Lsn {
+        self.state.head().lsn
+    }
+
+    fn change(&mut self, change: Change) {
+        if self.before.is_none() {
+            self.before = Some(self.urgencies());
+        }
+        self.state.filling.push_change(change);
+        self.state.live.apply(change);
+    }
+
+    fn urgencies(&self) -> (Urgency, Urgency) {
+        (self.shared.commit_urgency(&self.state), self.shared.checkpoint_urgency(&self.state))
+    }
+}
+
+impl Drop for Tables<'_> {
+    fn drop(&mut self) {
+        let Some((commit_before, checkpoint_before)) = self.before else { return };
+        if self.state.filling.outline.length() >= self.shared.options.batch_bytes {
+            self.state.seal(&self.shared.options);
+        }
+        let (commit, checkpoint) = self.urgencies();
+        if commit != commit_before {
+            self.shared.commit_due.raise();
+        }
+        if checkpoint != checkpoint_before {
+            self.shared.checkpoint_due.raise();
+        }
+    }
+}
