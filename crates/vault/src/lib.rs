@@ -21,6 +21,7 @@ mod key;
 mod options;
 mod overlay;
 mod pages;
+mod raw;
 mod recover;
 mod scan;
 mod segments;
@@ -40,6 +41,7 @@ pub use batch::{Blob, Lsn};
 pub use error::Error;
 pub use key::Key;
 pub use options::Options;
+pub use raw::Frozen;
 pub use state::Usage;
 pub use tables::{Table, Tables};
 

@@ -32,6 +32,10 @@ impl Overlay {
         self.bytes as u64
     }
 
+    pub(crate) fn copy(&self) -> Self {
+        Self { rows: self.rows.clone(), deleted: self.deleted.clone(), runs: Mutex::default(), ..*self }
+    }
+
     pub(crate) fn apply(&mut self, (key, value): Change) {
         let (old_value, was_deleted) = match value {
             Some(value) => (self.rows.insert(key.to_vec(), value.to_vec()), self.deleted.remove(key)),

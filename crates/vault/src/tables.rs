@@ -47,7 +47,7 @@ impl<K, V> Table<K, V> {
 }
 
 impl<K: Key, V> Table<K, V> {
-    fn encode_key(self, key: &K) -> Vec<u8> {
+    pub(crate) fn encode_key(self, key: &K) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(64);
         bytes.push(self.number);
         key.encode(&mut bytes);
@@ -164,7 +164,11 @@ impl<'a> Tables<'a> {
         self.state.head().lsn
     }
 
-    fn change(&mut self, change: Change) {
+    pub(crate) fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub(crate) fn change(&mut self, change: Change) {
         if self.before.is_none() {
             self.before = Some(self.urgencies());
         }
