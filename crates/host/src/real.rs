@@ -6,15 +6,19 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::fs::{FallocateFlags, OFlags};
+use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
 use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
+
+/// How long a connection is idle before the kernel asks whether its peer has vanished.
+const KEEP_ALIVE: Duration = Duration::from_secs(300);
 
 pub(crate) struct Computer(Handle);
 
@@ -72,6 +76,8 @@ impl Listener for TcpListener {
 
 fn stream(socket: TcpStream) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEP_ALIVE)?;
     let peer = socket.peer_addr()?.to_string();
     let (reader, writer) = socket.into_split();
     Ok(Stream { peer, reader: Box::new(reader), writer: Box::new(writer) })
