@@ -20,6 +20,11 @@ pub fn shut_down(dir: &Path) -> Result<()> {
     directory.end_everything(Signal::TERM)
 }
 
+/// Whether any process of the cluster in `dir` is running.
+pub fn is_running(dir: &Path) -> bool {
+    Directory(dir.into()).started().iter().any(|(_, process)| process.is_running())
+}
+
 /// What must stay the same when a cluster starts again.
 #[derive(Serialize, serde::Deserialize)]
 pub(crate) struct Saved {

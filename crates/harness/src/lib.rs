@@ -22,7 +22,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 pub use cluster::Cluster;
-pub use directory::shut_down;
+pub use directory::{is_running, shut_down};
 pub use plan::{Network, Node, Plan};
 
 /// How long anything may take before the harness gives up. Generous, for small and busy machines.

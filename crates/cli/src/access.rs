@@ -1,0 +1,94 @@
+//! How a command finds its cluster and proves that it belongs.
+//!
+//! A flag wins over the environment, and the environment over the config file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use client::MetaLink;
+use host::Host;
+use serde::Deserialize;
+use transport::ClusterKey;
+
+use crate::{Usage, key, values};
+
+const DEFAULT_CONFIG: &str = "/etc/stripeline/stripeline.toml";
+
+/// The flags of every command that talks to a cluster.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Reaching the cluster")]
+pub struct Access {
+    /// One or more nodes of the cluster; any live one leads to the rest
+    #[arg(long, env = "STRIPELINE_META", value_name = "HOST:PORT,..")]
+    #[arg(value_delimiter = ',', value_parser = values::address)]
+    meta: Vec<String>,
+    /// The cluster key, from `stripeline keygen`
+    #[arg(long, env = "STRIPELINE_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// A TOML file that gives `meta` and `key` [default: /etc/stripeline/stripeline.toml]
+    #[arg(long, env = "STRIPELINE_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+/// The way into a cluster.
+pub struct Entrance {
+    /// Some of its nodes.
+    pub meta: Vec<String>,
+    /// Its key.
+    pub key: ClusterKey,
+}
+
+impl Access {
+    /// Reads the config file, if it is needed, and the key.
+    pub fn resolve(&self) -> Result<Entrance> {
+        let complete = !self.meta.is_empty() && self.key.is_some();
+        let config = match self.config.as_deref() {
+            Some(path) => Config::read(path)?,
+            None if !complete && Path::new(DEFAULT_CONFIG).exists() => Config::read(DEFAULT_CONFIG.as_ref())?,
+            None => Config::default(),
+        };
+        let meta = if self.meta.is_empty() { config.meta } else { self.meta.clone() };
+        if meta.is_empty() {
+            return Err(missing("cluster", "--meta HOST:PORT", "STRIPELINE_META").into());
+        }
+        let key = self.key.clone().or(config.key);
+        let key = key.ok_or_else(|| missing("key", "--key FILE", "STRIPELINE_KEY"))?;
+        Ok(Entrance { meta, key: key::read(&key)? })
+    }
+}
+
+impl Entrance {
+    /// A link to the metadata service. Call it inside a runtime.
+    pub fn meta_link(&self) -> MetaLink {
+        MetaLink::new(&Host::real(), self.meta.clone(), self.key.clone())
+    }
+}
+
+fn missing(what: &str, flag: &str, variable: &str) -> Usage {
+    Usage(format!("no {what} is named: give {flag}, set {variable}, or put it in {DEFAULT_CONFIG}"))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Config {
+    meta: Vec<String>,
+    key: Option<PathBuf>,
+}
+
+impl Config {
+    fn read(path: &Path) -> Result<Config> {
+        let name = path.display();
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read the config file {name}"))?;
+        let config: Config = toml::from_str(&text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            Usage(format!("{name}, line {}: {}", before.matches('\n').count() + 1, error.message().trim()))
+        })?;
+        for address in &config.meta {
+            values::address(address).map_err(|why| Usage(format!("{name}: {address:?}: {why}")))?;
+        }
+        // A relative path starts at the config file, so that the two can move together.
+        let key = config.key.map(|key| path.parent().unwrap_or(path).join(key));
+        Ok(Config { key, ..config })
+    }
+}

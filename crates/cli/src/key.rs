@@ -1,0 +1,48 @@
+//! The cluster key's file. It is never overwritten, and never used if other users can get at it.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use host::Host;
+use transport::ClusterKey;
+
+use crate::process;
+
+#[derive(clap::Args)]
+pub struct Keygen {
+    /// Where to put it. Copy this file to every node
+    file: PathBuf,
+}
+
+impl Keygen {
+    pub fn run(self) -> Result<()> {
+        let key = process::block_on(async { Ok(ClusterKey::generate(&Host::real())) })?;
+        let name = self.file.display();
+        let written =
+            File::options().write(true).create_new(true).mode(0o600).open(&self.file).and_then(|mut file| {
+                writeln!(file, "{}", key.to_hex())?;
+                file.sync_all()
+            });
+        match written {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                bail!(
+                    "{name} exists, and a cluster may depend on it; remove it first, or choose another name"
+                )
+            }
+            written => written.with_context(|| format!("cannot write the key to {name}")),
+        }
+    }
+}
+
+/// Reads a key file.
+pub fn read(path: &Path) -> Result<ClusterKey> {
+    let name = path.display();
+    let unreadable = || format!("cannot read the key file {name}");
+    let mode = fs::metadata(path).with_context(unreadable)?.permissions().mode();
+    ensure!(mode & 0o077 == 0, "the key file {name} is open to other users; run `chmod 600 {name}`");
+    let text = fs::read(path).with_context(unreadable)?;
+    ClusterKey::from_hex(&String::from_utf8_lossy(&text)).with_context(|| format!("{name} holds no key"))
+}

@@ -1,0 +1,75 @@
+//! The `stripeline` command. Each subcommand has a module, with its flags and its `run`.
+//!
+//! Results go to stdout, and logs, progress and errors to stderr. An error is one line that says what
+//! failed and what to do. The exit status is 0, 1 for failure, or 2 for a mistake in usage.
+
+mod access;
+mod format;
+mod key;
+mod local;
+mod process;
+mod progress;
+mod values;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+const EXAMPLES: &str = "\
+Examples:
+  stripeline demo
+  stripeline local up --dir /var/tmp/fs --servers 6 --mounts 1
+
+  stripeline keygen /etc/stripeline/key
+  export STRIPELINE_META=node0:7400,node1:7400 STRIPELINE_KEY=/etc/stripeline/key
+  stripeline meta --dir /srv/meta --listen node0:7400
+  stripeline store --dir /srv/store --listen node1:7400      (on each storage server)
+  stripeline format --servers 12
+  stripeline mount /mnt/scratch";
+
+/// Stripeline, a parallel file system for checkpoints.
+#[derive(Parser)]
+#[command(version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start or stop a cluster on this machine
+    #[command(subcommand)]
+    Local(local::Local),
+    /// Make a cluster key
+    Keygen(key::Keygen),
+    /// Create the file system, once, on daemons that are waiting for it
+    Format(format::Format),
+}
+
+impl Command {
+    fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::Local(local) => local.run(),
+            Command::Keygen(keygen) => keygen.run(),
+            Command::Format(format) => format.run(),
+        }
+    }
+}
+
+/// A mistake in what the user asked for, found after the flags were parsed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Usage(String);
+
+fn main() -> ExitCode {
+    let command = Cli::parse().command;
+    process::raise_open_file_limit();
+    let Err(error) = command.run() else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+}
+
+#[test]
+fn the_flags_are_consistent() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}

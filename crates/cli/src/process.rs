@@ -1,0 +1,87 @@
+//! What belongs to the process as a whole: its runtime, logs, signals and limits.
+
+use std::io::IsTerminal;
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Holds a filter for the logs, such as `debug` or `info,stripeline_store=trace`.
+const LOG_VARIABLE: &str = "STRIPELINE_LOG";
+/// Enough to keep an SSD's queue full, without a thread for each waiting read.
+const DISK_THREADS: usize = 32;
+
+/// The flag that sizes a runtime.
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct Threads {
+    /// Threads for network and protocol work [default: one for each core, up to a few]
+    #[arg(long, env = "STRIPELINE_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+impl Threads {
+    /// A runtime with the threads asked for, or else one for each core, up to `usual`.
+    pub fn runtime(self, usual: usize) -> Result<Runtime> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads.map_or(cores.min(usual), usize::from);
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(threads).max_blocking_threads(DISK_THREADS).enable_all();
+        builder.build().context("cannot start threads")
+    }
+
+    /// Runs a daemon: in the foreground, logging to stderr, and ending at its first panic.
+    pub fn serve(self, usual: usize, daemon: impl Future<Output = Result<()>>) -> Result<()> {
+        log_to_stderr("info,openraft=off");
+        abort_on_panic();
+        let runtime = self.runtime(usual)?;
+        let outcome = runtime.block_on(daemon);
+        // A disk that has stopped answering must not keep the process alive.
+        runtime.shutdown_background();
+        outcome
+    }
+}
+
+/// Runs a short command's work on this thread.
+pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    log_to_stderr("error");
+    Builder::new_current_thread().enable_all().build().context("cannot start a runtime")?.block_on(work)
+}
+
+/// Catches SIGTERM and SIGINT from now on. The future resolves at the first of them.
+pub fn termination() -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate()).context("cannot catch SIGTERM")?;
+    let mut interrupt = signal(SignalKind::interrupt()).context("cannot catch SIGINT")?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
+            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
+        }
+    })
+}
+
+/// A node has a connection for each of its peers, and the usual soft limit is 1,024.
+pub fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    // A small cluster works without it, and a large one says "too many open files".
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Logs what the environment asks for, or else what `usual` lets through. The first call decides.
+pub fn log_to_stderr(usual: &str) {
+    let filter = EnvFilter::try_from_env(LOG_VARIABLE).unwrap_or_else(|_| EnvFilter::new(usual));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // Reporting that stderr has failed, on stderr, would be a panic.
+    let _ = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).try_init();
+}
+
+/// A daemon that has lost a task is worse than a dead one, which the cluster knows how to survive.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

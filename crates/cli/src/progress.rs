@@ -1,0 +1,17 @@
+//! Signs of life on stderr, for commands that take a while. They show only on a terminal.
+
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+/// A spinner with a message, which goes when it is dropped.
+pub fn spinner(message: impl Into<String>) -> ProgressBar {
+    shown(ProgressBar::new_spinner(), "{spinner} {msg} ({elapsed})", message.into())
+}
+
+fn shown(bar: ProgressBar, template: &str, message: String) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("our templates are well formed");
+    let bar = bar.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar
+}

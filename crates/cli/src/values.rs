@@ -1,0 +1,59 @@
+//! Reads the values of flags as people write them.
+
+use std::time::Duration;
+
+/// A number of bytes: `47008`, `64KiB`, `1G` or `1GiB+13`. Every multiple is a power of 1024.
+pub fn size<T: TryFrom<u64>>(text: &str) -> Result<T, String> {
+    let term = |term: &str| parse_size::Config::new().with_binary().parse_size(term.trim()).ok();
+    let sum = text.split('+').try_fold(0_u64, |sum, text| sum.checked_add(term(text)?));
+    let sum = sum.ok_or("write a size such as 47008, 64KiB or 1GiB+13")?;
+    T::try_from(sum).map_err(|_| "that is too large".to_owned())
+}
+
+/// A length of time: `500ms`, `30s`, `2m`, or a bare number of seconds.
+pub fn duration(text: &str) -> Result<Duration, String> {
+    const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+    let duration = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text));
+    let duration = duration.ok().filter(|&duration| duration <= YEAR);
+    duration.ok_or_else(|| "write a time such as 500ms, 30s or 2m, of a year at most".to_owned())
+}
+
+/// `HOST:PORT`. The host is not looked up, for it may not exist yet.
+pub fn address(text: &str) -> Result<String, String> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => {
+            Ok(text.trim().to_owned())
+        }
+        _ => Err("write an address as HOST:PORT, such as node0:7400".to_owned()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_read_as_people_write_them() {
+        let sizes = ["47008", "64KiB", "64k", "1.5 MiB", "1GiB+13"].map(|text| size::<u64>(text).unwrap());
+        assert_eq!(sizes, [47_008, 65_536, 65_536, 3 << 19, (1 << 30) + 13]);
+        for text in ["", "big", "-1", "1+", "15EiB+15EiB"] {
+            assert!(size::<u64>(text).is_err(), "{text}");
+        }
+        assert!(size::<u32>("4GiB").is_err());
+    }
+
+    #[test]
+    fn a_bare_time_is_in_seconds() {
+        assert_eq!(duration("90"), duration("1m 30s"));
+        assert_eq!(duration("500ms"), Ok(Duration::from_millis(500)));
+        assert!(duration("soon").is_err() && duration("18446744073709551615").is_err());
+    }
+
+    #[test]
+    fn an_address_needs_a_host_and_a_port() {
+        assert!(address("node0:7400").is_ok() && address("[::1]:7400").is_ok());
+        for text in ["node0", ":7400", "node0:", "node0:0", "node0:70000"] {
+            assert!(address(text).is_err(), "{text}");
+        }
+    }
+}
