@@ -63,7 +63,9 @@ impl Index {
         }
         file.sync().map_err(Error::failed_sync)?;
         directory.remove(DRAFT)?;
-        Self::open_file(directory, FILE, identity, cache_bytes)?.snapshot()
+        let index = Self::open_file(directory, FILE, identity, cache_bytes)?;
+        index.pages.mirror()?;
+        index.snapshot()
     }
 
     fn open_file(
@@ -110,6 +112,7 @@ impl Index {
             Ok(transaction.commit()?)
         };
         write().map_err(translate)?;
+        self.pages.mirror()?;
         self.snapshot()
     }
 }

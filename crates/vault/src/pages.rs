@@ -2,8 +2,11 @@
 //!
 //! Each page is followed by its checksum, which also covers the vault's identity and the page's number.
 //! A crash may tear a page, but redb copies on write and commits in two phases, so it never reads one
-//! that was torn. Only its header is overwritten in place. That shares one sector with its checksum, and
-//! we assume, as databases do, that a sector is written whole or not at all.
+//! that was torn.
+//!
+//! Only redb's header is overwritten, so page 0 holds two numbered copies of it. A write never touches the
+//! newest durable copy, and [`Pages::mirror`] makes the two alike before anything relies on a commit. So
+//! falling back from a bad copy, torn or rotten, never undoes a checkpoint that was acted on.
 
 use std::fmt;
 use std::io;
@@ -17,12 +20,14 @@ use redb::{BackendError, StorageBackend};
 use crate::batch::{Identity, checksum};
 use crate::directory::Directory;
 use crate::error::{Error, Result};
+use crate::key::Key;
 
 const PAGE: usize = 4096;
 const SUM: usize = 4;
 const SLOT: usize = PAGE + SUM;
-/// How much of page 0 is stored.
-const HEADER: usize = 512 - SUM;
+/// The room for redb's header, and for a copy of it with its serial number and checksum.
+const HEADER: usize = 500;
+const COPY: usize = 8 + HEADER + SUM;
 
 #[derive(Clone)]
 pub(crate) struct Pages(Arc<PageFile>);
@@ -33,14 +38,22 @@ struct PageFile {
     identity: Identity,
     /// Once set, nothing reaches the file.
     detached: AtomicBool,
-    /// The header that redb has written since then.
-    private_header: Mutex<Option<Vec<u8>>>,
+    header: Mutex<Header>,
+}
+
+#[derive(Default)]
+struct Header {
+    /// As last read or written. Empty before that.
+    bytes: Vec<u8>,
+    /// The serial numbers of the last copy that was written, and of the last that is durable.
+    written: u64,
+    durable: u64,
 }
 
 impl Pages {
     pub(crate) fn new(directory: Arc<Directory>, file: Arc<dyn DiskFile>, identity: Identity) -> Self {
-        let (detached, private_header) = Default::default();
-        Self(Arc::new(PageFile { directory, file, identity, detached, private_header }))
+        let (detached, header) = Default::default();
+        Self(Arc::new(PageFile { directory, file, identity, detached, header }))
     }
 
     /// Another handle on the same file, which cannot change it.
@@ -48,6 +61,13 @@ impl Pages {
         let pages = Self::new(self.0.directory.clone(), self.0.file.clone(), self.0.identity);
         pages.detach();
         pages
+    }
+
+    /// Makes both copies of the header the same, durably.
+    pub(crate) fn mirror(&self) -> Result<()> {
+        let header = self.0.header.lock().bytes.clone();
+        self.0.write_header(&header)?;
+        self.0.sync()
     }
 
     pub(crate) fn detach(&self) {
@@ -83,10 +103,7 @@ impl PageFile {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<()> {
         if offset == 0 && out.len() <= HEADER {
-            let private = self.private_header.lock().clone();
-            let slot = private.map_or_else(|| self.read_slots(0, HEADER + SUM), Ok)?;
-            out.copy_from_slice(&self.verify(0, &slot)?[..out.len()]);
-            return Ok(());
+            return self.read_header(out);
         }
         let first = first_page(offset, out.len())?;
         let slots = self.read_slots(first, out.len() / PAGE * SLOT)?;
@@ -109,15 +126,30 @@ impl PageFile {
         self.change(|| self.file.write_at(first * SLOT as u64, &slots))
     }
 
-    fn write_header(&self, header: &[u8]) -> Result<()> {
-        let mut slot = header.to_vec();
-        slot.resize(HEADER, 0);
-        slot.extend(self.sum(0, &slot));
+    fn read_header(&self, out: &mut [u8]) -> Result<()> {
+        let mut header = self.header.lock();
+        if header.bytes.is_empty() {
+            let page = self.read_slots(0, PAGE)?;
+            let copies = page.chunks(PAGE / 2).filter_map(|half| self.verify(0, &half[..COPY]).ok());
+            let newest = copies.filter_map(|mut copy| Some((u64::decode(&mut copy)?, copy))).max();
+            let (serial, bytes) = newest.ok_or_else(|| Error::Corrupt("the index has no header".into()))?;
+            *header = Header { bytes: bytes.to_vec(), written: serial, durable: serial };
+        }
+        out.copy_from_slice(&header.bytes[..out.len()]);
+        Ok(())
+    }
+
+    fn write_header(&self, bytes: &[u8]) -> Result<()> {
+        let mut header = self.header.lock();
+        header.bytes = bytes.to_vec();
+        header.bytes.resize(HEADER, 0);
         if self.is_detached() {
-            *self.private_header.lock() = Some(slot);
             return Ok(());
         }
-        self.change(|| self.file.write_at(0, &slot))
+        header.written = header.durable + 1;
+        let mut copy = [&header.written.to_be_bytes()[..], &header.bytes].concat();
+        copy.extend(self.sum(0, &copy));
+        self.change(|| self.file.write_at(header.written % 2 * (PAGE / 2) as u64, &copy))
     }
 
     fn set_length(&self, length: u64) -> Result<()> {
@@ -130,7 +162,10 @@ impl PageFile {
         if self.is_detached() {
             return Ok(());
         }
-        self.file.sync().map_err(|error| self.directory.stop(Error::failed_sync(error)))
+        let mut header = self.header.lock();
+        self.file.sync().map_err(|error| self.directory.stop(Error::failed_sync(error)))?;
+        header.durable = header.written;
+        Ok(())
     }
 
     fn change(&self, write: impl Fn() -> io::Result<()>) -> Result<()> {
