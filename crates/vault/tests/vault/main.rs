@@ -1,0 +1,11 @@
+//! The vault, on a real disk and on one that crashes, rots and fills up.
+
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+mod crashes;
+mod damage;
+mod machine;
+mod model;
+mod real_disk;
+mod space;
+mod tables;

@@ -1,0 +1,152 @@
+//! Freed space comes back, and a full disk stops blobs but nothing else.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use host::{Access, BLOCK, Host};
+use simhost::{Node, Stop};
+use stripeline_vault::{Blob, Error, Options, Vault};
+
+use crate::machine::{DIRECTORY, allocated, commit, open, open_with, settle, simulate};
+use crate::model::ROWS;
+
+const BLOB: usize = 40_000;
+
+/// Appends blobs until there are `most` or the vault is full.
+async fn fill(vault: &Vault, most: usize) -> Vec<Blob> {
+    let mut blobs = Vec::new();
+    while blobs.len() < most {
+        vault.room().await;
+        match vault.lock().append_blob(Bytes::from(vec![1; BLOB])) {
+            Err(Error::Full) => break,
+            blob => blobs.push(blob.unwrap()),
+        }
+    }
+    commit(vault).await.unwrap();
+    blobs
+}
+
+/// Takes all the room that is left, as another program might.
+fn crowd(node: &Node, host: &Host) {
+    let file = host.open_disk(Path::new("other")).unwrap().open("hog", Access::Cached).unwrap();
+    let mut offsets = (file.length().unwrap()..).step_by(BLOCK);
+    offsets.find(|&offset| file.write_at(offset, &[1; BLOCK]).is_err());
+    assert!(allocated(node, "hog") > 0);
+}
+
+#[test]
+fn freed_blobs_give_their_space_back() {
+    for segment_bytes in [200_000, 64 << 20] {
+        simulate(0, async |node| {
+            let vault = open_with(&node, Options { segment_bytes, ..Options::tiny() }).await.unwrap();
+            let blobs = fill(&vault, 200).await;
+            blobs.iter().step_by(2).for_each(|&blob| vault.lock().free_blob(blob));
+            settle().await;
+            assert!(allocated(&node, ".log") <= 100 * (BLOB + 2 * BLOCK) as u64);
+            for &blob in blobs.iter().skip(1).step_by(2) {
+                assert_eq!(vault.read_blob(blob, 0..BLOB).await.unwrap(), vec![1; BLOB]);
+            }
+            blobs.iter().for_each(|&blob| vault.lock().free_blob(blob));
+            settle().await;
+            assert!(allocated(&node, ".log") < 16 * BLOCK as u64, "more is left than is not worth a hole");
+            assert_eq!(vault.space().used, 0);
+            assert_eq!(node.files().len(), 4, "only the format, index, ballast and one segment remain");
+        });
+    }
+}
+
+#[test]
+fn a_crash_leaks_no_freed_space() {
+    for changes in 0..120 {
+        simulate(changes.into(), async |node| {
+            let vault = open(&node).await.unwrap();
+            let blobs = fill(&vault, 30).await;
+            settle().await;
+            blobs[1..].iter().for_each(|&blob| vault.lock().free_blob(blob));
+            commit(&vault).await.unwrap();
+            node.stop_after_disk_changes(changes, Stop::PowerOff);
+            settle().await;
+            node.power_off();
+            let _vault = open(&node).await.unwrap();
+            settle().await;
+            assert!(allocated(&node, ".log") <= (BLOB + 2 * BLOCK) as u64);
+        });
+    }
+}
+
+#[test]
+fn the_index_shrinks_after_mass_deletes() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        (0..20_000).for_each(|key| vault.lock().put(ROWS, &key, &vec![1; 100]));
+        settle().await;
+        let before = allocated(&node, "index");
+        (100..20_000).for_each(|key| vault.lock().delete(ROWS, &key));
+        settle().await;
+        assert!(allocated(&node, "index") < before / 10);
+        assert_eq!(open(&node).await.unwrap().lock().range(ROWS, ..).count(), 100);
+    });
+}
+
+#[test]
+fn a_full_vault_still_takes_table_changes_and_frees() {
+    for (disk, capacity) in [(4 << 20, None), (1 << 30, Some(4 << 20))] {
+        simulate(0, async |node| {
+            node.set_capacity(disk);
+            let vault = open_with(&node, Options { capacity, ..Options::tiny() }).await.unwrap();
+            let blobs = fill(&vault, usize::MAX).await;
+            assert!((70..105).contains(&blobs.len()), "{} blobs fitted", blobs.len());
+            for round in 0..2000 {
+                vault.lock().put(ROWS, &(round % 50), &vec![1; 100]);
+                commit(&vault).await.unwrap();
+            }
+            blobs.iter().for_each(|&blob| vault.lock().free_blob(blob));
+            settle().await;
+            assert_eq!(fill(&vault, 60).await.len(), 60);
+        });
+    }
+}
+
+#[test]
+fn the_ballast_lets_frees_through_when_others_fill_the_disk() {
+    simulate(0, async |node| {
+        node.set_capacity(8 << 20);
+        let host = node.boot();
+        let vault = Vault::open(&host, Path::new(DIRECTORY), Options::tiny()).await.unwrap();
+        let blobs = fill(&vault, 50).await;
+        settle().await;
+        crowd(&node, &host);
+        assert_eq!(vault.space().free, 0);
+        blobs.iter().for_each(|&blob| vault.lock().free_blob(blob));
+        commit(&vault).await.unwrap();
+        settle().await;
+        assert_eq!(fill(&vault, 20).await.len(), 20);
+    });
+}
+
+#[test]
+fn a_disk_with_no_room_at_all_fails_as_full_and_not_as_corrupt() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        let blobs = fill(&vault, 5).await;
+        node.set_capacity(0);
+        vault.lock().put(ROWS, &0, &vec![1]);
+        assert!(matches!(commit(&vault).await, Err(Error::Full)));
+        node.power_off();
+        node.set_capacity(1 << 30);
+        let vault = open(&node).await.unwrap();
+        assert_eq!(vault.read_blob(blobs[4], 0..BLOB).await.unwrap(), vec![1; BLOB]);
+    });
+}
+
+#[test]
+fn an_idle_vault_leaves_its_disk_alone() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        fill(&vault, 5).await;
+        settle().await;
+        node.stop_after_disk_changes(0, Stop::Kill);
+        settle().await;
+        assert!(node.is_running());
+    });
+}

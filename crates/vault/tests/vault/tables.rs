@@ -1,0 +1,72 @@
+//! Keys, ranges and untyped access.
+
+use std::ops::Bound::{Excluded, Included};
+
+use proptest::prelude::*;
+use stripeline_vault::{Error, Key, Table};
+
+use crate::machine::{open, settle, simulate};
+use crate::model::ROWS;
+
+type Compound = (Vec<u8>, bool, u32, String);
+
+fn compound() -> impl Strategy<Value = Compound> {
+    (prop::collection::vec(0..3u8, 0..3), any::<bool>(), any::<u32>(), "[\0aé]{0,3}")
+}
+
+fn encode(key: &impl Key) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    key.encode(&mut bytes);
+    bytes
+}
+
+proptest! {
+    #[test]
+    fn encodings_sort_as_their_keys_do(a in compound(), b in compound()) {
+        prop_assert_eq!(encode(&a).cmp(&encode(&b)), a.cmp(&b));
+        prop_assert_eq!(Compound::decode(&mut &encode(&a)[..]), Some(a));
+    }
+
+    #[test]
+    fn only_an_encoding_decodes(bytes in prop::collection::vec(0..3u8, 0..20)) {
+        if let Some(key) = Compound::decode(&mut &bytes[..]) {
+            prop_assert!(bytes.starts_with(&encode(&key)));
+        }
+    }
+}
+
+#[test]
+fn ranges_respect_their_bounds_and_their_table() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        let mut tables = vault.lock();
+        let [before, middle, after] = [6, 7, 8].map(Table::<u8, ()>::new);
+        for table in [before, middle, after] {
+            [0, 1, 2, 255].iter().for_each(|key| tables.put(table, key, &()));
+        }
+        let keys = |bounds| tables.range(middle, bounds).map(|row| row.unwrap().0).collect::<Vec<_>>();
+        assert_eq!(keys((Excluded(0), Included(255))), [1, 2, 255]);
+        assert_eq!(keys((Included(0), Excluded(2))), [0, 1]);
+        assert_eq!(keys((Included(2), Included(1))), []);
+        assert_eq!(tables.range(middle, ..).count(), 4);
+        assert!(matches!(tables.get(Table::<u8, u8>::new(7), &0), Err(Error::WrongType(7))));
+    });
+}
+
+#[test]
+fn a_frozen_view_keeps_its_rows_and_can_be_copied_elsewhere() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        vault.lock().put(ROWS, &1, &vec![1]);
+        settle().await;
+        vault.lock().put(ROWS, &2, &vec![2]);
+        let frozen = vault.lock().freeze();
+        (1..=2).for_each(|key| vault.lock().delete(ROWS, &key));
+        settle().await;
+        let rows: Vec<_> = frozen.raw_range(1, None).map(Result::unwrap).collect();
+        assert_eq!(frozen.raw_range(1, Some(&rows[0].0)).count(), 1);
+        rows.iter().for_each(|(key, value)| vault.lock().raw_put(1, key, value));
+        let copied: Vec<_> = vault.lock().range(ROWS, ..).map(Result::unwrap).collect();
+        assert_eq!(copied, [(1, vec![1]), (2, vec![2])]);
+    });
+}
