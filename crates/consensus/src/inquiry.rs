@@ -1,0 +1,196 @@
+//! The rule for a voter that restarts. Its disk may be old, so it may have forgotten votes that it gave and
+//! entries that it acknowledged.
+//!
+//! Whatever it helped to decide, a majority took part in, and a majority plus one of the voters always
+//! includes another member of that majority. So it asks that many what they know. Until they have answered it
+//! takes no part in Raft at all: even to acknowledge an entry might give a deposed leader a majority. Then it
+//! adopts the highest term that it saw, and until its own log is as good as the best that it saw, it neither
+//! stands for election nor votes for a worse one.
+//!
+//! If only a bare majority answers, it settles for that after a long wait. That is safe unless its disk did go
+//! back and the silent voters alone knew better.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::EntryPayload;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use vault::Tables;
+
+use crate::log;
+use crate::network::{Body, Network};
+use crate::tables::{APPLIED, LOG, MEMBERSHIP, VOTE};
+use crate::types::{LogId, Membership, Vote, VoterId};
+
+/// How long the others have to answer in one round.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+/// The least and the greatest pause between rounds.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
+
+/// What one voter's disk says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub vote: Option<Vote>,
+    pub last: Option<LogId>,
+    /// The latest membership in its log, committed or not.
+    pub membership: Membership,
+}
+
+impl Testimony {
+    pub fn of(tables: &Tables) -> Result<Self, vault::Error> {
+        let applied = tables.get(APPLIED, &())?;
+        let mut membership = tables.get(MEMBERSHIP, &())?.unwrap_or_default();
+        for row in tables.range(LOG, applied.map_or(0, |applied| applied.index + 1)..) {
+            let (_, entry) = row?;
+            if let EntryPayload::Membership(voters) = entry.payload {
+                membership = Membership::new(Some(entry.log_id), voters);
+            }
+        }
+        Ok(Self { vote: tables.get(VOTE, &())?, last: log::last_id(tables)?.max(applied), membership })
+    }
+}
+
+/// What one round of asking has brought in, the asker's own testimony included.
+#[derive(Debug)]
+pub(crate) struct Findings(BTreeMap<VoterId, Testimony>);
+
+impl Findings {
+    fn best(&self) -> Option<&Testimony> {
+        self.0.values().max_by_key(|testimony| testimony.last)
+    }
+
+    /// The end of the best log.
+    pub fn best_log(&self) -> Option<LogId> {
+        self.best()?.last
+    }
+
+    /// The highest vote, as a promise to that candidate rather than as news that it won.
+    pub fn highest_vote(&self) -> Option<Vote> {
+        let leader_id = self.0.values().filter_map(|testimony| Some(testimony.vote?.leader_id)).max()?;
+        Some(Vote { leader_id, committed: false })
+    }
+
+    /// Whether a majority and `extra` more have answered, or all if there are fewer, among the voters that
+    /// the best log names. While those are changing, that must hold of both the old and the new.
+    fn has_majority_plus(&self, extra: usize) -> bool {
+        let Some(best) = self.best() else { return false };
+        let sets = best.membership.membership().get_joint_config();
+        !sets.is_empty()
+            && sets.iter().all(|voters| {
+                let answered = voters.iter().filter(|id| self.0.contains_key(id)).count();
+                answered >= voters.len().min(voters.len() / 2 + 1 + extra)
+            })
+    }
+}
+
+/// A voter's doubt about its own disk.
+pub(crate) struct Inquiry {
+    id: VoterId,
+    network: Network,
+    /// From when a bare majority will do.
+    lenient_from: Instant,
+    /// The last voter to call this one. It may be the only lead to voters that this disk has never heard of.
+    caller: Mutex<Option<(VoterId, String)>>,
+}
+
+impl Inquiry {
+    pub fn new(id: VoterId, network: Network, bare_majority_wait: Duration) -> Self {
+        Self { id, network, lenient_from: Instant::now() + bare_majority_wait, caller: Mutex::default() }
+    }
+
+    pub fn called_by(&self, id: VoterId, address: String) {
+        *self.caller.lock() = Some((id, address));
+    }
+
+    /// Asks the others until enough have answered in one round.
+    pub async fn conduct(&self, own: Testimony) -> Findings {
+        let mut pause = PAUSES.0;
+        loop {
+            let findings = self.round(own.clone()).await;
+            if findings.has_majority_plus(1) {
+                return findings;
+            }
+            if Instant::now() >= self.lenient_from && findings.has_majority_plus(0) {
+                tracing::debug!(rare = "bare majority", voter = %self.id);
+                return findings;
+            }
+            sleep(pause).await;
+            pause = PAUSES.1.min(pause * 3 / 2);
+        }
+    }
+
+    async fn round(&self, own: Testimony) -> Findings {
+        let mut findings = Findings(BTreeMap::new());
+        let mut leads: Vec<_> = self.caller.lock().clone().into_iter().collect();
+        let mut asked = vec![self.id];
+        let mut calls = FuturesUnordered::new();
+        let mut answer = Some((self.id, Ok(own)));
+        while let Some((id, testimony)) = answer {
+            if let Ok(testimony) = testimony {
+                leads.extend(testimony.membership.nodes().map(|(id, voter)| (*id, voter.address.clone())));
+                findings.0.insert(id, testimony);
+            }
+            if findings.has_majority_plus(1) {
+                break;
+            }
+            for (id, address) in leads.drain(..) {
+                if !asked.contains(&id) {
+                    asked.push(id);
+                    let peer = self.network.peer(id, &address);
+                    calls.push(async move { (id, peer.ask::<Testimony>(Body::Inquire, PATIENCE).await) });
+                }
+            }
+            answer = calls.next().await;
+        }
+        findings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn testimony(term: u64, index: u64, sets: &[&[u64]]) -> Testimony {
+        let vote = Vote::new_committed(term, VoterId(1));
+        let last = Some(LogId::new(vote.leader_id, index));
+        let sets = sets.iter().map(|set| set.iter().copied().map(VoterId).collect::<BTreeSet<_>>()).collect();
+        let membership = Membership::new(last, openraft::Membership::new_with_defaults(sets, []));
+        Testimony { vote: Some(vote), last, membership }
+    }
+
+    fn findings(ids: &[u64], testimony: &Testimony) -> Findings {
+        Findings(ids.iter().map(|&id| (VoterId(id), testimony.clone())).collect())
+    }
+
+    #[test]
+    fn four_of_five_are_enough_and_three_are_a_bare_majority() {
+        let five = testimony(1, 1, &[&[1, 2, 3, 4, 5]]);
+        assert!(findings(&[1, 2, 3, 4], &five).has_majority_plus(1));
+        assert!(!findings(&[1, 2, 3, 9], &five).has_majority_plus(1));
+        assert!(findings(&[1, 2, 3], &five).has_majority_plus(0));
+        assert!(!findings(&[1, 2], &five).has_majority_plus(0));
+    }
+
+    #[test]
+    fn both_sides_of_a_change_must_answer() {
+        let joint = testimony(1, 1, &[&[1, 2, 3], &[1, 2, 4]]);
+        assert!(!findings(&[1, 2, 3], &joint).has_majority_plus(1));
+        assert!(findings(&[1, 2, 3, 4], &joint).has_majority_plus(1));
+    }
+
+    #[test]
+    fn the_voters_that_count_are_those_of_the_best_log() {
+        let mut found = findings(&[1, 2], &testimony(1, 9, &[&[1, 2, 3]]));
+        let newer = testimony(2, 5, &[&[3, 4, 5]]);
+        found.0.insert(VoterId(3), newer.clone());
+        assert!(!found.has_majority_plus(0));
+        assert_eq!(found.best_log(), newer.last);
+        assert_eq!(found.highest_vote(), Some(Vote::new(2, VoterId(1))));
+    }
+}

@@ -1,0 +1,201 @@
+//! What voters say to one another.
+//!
+//! Every message names the voter that it is for. Ids are random and never reused, so nothing reaches a voter
+//! of another cluster, nor one that has taken a wiped voter's address.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use host::Host;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
+use protocol::meta::Voter;
+use protocol::wire;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use transport::{ClusterKey, Link, Message, Service};
+
+use crate::snapshot::{Image, Page, Snapshot};
+use crate::types::{SnapshotMeta, Types, Vote, VoterId};
+
+/// How long a voter has to answer. This bounds no failover: it only starts a lost exchange again.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long it has to install a snapshot.
+const INSTALL_PATIENCE: Duration = Duration::from_secs(600);
+/// When links to more addresses than this have been kept, most are to former voters.
+const MAX_LINKS: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub to: VoterId,
+    pub from: VoterId,
+    /// Where the sender is, for a receiver whose disk is too old to know it.
+    pub address: String,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Body {
+    Inquire,
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    TakeOver(TransferLeaderRequest<Types>),
+    Page(Page),
+    Install { transfer: u64, pages: u64, vote: Vote, meta: SnapshotMeta },
+}
+
+/// The encoded reply, or why there is none.
+pub(crate) type Reply = Result<Bytes, Silence>;
+
+/// Why a voter gave no reply.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Silence {
+    #[error("no such voter is there")]
+    Stranger,
+    #[error("it has restarted, and does not trust its disk yet")]
+    InDoubt,
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl Silence {
+    pub fn failed(error: impl ToString) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+/// One voter's links to the others.
+#[derive(Clone)]
+pub(crate) struct Network {
+    host: Host,
+    key: ClusterKey,
+    id: VoterId,
+    address: String,
+    message_bytes: usize,
+    links: Arc<Mutex<BTreeMap<String, Link>>>,
+}
+
+impl Network {
+    pub fn new(host: &Host, config: &crate::Config, id: VoterId) -> Self {
+        Self {
+            host: host.clone(),
+            key: config.key.clone(),
+            id,
+            address: config.address.clone(),
+            message_bytes: config.tuning.message_bytes,
+            links: Arc::default(),
+        }
+    }
+
+    pub fn peer(&self, id: VoterId, address: &str) -> Peer {
+        let mut links = self.links.lock();
+        if links.len() > MAX_LINKS {
+            links.clear();
+        }
+        let connect = || Link::new(&self.host, address, Service::Raft, self.key.clone().into());
+        Peer { network: self.clone(), id, link: links.entry(address.into()).or_insert_with(connect).clone() }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Peer;
+
+    async fn new_client(&mut self, id: VoterId, voter: &Voter) -> Peer {
+        self.peer(id, &voter.address)
+    }
+}
+
+/// Another voter.
+pub(crate) struct Peer {
+    network: Network,
+    id: VoterId,
+    link: Link,
+}
+
+impl Peer {
+    pub async fn ask<T: DeserializeOwned>(&self, body: Body, patience: Duration) -> Result<T, Silence> {
+        let letter = Letter { to: self.id, from: self.network.id, address: self.network.address.clone(), body };
+        let call = self.link.call(Message::new(wire::encode(&letter)));
+        let message = timeout(patience, call).await.map_err(Silence::failed)?.map_err(Silence::failed)?;
+        let reply = wire::decode::<Reply>(&message.head).map_err(Silence::failed)??;
+        wire::decode(&reply).map_err(Silence::failed)
+    }
+
+    async fn call<T: DeserializeOwned>(&self, body: Body) -> Result<T, RPCError<Types>> {
+        self.ask(body, PATIENCE).await.map_err(|silence| Unreachable::new(&silence).into())
+    }
+
+    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<SnapshotResponse<Types>, Silence> {
+        let Image::Frozen(mut source) = snapshot.snapshot else {
+            return Err(Silence::failed("only a frozen snapshot can be sent"));
+        };
+        let (transfer, mut pages) = (self.network.host.random(), 0);
+        while let Some(rows) = source.next(self.network.message_bytes).map_err(Silence::failed)? {
+            self.ask::<()>(Body::Page(Page { transfer, number: pages, rows }), PATIENCE * 4).await?;
+            pages += 1;
+        }
+        tracing::debug!(rare = "snapshot sent", to = %self.id, pages);
+        self.ask(Body::Install { transfer, pages, vote, meta: snapshot.meta }, INSTALL_PATIENCE).await
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Image;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let result: StreamAppendResult<Types> = self.call(Body::Append(request)).await?;
+        Ok(result.map_err(Into::into))
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.call(Body::PreVote(request)).await
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.call(Body::Vote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        self.call(Body::TakeOver(request)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            sent = self.send_snapshot(vote, snapshot) => sent.map_err(|silence| Unreachable::new(&silence).into()),
+        }
+    }
+}

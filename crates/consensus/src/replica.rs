@@ -1,0 +1,240 @@
+//! A node's place in the replicated service, whether or not it has a voter at the moment.
+//!
+//! One task owns the vault. It opens it again, after a pause, when the disk fails, and wipes it when it is
+//! corrupt or the voter is dismissed. The voter's id goes with it. A vacant replica holds nothing open.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use host::{Host, Task};
+use openraft::async_runtime::WatchReceiver;
+use protocol::meta::Voter;
+use protocol::wire;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use transport::{Caller, Handler, Message};
+use vault::Vault;
+
+use crate::inquiry::Testimony;
+use crate::network::{Letter, Reply, Silence};
+use crate::seat::{Failure, Seat};
+use crate::{Config, Tenure, VoterId};
+
+/// The least and the greatest pause before a failed vault is opened again.
+const BACK_OFF: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));
+/// How long a leader that is stopping waits for another to take over.
+const HAND_OVER: Duration = Duration::from_millis(500);
+
+/// A node's voter, or the place for one. Dropping it is a crash, and [`Replica::stop`] is a clean stop.
+pub struct Replica {
+    shared: Arc<Shared>,
+    keeper: tokio::sync::Mutex<Option<Task>>,
+}
+
+struct Shared {
+    host: Host,
+    config: Config,
+    wish: watch::Sender<Wish>,
+    seat: watch::Sender<Option<Arc<Seat>>>,
+    tenure: watch::Sender<Option<Tenure>>,
+}
+
+/// What the keeper of the vault has been asked to do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wish {
+    /// Run the voter if there is one.
+    Resume,
+    /// Make one if there is none.
+    Enlist,
+    Dismiss,
+    Stop,
+}
+
+impl Replica {
+    /// Resumes the voter that the directory holds, if it holds one.
+    pub fn start(host: &Host, config: Config) -> Self {
+        let shared = Arc::new(Shared {
+            host: host.clone(),
+            config,
+            wish: watch::Sender::new(Wish::Resume),
+            seat: watch::Sender::new(None),
+            tenure: watch::Sender::new(None),
+        });
+        let keeper = host.spawn(shared.clone().keep());
+        Self { shared, keeper: tokio::sync::Mutex::new(Some(keeper)) }
+    }
+
+    /// Answers the other voters.
+    pub fn handler(&self) -> Arc<dyn Handler> {
+        self.shared.clone()
+    }
+
+    /// The id of this node's voter, which is made if there is none. It waits while the disk is failing.
+    pub async fn enlist(&self) -> VoterId {
+        self.shared.occupied().await.id
+    }
+
+    /// Makes this node the only voter of a new service. Returns false if it has been part of another.
+    pub async fn found(&self, node: Voter) -> bool {
+        let seat = self.shared.occupied().await;
+        if let Some(raft) = seat.raft().filter(|_| seat.is_new()) {
+            // It fails if that was done before, which the testimony then shows.
+            drop(raft.initialize(BTreeMap::from([(seat.id, node)])).await);
+        }
+        seat.testimony().is_ok_and(|own| own.membership.nodes().map(|(id, _)| *id).eq([seat.id]))
+    }
+
+    /// This node's tenure, if it leads.
+    pub fn tenure(&self) -> Option<Tenure> {
+        self.shared.tenure.borrow().clone().filter(|tenure| !tenure.is_over())
+    }
+
+    /// Waits until this node leads.
+    pub async fn next_tenure(&self) -> Tenure {
+        let mut tenures = self.shared.tenure.subscribe();
+        loop {
+            if let Some(tenure) = self.tenure() {
+                return tenure;
+            }
+            drop(tenures.changed().await);
+        }
+    }
+
+    /// The address of the leader that this voter follows.
+    pub fn leader(&self) -> Option<String> {
+        let metrics = self.shared.seat.borrow().as_ref()?.raft()?.server_metrics();
+        let metrics = metrics.borrow_watched();
+        Some(metrics.membership_config.get_node(&metrics.current_leader?)?.address.clone())
+    }
+
+    /// Wipes the voter if it has been left behind: the committed voters as of `version` do not include this
+    /// node, as the caller has seen, this voter knows of no later ones, and no leader has called for `quiet`.
+    pub fn retire(&self, version: u64, quiet: Duration) {
+        let Some(seat) = self.shared.seat.borrow().clone() else { return };
+        let outdated = |own: Testimony| own.membership.log_id().is_none_or(|id| id.index <= version);
+        if seat.last_contact().elapsed() > quiet && self.tenure().is_none() && seat.testimony().is_ok_and(outdated) {
+            tracing::info!(voter = %seat.id, "no longer a voter");
+            self.shared.ask_for(Wish::Dismiss);
+        }
+    }
+
+    /// Hands over the lead if it has it, stops the voter, and closes its vault.
+    pub async fn stop(&self) {
+        if let Some(tenure) = self.tenure() {
+            let others = tenure.members().into_iter().filter(|member| member.votes && !member.leads);
+            let fresh = others.filter(|member| member.silence.is_some_and(|silence| silence < HAND_OVER));
+            if let Some(successor) = fresh.min_by_key(|member| member.lag.unwrap_or(u64::MAX)) {
+                tenure.hand_over(successor.id).await;
+                drop(timeout(HAND_OVER, tenure.ended()).await);
+            }
+        }
+        self.shared.ask_for(Wish::Stop);
+        if let Some(keeper) = self.keeper.lock().await.take() {
+            keeper.await;
+        }
+    }
+}
+
+impl Shared {
+    fn ask_for(&self, new: Wish) {
+        self.wish.send_if_modified(|wish| {
+            let granted = *wish != Wish::Stop && *wish != new;
+            if granted {
+                *wish = new;
+            }
+            granted
+        });
+    }
+
+    async fn wished(&self, wanted: impl Fn(Wish) -> bool) -> Wish {
+        self.wish.subscribe().wait_for(|wish| wanted(*wish)).await.map_or(Wish::Stop, |wish| *wish)
+    }
+
+    async fn occupied(&self) -> Arc<Seat> {
+        let mut seats = self.seat.subscribe();
+        loop {
+            self.ask_for(Wish::Enlist);
+            if let Some(seat) = seats.borrow_and_update().clone() {
+                return seat;
+            }
+            drop(seats.changed().await);
+        }
+    }
+
+    async fn keep(self: Arc<Self>) {
+        let mut pause = BACK_OFF.0;
+        while *self.wish.borrow() != Wish::Stop {
+            let began = Instant::now();
+            let Err(failure) = self.open_and_run().await else { continue };
+            tracing::error!(dir = %self.config.dir.display(), "the voter failed, and will start again: {failure}");
+            if matches!(failure, Failure::Vault(vault::Error::Corrupt(_))) {
+                tracing::debug!(rare = "corrupt voter wiped");
+                drop(Vault::wipe(&self.host, &self.config.dir).await);
+            }
+            pause = if began.elapsed() > BACK_OFF.1 { BACK_OFF.0 } else { BACK_OFF.1.min(pause * 2) };
+            drop(timeout(pause, self.wished(|wish| wish == Wish::Stop)).await);
+        }
+    }
+
+    async fn open_and_run(&self) -> Result<(), Failure> {
+        if *self.wish.borrow() != Wish::Enlist && self.is_unused().await {
+            self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
+            return Ok(());
+        }
+        let vault = Vault::open(&self.host, &self.config.dir, self.config.tuning.vault.clone()).await?;
+        let outcome = self.occupy(&vault).await;
+        drop(vault.close().await);
+        if outcome? != Wish::Stop {
+            Vault::wipe(&self.host, &self.config.dir).await?;
+            self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
+        }
+        Ok(())
+    }
+
+    /// Whether the directory is empty, as on most nodes it always is.
+    async fn is_unused(&self) -> bool {
+        let (host, dir) = (self.host.clone(), self.config.dir.clone());
+        let names = self.host.unblock(move || host.open_disk(&dir)?.list()).await;
+        names.is_ok_and(|names| names.is_empty())
+    }
+
+    /// Runs the vault's voter until it fails, or until a wish ends it.
+    async fn occupy(&self, vault: &Vault) -> Result<Wish, Failure> {
+        let seat = match Seat::resume(&self.host, &self.config, vault).await? {
+            Some(seat) => Arc::new(seat),
+            None if *self.wish.borrow() != Wish::Enlist => return Ok(Wish::Dismiss),
+            None => {
+                let seat = Arc::new(Seat::create(&self.host, &self.config, vault));
+                seat.start().await?;
+                seat
+            }
+        };
+        tracing::debug!(voter = %seat.id, new = seat.is_new(), "a voter starts");
+        self.seat.send_replace(Some(seat.clone()));
+        let outcome = tokio::select! {
+            biased;
+            error = vault.failed() => Err(error.into()),
+            wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
+            Err(failure) = seat.run(&self.tenure) => Err(failure),
+        };
+        self.seat.send_replace(None);
+        if let Some(raft) = seat.raft() {
+            drop(raft.shutdown().await);
+        }
+        outcome
+    }
+
+    async fn answer(&self, request: Message) -> Reply {
+        let letter: Letter = wire::decode(&request.head).map_err(Silence::failed)?;
+        let seat = self.seat.borrow().clone().ok_or(Silence::Stranger)?;
+        seat.answer(letter).await
+    }
+}
+
+impl Handler for Shared {
+    fn handle(self: Arc<Self>, _: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
+        Box::pin(async move { Message::new(wire::encode(&self.answer(request).await)) })
+    }
+}

@@ -1,0 +1,97 @@
+//! The leader's view of the voters, and its means of changing them. Who should vote is decided elsewhere.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, Instant};
+use protocol::meta::Voter;
+
+use crate::types::VoterId;
+use crate::{Deposed, Tenure};
+
+/// A node that is sent the log.
+#[derive(Clone, Debug)]
+pub struct Member {
+    /// Its vault.
+    pub id: VoterId,
+    /// Its node.
+    pub node: Voter,
+    /// Whether it votes, or is only learning.
+    pub votes: bool,
+    /// Whether it is the leader itself.
+    pub leads: bool,
+    /// How long ago it last answered this leader, if it ever has.
+    pub silence: Option<Duration>,
+    /// How many entries it lacks, if it is known to have any.
+    pub lag: Option<u64>,
+}
+
+impl Tenure {
+    /// The voters and the learners.
+    pub fn members(&self) -> Vec<Member> {
+        let receiver = self.raft().metrics();
+        let metrics = receiver.borrow_watched();
+        let voting: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
+        let describe = |(&id, node): (&VoterId, &Voter)| {
+            let leads = id == metrics.id;
+            let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&id)?);
+            let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&id)?);
+            Member {
+                id,
+                node: node.clone(),
+                votes: voting.contains(&id),
+                leads,
+                silence: if leads { Some(Duration::ZERO) } else { heard.map(|heard| heard.elapsed()) },
+                lag: matched.map(|matched| metrics.last_log_index.unwrap_or(0).saturating_sub(matched.index)),
+            }
+        };
+        metrics.membership_config.nodes().map(describe).collect()
+    }
+
+    /// The committed voters, and a number that rises whenever they change.
+    pub fn voters(&self) -> (u64, Vec<Voter>) {
+        let committed = self.raft().metrics().borrow_watched().committed_membership_config.clone();
+        let voters = committed.voter_ids().filter_map(|id| committed.get_node(&id).cloned());
+        (committed.log_id().map_or(0, |id| id.index), voters.collect())
+    }
+
+    /// Whether a change of voters is half done, perhaps by an earlier leader.
+    pub fn is_changing(&self) -> bool {
+        self.raft().metrics().borrow_watched().membership_config.get_joint_config().len() > 1
+    }
+
+    /// Starts sending the log to a node, or notes that a member has moved.
+    pub async fn admit(&self, id: VoterId, node: Voter) -> Result<(), Deposed> {
+        self.change(ChangeMembers::SetNodes(BTreeMap::from([(id, node)]))).await
+    }
+
+    /// Stops sending the log to learners.
+    pub async fn release(&self, learners: BTreeSet<VoterId>) -> Result<(), Deposed> {
+        self.change(ChangeMembers::RemoveNodes(learners)).await
+    }
+
+    /// Makes these members the voters, and drops the other voters.
+    pub async fn appoint(&self, voters: BTreeSet<VoterId>) -> Result<(), Deposed> {
+        self.change(ChangeMembers::ReplaceAllVoters(voters)).await
+    }
+
+    /// Asks another voter to take over. If it does, or if it fails to, this tenure soon ends.
+    pub async fn hand_over(&self, successor: VoterId) {
+        drop(self.raft().trigger().transfer_leader(successor).await);
+    }
+
+    /// Raft may turn a change away, as when another is under way. The caller sees that in the members.
+    async fn change(&self, change: ChangeMembers<VoterId, Voter>) -> Result<(), Deposed> {
+        tokio::select! {
+            biased;
+            () = self.ended() => Err(Deposed),
+            outcome = self.raft().change_membership(change, false) => {
+                if let Err(error) = outcome {
+                    tracing::debug!(%error, "the members were not changed");
+                }
+                Ok(())
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Copies the replicated tables to a voter that is too far behind for the log.
+//!
+//! The sender reads pages from a frozen view, so it goes on serving and holds one page at a time. The receiver
+//! stages them in its vault. One small change then makes them the state, and the copying that follows is begun
+//! again after a crash: so an install is atomic, whatever its size.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::alias::SnapshotOf;
+use protocol::wire;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use vault::{Frozen, Tables, Vault};
+
+use crate::network::Silence;
+use crate::tables::{APPLIED, INSTALLING, MEMBERSHIP, REPLICATED, STAGED};
+use crate::types::{SnapshotMeta, Types};
+
+/// How many rows are deleted under one lock.
+const CLEAR_STEP: usize = 1024;
+
+pub(crate) type Snapshot = SnapshotOf<Types, Image>;
+
+/// Where a snapshot's rows are.
+pub(crate) enum Image {
+    /// In the tables themselves.
+    InPlace,
+    /// In a view of them, to be sent.
+    Frozen(Pages),
+    /// In the staged pages, which nobody else may touch while this is held.
+    Staged(OwnedMutexGuard<Transfer>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    table: u8,
+    key: Bytes,
+    value: Bytes,
+}
+
+/// One message's worth of rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// Names this attempt to send a snapshot.
+    pub transfer: u64,
+    pub number: u64,
+    pub rows: Bytes,
+}
+
+/// The rows of a snapshot that have yet to be sent.
+pub(crate) struct Pages {
+    view: Frozen,
+    table: u8,
+    after: Option<Bytes>,
+    _sending: Arc<()>,
+}
+
+impl Pages {
+    pub fn of(tables: &Tables, sending: Arc<()>) -> Self {
+        Self { view: tables.freeze(), table: *REPLICATED.start(), after: None, _sending: sending }
+    }
+
+    /// The next `bytes` or so of rows, encoded.
+    pub fn next(&mut self, bytes: usize) -> Result<Option<Bytes>, vault::Error> {
+        let (mut rows, mut taken) = (Vec::new(), 0);
+        while REPLICATED.contains(&self.table) {
+            for row in self.view.raw_range(self.table, self.after.take().as_deref()) {
+                let (key, value) = row?;
+                taken += key.len() + value.len() + 1;
+                rows.push(Row { table: self.table, key: key.into(), value: value.into() });
+                if taken >= bytes {
+                    self.after = rows.last().map(|row| row.key.clone());
+                    return Ok(Some(wire::encode(&rows)));
+                }
+            }
+            self.table += 1;
+        }
+        Ok((!rows.is_empty()).then(|| wire::encode(&rows)))
+    }
+}
+
+/// The transfer whose pages are staged.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) struct Transfer {
+    id: u64,
+    pages: u64,
+}
+
+/// Receives pages, of one transfer at a time.
+pub(crate) struct Stage {
+    vault: Vault,
+    transfer: Arc<Mutex<Transfer>>,
+}
+
+impl Stage {
+    pub fn new(vault: Vault) -> Self {
+        Self { vault, transfer: Arc::default() }
+    }
+
+    pub async fn receive(&self, page: Page) -> Result<(), Silence> {
+        decode(&page.rows).map_err(Silence::failed)?;
+        let mut transfer = self.claim(page.transfer, page.number).await?;
+        self.vault.room().await;
+        self.vault.lock().put(STAGED, &page.number, &page.rows);
+        transfer.pages += 1;
+        Ok(())
+    }
+
+    /// Takes hold of a transfer that has had exactly `pages`. With none, it displaces any other.
+    pub async fn claim(&self, id: u64, pages: u64) -> Result<OwnedMutexGuard<Transfer>, Silence> {
+        let mut transfer = self.transfer.clone().lock_owned().await;
+        if pages == 0 {
+            *transfer = Transfer { id, pages };
+            unstage(&self.vault).map_err(Silence::failed)?;
+        }
+        if *transfer != (Transfer { id, pages }) {
+            return Err(Silence::failed("another snapshot has displaced this one"));
+        }
+        Ok(transfer)
+    }
+}
+
+/// Makes the staged pages the state.
+pub(crate) async fn install(
+    vault: &Vault,
+    meta: &SnapshotMeta,
+    mut transfer: OwnedMutexGuard<Transfer>,
+) -> Result<(), vault::Error> {
+    tracing::debug!(rare = "snapshot installed", pages = transfer.pages);
+    *transfer = Transfer::default();
+    vault.lock().put(INSTALLING, &(), meta);
+    recover(vault).await?;
+    let lsn = vault.lock().lsn();
+    vault.durable(lsn).await
+}
+
+/// Finishes an install if one was begun, and throws away the staged pages.
+pub(crate) async fn recover(vault: &Vault) -> Result<(), vault::Error> {
+    let installing = vault.lock().get(INSTALLING, &())?;
+    if let Some(meta) = installing {
+        for table in REPLICATED {
+            while clear_some(&mut vault.lock(), table)? {
+                breathe(vault).await;
+            }
+        }
+        let mut page = 0;
+        while copy_page(&mut vault.lock(), page)? {
+            page += 1;
+            breathe(vault).await;
+        }
+        conclude(&mut vault.lock(), &meta);
+    }
+    unstage(vault)
+}
+
+fn conclude(tables: &mut Tables, meta: &SnapshotMeta) {
+    if let Some(last) = &meta.last_log_id {
+        tables.put(APPLIED, &(), last);
+    }
+    tables.put(MEMBERSHIP, &(), &meta.last_membership);
+    tables.delete(INSTALLING, &());
+}
+
+async fn breathe(vault: &Vault) {
+    vault.room().await;
+    tokio::task::yield_now().await;
+}
+
+fn clear_some(tables: &mut Tables, table: u8) -> Result<bool, vault::Error> {
+    let rows = tables.raw_range(table, None).take(CLEAR_STEP).collect::<Result<Vec<_>, _>>()?;
+    for (key, _) in &rows {
+        tables.raw_delete(table, key);
+    }
+    Ok(!rows.is_empty())
+}
+
+fn copy_page(tables: &mut Tables, page: u64) -> Result<bool, vault::Error> {
+    let Some(rows) = tables.get(STAGED, &page)? else { return Ok(false) };
+    for row in decode(&rows)? {
+        tables.raw_put(row.table, &row.key, &row.value);
+    }
+    Ok(true)
+}
+
+fn unstage(vault: &Vault) -> Result<(), vault::Error> {
+    let mut tables = vault.lock();
+    let last = tables.range(STAGED, ..).next_back().transpose()?;
+    for page in 0..last.map_or(0, |(number, _)| number + 1) {
+        tables.delete(STAGED, &page);
+    }
+    Ok(())
+}
+
+fn decode(rows: &[u8]) -> Result<Vec<Row>, vault::Error> {
+    let rows = wire::decode::<Vec<Row>>(rows).ok();
+    let rows = rows.filter(|rows| rows.iter().all(|row| REPLICATED.contains(&row.table)));
+    rows.ok_or_else(|| vault::Error::Corrupt("a page of a snapshot is malformed".into()))
+}

@@ -1,0 +1,38 @@
+//! What a voter keeps in its vault.
+//!
+//! The log and the state machine share one vault, whose changes reach the disk in order. So the state is
+//! never ahead of the log that made it, the log is never cut ahead of the state, and only votes and appends
+//! wait for the disk.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use vault::Table;
+
+use crate::answers::Answer;
+use crate::types::{Entry, LogId, Membership, SnapshotMeta, Vote, VoterId};
+
+pub(crate) const ID: Table<(), VoterId> = Table::new(0);
+pub(crate) const VOTE: Table<(), Vote> = Table::new(1);
+/// The log, by index.
+pub(crate) const LOG: Table<u64, Entry> = Table::new(2);
+/// The last entry that was cut from the front of the log.
+pub(crate) const PURGED: Table<(), LogId> = Table::new(3);
+/// The last entry that was applied.
+pub(crate) const APPLIED: Table<(), LogId> = Table::new(4);
+/// The last membership that was applied.
+pub(crate) const MEMBERSHIP: Table<(), Membership> = Table::new(5);
+/// The pages of a snapshot that is being received.
+pub(crate) const STAGED: Table<u64, Bytes> = Table::new(6);
+/// While this is set, the replicated tables mean nothing: the staged pages are the state.
+pub(crate) const INSTALLING: Table<(), SnapshotMeta> = Table::new(7);
+
+/// The tables that are the same on every voter, and make up a snapshot.
+pub(crate) const REPLICATED: RangeInclusive<u8> = 8..=127;
+/// The number of the latest tenure.
+pub(crate) const TENURE: Table<(), u64> = Table::new(8);
+/// The last answer in each slot of each client.
+pub(crate) const ANSWERS: Table<(u64, u32), Answer> = Table::new(9);
+
+/// The tables from this one to 127 are the state machine's.
+pub const FIRST_FREE_TABLE: u8 = 12;

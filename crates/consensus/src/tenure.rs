@@ -1,0 +1,193 @@
+//! One unbroken spell of leadership.
+//!
+//! A tenure begins with an entry of its own, so by then the tables hold all that was ever committed, and no
+//! command of an earlier tenure can take effect any more. It ends when another node leads or a majority falls
+//! silent. Until then nothing fails: an operation that Raft turns away is tried again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ReadPolicy, ServerState};
+use protocol::meta::RequestId;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use vault::{Tables, Vault};
+
+use crate::seat::Failure;
+use crate::tables::{INSTALLING, TENURE};
+use crate::types::{Raft, Step, Vote};
+
+/// A leader that no majority has answered for this long has probably been replaced.
+const SILENCE_MILLIS: u64 = 2200;
+/// How often that is checked.
+const WATCH: Duration = Duration::from_millis(500);
+/// The pause before an operation is tried again.
+const RETRY: Duration = Duration::from_millis(25);
+
+/// This node no longer leads. A command that was under way may yet take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this node no longer leads")]
+pub struct Deposed;
+
+/// A cheap handle on one spell of leadership.
+#[derive(Clone)]
+pub struct Tenure(Arc<Spell>);
+
+struct Spell {
+    raft: Raft,
+    vault: Vault,
+    number: u64,
+    over: watch::Sender<bool>,
+}
+
+impl Tenure {
+    /// Greater than that of any tenure before it, on any node.
+    pub fn number(&self) -> u64 {
+        self.0.number
+    }
+
+    /// Whether it has ended.
+    pub fn is_over(&self) -> bool {
+        *self.0.over.borrow()
+    }
+
+    /// Resolves when it ends.
+    pub async fn ended(&self) {
+        drop(self.0.over.subscribe().wait_for(|over| *over).await);
+    }
+
+    /// Commits and applies a command, and gives its answer: the first answer, if `request` has had one.
+    pub async fn propose(&self, request: Option<RequestId>, command: Bytes) -> Result<Bytes, Deposed> {
+        let step = Step::Command { tenure: self.number(), request, command };
+        // Raft refuses a write either before logging it, or because this tenure is over. So none is doubled.
+        let written = self.persist(|| async {
+            self.0.vault.room().await;
+            self.0.raft.client_write(step.clone()).await
+        });
+        written.await?.data.ok_or(Deposed)
+    }
+
+    /// Returns once a majority has shown, after the call began, that this node leads. No clock is trusted.
+    pub async fn confirm(&self) -> Result<(), Deposed> {
+        self.persist(|| self.0.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        // Raft may have lost the lead and won it back, unnoticed as yet.
+        self.is_current().then_some(()).ok_or(Deposed)
+    }
+
+    /// Reads the tables as they are here. They hold only what is committed, but perhaps not all of it.
+    pub fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Result<T, Deposed> {
+        let tables = self.0.vault.lock();
+        if self.is_over() {
+            return Err(Deposed);
+        }
+        if !self.is_latest(&tables) {
+            self.end();
+            return Err(Deposed);
+        }
+        read(&tables).map_err(|error| {
+            tracing::error!(%error, "the leader cannot read its tables");
+            self.end();
+            Deposed
+        })
+    }
+
+    fn is_current(&self) -> bool {
+        self.peek(|_| Ok(())).is_ok()
+    }
+
+    /// False once another tenure has begun, or a snapshot has begun to replace the tables.
+    fn is_latest(&self, tables: &Tables) -> bool {
+        matches!(tables.get(INSTALLING, &()), Ok(None))
+            && tables.get(TENURE, &()).is_ok_and(|latest| latest == Some(self.number()))
+    }
+
+    fn end(&self) {
+        self.0.over.send_replace(true);
+    }
+
+    pub(crate) fn raft(&self) -> &Raft {
+        &self.0.raft
+    }
+
+    /// Tries until it succeeds or the tenure ends.
+    pub(crate) async fn persist<T, E, F>(&self, attempt: impl Fn() -> F) -> Result<T, Deposed>
+    where
+        F: Future<Output = Result<T, E>>,
+    {
+        let attempts = async {
+            loop {
+                if let Ok(value) = attempt().await {
+                    return value;
+                }
+                sleep(RETRY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.ended() => Err(Deposed),
+            value = attempts => Ok(value),
+        }
+    }
+}
+
+/// Ends a tenure, and withdraws it, however its holder stops.
+struct Holder<'a> {
+    tenure: Tenure,
+    published: &'a watch::Sender<Option<Tenure>>,
+}
+
+impl Drop for Holder<'_> {
+    fn drop(&mut self) {
+        tracing::info!(tenure = self.tenure.number(), "no longer leads the metadata service");
+        self.tenure.end();
+        self.published.send_replace(None);
+    }
+}
+
+/// Holds a tenure whenever Raft lets it, until Raft stops.
+pub(crate) async fn lead(raft: &Raft, vault: &Vault, published: &watch::Sender<Option<Tenure>>) -> Failure {
+    let mut won = None;
+    loop {
+        tokio::select! {
+            biased;
+            change = next_change(raft, won) => match change {
+                Ok(now) => won = now,
+                Err(failure) => return failure,
+            },
+            () = hold(raft, vault, published), if won.is_some() => sleep(RETRY).await,
+        }
+    }
+}
+
+/// Waits until the vote by which this node leads, if it does, is other than `won`.
+async fn next_change(raft: &Raft, won: Option<Vote>) -> Result<Option<Vote>, Failure> {
+    let mut metrics = raft.server_metrics();
+    loop {
+        let now = Some(metrics.borrow_watched()).filter(|now| now.state == ServerState::Leader).map(|now| now.vote);
+        if now != won {
+            return Ok(now);
+        }
+        if metrics.changed().await.is_err() {
+            let state = raft.metrics().borrow_watched().running_state.clone();
+            return Err(Failure::Raft(state.err().map(|fatal| fatal.to_string()).unwrap_or_default()));
+        }
+    }
+}
+
+async fn hold(raft: &Raft, vault: &Vault, published: &watch::Sender<Option<Tenure>>) {
+    let Ok(begun) = raft.client_write(Step::Begin).await else { return sleep(RETRY * 4).await };
+    let number = begun.log_id.index;
+    let spell = Spell { raft: raft.clone(), vault: vault.clone(), number, over: watch::Sender::new(false) };
+    let holder = Holder { tenure: Tenure(Arc::new(spell)), published };
+    tracing::info!(tenure = number, "leads the metadata service");
+    published.send_replace(Some(holder.tenure.clone()));
+    while !holder.tenure.is_over() && has_majority(raft) {
+        sleep(WATCH).await;
+    }
+}
+
+fn has_majority(raft: &Raft) -> bool {
+    raft.metrics().borrow_watched().millis_since_quorum_ack.is_none_or(|millis| millis < SILENCE_MILLIS)
+}

@@ -1,0 +1,55 @@
+//! The types with which `openraft` is instantiated.
+
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::alias;
+use protocol::meta::{RequestId, Voter};
+use serde::{Deserialize, Serialize};
+
+use crate::machine::Machine;
+use crate::runtime::HostRuntime;
+
+/// A voter's vault, named at random when it is made. No id is ever given to a second one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VoterId(pub u64);
+
+impl fmt::Display for VoterId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:016x}", self.0)
+    }
+}
+
+/// What a leader writes in the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// Starts a tenure, whose number is this entry's index.
+    Begin,
+    /// A command, which is ignored unless its tenure is still the latest.
+    Command { tenure: u64, request: Option<RequestId>, command: Bytes },
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Begin => write!(out, "begin"),
+            Self::Command { command, .. } => write!(out, "a command of {} bytes", command.len()),
+        }
+    }
+}
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Step,
+        R = Option<Bytes>,
+        NodeId = VoterId,
+        Node = Voter,
+        AsyncRuntime = HostRuntime,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, Machine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Membership = alias::StoredMembershipOf<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
