@@ -29,7 +29,11 @@ pub(crate) fn last_id(tables: &Tables) -> Result<Option<LogId>, vault::Error> {
 }
 
 /// Deletes the first `limit` entries of a range, and gives the id of the last of them.
-fn delete(tables: &mut Tables, range: impl RangeBounds<u64>, limit: usize) -> Result<Option<LogId>, vault::Error> {
+fn delete(
+    tables: &mut Tables,
+    range: impl RangeBounds<u64>,
+    limit: usize,
+) -> Result<Option<LogId>, vault::Error> {
     let rows = tables.range(LOG, range).take(limit);
     let ids = rows.map(|row| Ok(row?.1.log_id)).collect::<Result<Vec<_>, vault::Error>>()?;
     for id in &ids {
@@ -110,7 +114,8 @@ impl RaftLogStorage<Types> for Log {
         }
         let (vault, lsn) = (self.vault.clone(), tables.lsn());
         drop(tables);
-        self.host.detach(async move { flushed.io_completed(vault.durable(lsn).await.map_err(io::Error::other)) });
+        self.host
+            .detach(async move { flushed.io_completed(vault.durable(lsn).await.map_err(io::Error::other)) });
         Ok(())
     }
 

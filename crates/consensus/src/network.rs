@@ -124,7 +124,8 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub async fn ask<T: DeserializeOwned>(&self, body: Body, patience: Duration) -> Result<T, Silence> {
-        let letter = Letter { to: self.id, from: self.network.id, address: self.network.address.clone(), body };
+        let letter =
+            Letter { to: self.id, from: self.network.id, address: self.network.address.clone(), body };
         let call = self.link.call(Message::new(wire::encode(&letter)));
         let message = timeout(patience, call).await.map_err(Silence::failed)?.map_err(Silence::failed)?;
         let reply = wire::decode::<Reply>(&message.head).map_err(Silence::failed)??;
@@ -135,7 +136,11 @@ impl Peer {
         self.ask(body, PATIENCE).await.map_err(|silence| Unreachable::new(&silence).into())
     }
 
-    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<SnapshotResponse<Types>, Silence> {
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        snapshot: Snapshot,
+    ) -> Result<SnapshotResponse<Types>, Silence> {
         let Image::Frozen(mut source) = snapshot.snapshot else {
             return Err(Silence::failed("only a frozen snapshot can be sent"));
         };

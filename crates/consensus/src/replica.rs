@@ -114,7 +114,10 @@ impl Replica {
     pub fn retire(&self, version: u64, quiet: Duration) {
         let Some(seat) = self.shared.seat.borrow().clone() else { return };
         let outdated = |own: Testimony| own.membership.log_id().is_none_or(|id| id.index <= version);
-        if seat.last_contact().elapsed() > quiet && self.tenure().is_none() && seat.testimony().is_ok_and(outdated) {
+        if seat.last_contact().elapsed() > quiet
+            && self.tenure().is_none()
+            && seat.testimony().is_ok_and(outdated)
+        {
             tracing::info!(voter = %seat.id, "no longer a voter");
             self.shared.ask_for(Wish::Dismiss);
         }

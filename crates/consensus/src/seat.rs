@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use vault::Vault;
 
+use crate::Config;
 use crate::inquiry::{Findings, Inquiry, Testimony};
 use crate::log::Log;
 use crate::machine::Machine;
@@ -24,7 +25,6 @@ use crate::snapshot::{self, Image, Snapshot, Stage};
 use crate::tables::{ID, VOTE};
 use crate::tenure::{self, Tenure};
 use crate::types::{LogId, Raft, Types, VoterId};
-use crate::Config;
 
 /// A follower stands for election once it has heard nothing for the greater of these, and then for a random
 /// time between them: about two seconds, or six heartbeats.
@@ -121,7 +121,8 @@ impl Seat {
             self.adopt(&inquiry.conduct(self.testimony()?).await).await?;
         }
         let tuning = &self.config.tuning;
-        let log = Log { host: self.host.clone(), vault: self.vault.clone(), message_bytes: tuning.message_bytes };
+        let log =
+            Log { host: self.host.clone(), vault: self.vault.clone(), message_bytes: tuning.message_bytes };
         let machine = Machine::new(self.vault.clone(), self.config.apply);
         let settings = Arc::new(settings(tuning.snapshot_every));
         let raft = Raft::new(self.id, settings, self.network.clone(), log, machine).await;

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use openraft::alias::SnapshotOf;
+use openraft::type_config::alias::SnapshotOf;
 use protocol::wire;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedMutexGuard};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ReadPolicy, ServerState};
+use openraft::{Instant, ReadPolicy, ServerState};
 use protocol::meta::RequestId;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -20,7 +20,7 @@ use crate::tables::{INSTALLING, TENURE};
 use crate::types::{Raft, Step, Vote};
 
 /// A leader that no majority has answered for this long has probably been replaced.
-const SILENCE_MILLIS: u64 = 2200;
+const SILENCE: Duration = Duration::from_millis(2200);
 /// How often that is checked.
 const WATCH: Duration = Duration::from_millis(500);
 /// The pause before an operation is tried again.
@@ -165,7 +165,8 @@ pub(crate) async fn lead(raft: &Raft, vault: &Vault, published: &watch::Sender<O
 async fn next_change(raft: &Raft, won: Option<Vote>) -> Result<Option<Vote>, Failure> {
     let mut metrics = raft.server_metrics();
     loop {
-        let now = Some(metrics.borrow_watched()).filter(|now| now.state == ServerState::Leader).map(|now| now.vote);
+        let now =
+            Some(metrics.borrow_watched()).filter(|now| now.state == ServerState::Leader).map(|now| now.vote);
         if now != won {
             return Ok(now);
         }
@@ -189,5 +190,5 @@ async fn hold(raft: &Raft, vault: &Vault, published: &watch::Sender<Option<Tenur
 }
 
 fn has_majority(raft: &Raft) -> bool {
-    raft.metrics().borrow_watched().millis_since_quorum_ack.is_none_or(|millis| millis < SILENCE_MILLIS)
+    raft.metrics().borrow_watched().last_quorum_acked.is_none_or(|acked| acked.elapsed() < SILENCE)
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use openraft::alias;
+use openraft::type_config::alias;
 use protocol::meta::{RequestId, Voter};
 use serde::{Deserialize, Serialize};
 

@@ -1,0 +1,45 @@
+//! Everything that the log can hold, and who applies it.
+//!
+//! Tables 12 to 15 are this crate's own, 16 to 47 are `cluster`'s, and 48 to 95 are `namespace`'s.
+
+use bytes::Bytes;
+use protocol::wire;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use vault::Tables;
+
+use crate::format;
+
+/// One module's commands.
+pub trait Proposal: Into<Command> {
+    /// What applying one comes to.
+    type Outcome: DeserializeOwned;
+}
+
+macro_rules! commands {
+    ($($variant:ident($module:ident)),* $(,)?) => {
+        /// A command of any module. The encoding is positional, so new modules go last.
+        #[derive(Serialize, Deserialize)]
+        pub enum Command {
+            $($variant($module::Command),)*
+        }
+
+        $(impl From<$module::Command> for Command {
+            fn from(command: $module::Command) -> Self {
+                Self::$variant(command)
+            }
+        })*
+
+        /// Applies a committed command, and encodes its outcome.
+        pub(crate) fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, vault::Error> {
+            let unknown = |error| std::io::Error::other(format!("the log holds a {error}"));
+            match wire::decode(command).map_err(unknown)? {
+                $(Command::$variant(command) => Ok(wire::encode(&$module::apply(tables, command)?)),)*
+            }
+        }
+    };
+}
+
+commands! {
+    Format(format),
+}

@@ -1,0 +1,99 @@
+//! What a module's service is given while this node leads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use consensus::{Deposed, Tenure};
+use host::Host;
+use parking_lot::Mutex;
+use protocol::meta::{ClusterId, RequestId, Voter};
+use protocol::wire;
+use transport::ClusterKey;
+use vault::Tables;
+
+use crate::Proposal;
+
+/// What a node's part of the service has, whoever leads.
+pub(crate) struct Context {
+    pub host: Host,
+    pub key: ClusterKey,
+    pub node: Voter,
+    /// The requests that this process has served, by kind.
+    pub requests: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+/// A cheap handle on one tenure. Everything that it does fails with [`Deposed`] once that is over, and only then.
+#[derive(Clone)]
+pub struct Leader {
+    pub(crate) tenure: Tenure,
+    context: Arc<Context>,
+    cluster: ClusterId,
+}
+
+impl Leader {
+    pub(crate) fn new(tenure: Tenure, context: Arc<Context>, cluster: ClusterId) -> Self {
+        Self { tenure, context, cluster }
+    }
+
+    /// Commits a command and gives its outcome. With a request id it takes effect once, and a retry gets the
+    /// first outcome; so a request may make only one such proposal. It may commit even if this is dropped.
+    pub async fn propose<P: Proposal>(
+        &self,
+        id: Option<RequestId>,
+        command: P,
+    ) -> Result<P::Outcome, Deposed> {
+        let outcome = self.tenure.propose(id, wire::encode(&command.into())).await?;
+        wire::decode(&outcome).map_err(|_| Deposed)
+    }
+
+    /// Reads the tables as of some moment during the call.
+    pub async fn read<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Result<T, Deposed> {
+        self.confirm().await?;
+        self.peek(read)
+    }
+
+    /// Returns once it is known that this node led at some moment during the call.
+    pub async fn confirm(&self) -> Result<(), Deposed> {
+        self.tenure.confirm().await
+    }
+
+    /// Reads the tables at once. They hold all that this leader has committed, but it may have been replaced.
+    pub fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Result<T, Deposed> {
+        self.tenure.peek(read)
+    }
+
+    /// Greater than that of any leader before it.
+    pub fn term(&self) -> u64 {
+        self.tenure.number()
+    }
+
+    /// The committed voters.
+    pub fn voters(&self) -> Vec<Voter> {
+        self.tenure.voters().1
+    }
+
+    /// How many requests of each kind this process has served.
+    pub fn requests(&self) -> BTreeMap<String, u64> {
+        self.context.requests.lock().iter().map(|(kind, count)| (kind.to_string(), *count)).collect()
+    }
+
+    /// The file system.
+    pub fn cluster_id(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// This node's address.
+    pub fn address(&self) -> &str {
+        &self.context.node.address
+    }
+
+    /// This node's machine.
+    pub fn host(&self) -> &Host {
+        &self.context.host
+    }
+
+    /// The cluster key.
+    pub fn key(&self) -> &ClusterKey {
+        &self.context.key
+    }
+}

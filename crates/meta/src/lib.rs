@@ -1,0 +1,14 @@
+//! The metadata service: names, groups, truncates and locks, replicated by Raft.
+//!
+//! Each module has two halves. Its commands change the replicated tables, alike on every voter. Its service
+//! runs only on the leader, for one tenure, and reaches the tables through a [`Leader`].
+
+mod command;
+mod format;
+mod leader;
+mod voters;
+
+pub use command::Proposal;
+pub use consensus::Deposed;
+pub use leader::Leader;
+pub use voters::{Candidate, Standing};

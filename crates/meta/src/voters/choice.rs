@@ -1,0 +1,190 @@
+//! Who should vote: a pure function of who is there.
+//!
+//! The voters are the D metadata nodes and D + 3 storage servers in distinct domains, so a majority is left
+//! when every metadata node and one storage server are lost. With fewer storage servers, they alone vote.
+//! Sitting voters are kept where they can be, and one that is silent keeps its seat until there is somebody
+//! to take it.
+
+use std::collections::BTreeSet;
+
+use protocol::ServerId;
+use protocol::meta::Voter;
+
+/// The fewest voters that there ever are, once there have been that many.
+const FEWEST: usize = 3;
+/// The most metadata nodes that vote.
+const MAX_METADATA_NODES: usize = 3;
+
+/// A storage server that might vote.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    /// Who it is.
+    pub server: ServerId,
+    /// Where it listens.
+    pub address: String,
+    /// Its failure domain.
+    pub domain: String,
+    /// How it is doing.
+    pub standing: Standing,
+}
+
+/// How a storage server is doing, by its heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// They arrive.
+    Up,
+    /// They do not, but it is expected back.
+    Silent,
+    /// It is being drained, or has been removed, replaced or given up.
+    Leaving,
+}
+
+impl Candidate {
+    pub(super) fn node(&self) -> Voter {
+        Voter { address: self.address.clone(), server: Some(self.server) }
+    }
+}
+
+/// Who is there.
+#[derive(Default)]
+pub(super) struct Field {
+    /// The voters and learners that answer the leader, voters first.
+    pub answering: Vec<Voter>,
+    /// The voters that do not.
+    pub silent: Vec<Voter>,
+    /// The metadata nodes that have asked to vote.
+    pub volunteers: Vec<Voter>,
+    pub candidates: Vec<Candidate>,
+    /// Addresses at which a voter could not be started lately.
+    pub shunned: BTreeSet<String>,
+}
+
+impl Field {
+    /// The nodes that should vote.
+    pub fn choose(&self) -> Vec<Voter> {
+        let domains = self.staying().map(|candidate| &candidate.domain).collect::<BTreeSet<_>>().len();
+        let mut chosen = self.metadata_nodes();
+        // A missing metadata node's seat is kept, or lent to a storage server, so that the count stays odd.
+        let wanted = chosen.len().max(1);
+        let servers_alone = domains < wanted + 3;
+        let seats = if servers_alone { domains.clamp(FEWEST, 5) } else { 2 * wanted + 3 };
+        if servers_alone {
+            chosen.clear();
+        }
+        fill(&mut chosen, seats, self.storage_servers());
+        let sitting = || self.answering.iter().chain(&self.silent).cloned();
+        let eligible = |node: &Voter| if node.server.is_some() { self.stays(node) } else { !servers_alone };
+        fill(&mut chosen, seats, sitting().filter(eligible));
+        fill(&mut chosen, FEWEST, sitting());
+        chosen
+    }
+
+    fn metadata_nodes(&self) -> Vec<Voter> {
+        let sitting = self.answering.iter().filter(|node| node.server.is_none());
+        let volunteers = self.volunteers.iter().filter(|node| !self.shunned.contains(&node.address));
+        let mut nodes = Vec::new();
+        fill(&mut nodes, MAX_METADATA_NODES, sitting.chain(volunteers).cloned());
+        nodes
+    }
+
+    /// One live server from each domain, sitting voters first.
+    fn storage_servers(&self) -> impl Iterator<Item = Voter> {
+        let sitting = self.answering.iter().filter_map(|node| self.staying().find(|it| it.node() == *node));
+        let up =
+            self.staying().filter(|it| it.standing == Standing::Up && !self.shunned.contains(&it.address));
+        let mut domains = BTreeSet::new();
+        sitting.chain(up).filter(move |candidate| domains.insert(&candidate.domain)).map(Candidate::node)
+    }
+
+    fn staying(&self) -> impl Iterator<Item = &Candidate> {
+        self.candidates.iter().filter(|candidate| candidate.standing != Standing::Leaving)
+    }
+
+    fn stays(&self, node: &Voter) -> bool {
+        self.staying().any(|candidate| candidate.node() == *node)
+    }
+}
+
+/// Adds nodes until there are `seats`. No address and no server gets two.
+fn fill(chosen: &mut Vec<Voter>, seats: usize, nodes: impl Iterator<Item = Voter>) {
+    for node in nodes {
+        let same =
+            |it: &Voter| it.address == node.address || (it.server.is_some() && it.server == node.server);
+        if chosen.len() < seats && !chosen.iter().any(same) {
+            chosen.push(node);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// "m1" is a metadata node, and "s3" is storage server 3.
+    fn nodes(names: &str) -> Vec<Voter> {
+        let server = |name: &str| Some(ServerId(name.strip_prefix('s')?.parse().ok()?));
+        names.split_whitespace().map(|name| Voter { address: name.into(), server: server(name) }).collect()
+    }
+
+    fn field(servers: u64, answering: &str, silent: &str) -> Field {
+        let silent = nodes(silent);
+        let candidate = |number| {
+            let address = format!("s{number}");
+            let up = !silent.iter().any(|node| node.address == address);
+            let standing = if up { Standing::Up } else { Standing::Silent };
+            Candidate { server: ServerId(number), domain: address.clone(), address, standing }
+        };
+        let candidates = (1..=servers).map(candidate).collect();
+        Field { answering: nodes(answering), silent, candidates, ..Field::default() }
+    }
+
+    #[test]
+    fn each_metadata_node_brings_one_more_storage_server() {
+        let mut field = field(9, "m1", "");
+        assert_eq!(field.choose(), nodes("m1 s1 s2 s3 s4"));
+        field.volunteers = nodes("m1 m2");
+        assert_eq!(field.choose(), nodes("m1 m2 s1 s2 s3 s4 s5"));
+    }
+
+    #[test]
+    fn three_storage_servers_vote_alone() {
+        assert_eq!(field(3, "m1", "").choose(), nodes("s1 s2 s3"));
+    }
+
+    #[test]
+    fn no_two_voters_share_a_domain() {
+        let mut field = field(8, "m1", "");
+        for candidate in &mut field.candidates {
+            candidate.domain = format!("rack{}", (candidate.server.0 - 1) / 2);
+        }
+        assert_eq!(field.choose(), nodes("m1 s1 s3 s5 s7"));
+    }
+
+    #[test]
+    fn silent_voters_are_replaced_and_the_others_stay() {
+        assert_eq!(field(9, "s9 s8 s7", "m1 s1").choose(), nodes("s9 s8 s7 s2 s3"));
+    }
+
+    #[test]
+    fn a_silent_voter_keeps_a_seat_that_nobody_can_take() {
+        assert_eq!(field(4, "s1 s2 s3", "m1 s4").choose(), nodes("s1 s2 s3 m1 s4"));
+    }
+
+    #[test]
+    fn a_metadata_node_gets_its_seat_back() {
+        let mut field = field(9, "s5 s6 s7 s8 s9", "");
+        field.volunteers = nodes("m2");
+        assert_eq!(field.choose(), nodes("m2 s5 s6 s7 s8"));
+    }
+
+    #[test]
+    fn a_leaving_server_gives_up_its_vote_unless_fewer_than_three_would_be_left() {
+        let leaving = |mut field: Field| {
+            field.candidates[0].standing = Standing::Leaving;
+            field.choose()
+        };
+        assert_eq!(leaving(field(5, "m1 s1 s2 s3 s4", "")), nodes("m1 s2 s3 s4 s5"));
+        assert_eq!(leaving(field(4, "m1 s1 s2 s3 s4", "")), nodes("s2 s3 s4"));
+        assert_eq!(leaving(field(3, "s2 s3", "s1")), nodes("s2 s3 s1"));
+    }
+}
