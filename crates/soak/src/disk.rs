@@ -1,0 +1,75 @@
+//! A daemon's own disk: ext4 on a loop device, which can fill up, fail and lose power. Needs root.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+
+use crate::shell::{self, Tether};
+
+/// `EXT4_IOC_SHUTDOWN`, and its flag for flushing neither data nor the journal.
+const SHUT_DOWN: libc::Ioctl = 0x8004_587d_u32 as libc::Ioctl;
+const WITHOUT_FLUSHING: u32 = 2;
+
+/// A file system in a sparse file.
+pub struct Disk {
+    mount_point: PathBuf,
+    _unmounter: Tether,
+}
+
+impl Disk {
+    /// Makes a disk, and makes `home` a link to a directory on it.
+    pub(crate) fn new(home: &Path, bytes: u64) -> Result<Disk> {
+        let mount_point = home.with_extension("disk");
+        let at = mount_point.display();
+        let _unmounter = Tether::new(&[], &format!("umount -lq '{at}'"))?;
+        shell::run(&format!(
+            "mkdir '{at}'; truncate -s {bytes} '{at}.image'
+             mkfs.ext4 -q -m 0 -b 4096 -N 4096 -E lazy_journal_init=1 '{at}.image'"
+        ))?;
+        let disk = Disk { mount_point, _unmounter };
+        disk.mount()?;
+        fs::create_dir(disk.mount_point.join("data"))?;
+        rustix::fs::syncfs(File::open(&disk.mount_point)?)?;
+        std::os::unix::fs::symlink(disk.mount_point.join("data"), home)?;
+        Ok(disk)
+    }
+
+    /// From now on every write and sync fails with EIO, and what was not synced is lost.
+    #[allow(unsafe_code, reason = "an ioctl that no library wraps")]
+    pub fn fail(&self) -> Result<()> {
+        let root = File::open(&self.mount_point)?;
+        // SAFETY: the descriptor is open, and the kernel only reads one u32 from the pointer.
+        let result = unsafe { libc::ioctl(root.as_raw_fd(), SHUT_DOWN, &WITHOUT_FLUSHING) };
+        ensure!(result == 0, "cannot shut down a file system: {}", std::io::Error::last_os_error());
+        Ok(())
+    }
+
+    /// Brings a failed disk back, as a reboot would. Its daemon must be gone.
+    pub fn power_on(&self) -> Result<()> {
+        // A child that another thread has just forked may hold one of our descriptors for a moment.
+        let unmount = format!("umount '{}'", self.mount_point.display());
+        harness::wait_until("a disk to be unmounted", || Ok(shell::run(&unmount).is_ok()))?;
+        self.mount()
+    }
+
+    /// Takes every free block, as a careless neighbour would, until [`Disk::unclutter`].
+    pub fn fill(&self) -> Result<()> {
+        let ballast = File::create(self.mount_point.join("ballast"))?;
+        for step in [64 << 20, 1 << 20, 4096] {
+            let flags = rustix::fs::FallocateFlags::empty();
+            while rustix::fs::fallocate(&ballast, flags, ballast.metadata()?.len(), step).is_ok() {}
+        }
+        Ok(())
+    }
+
+    /// Gives back what [`Disk::fill`] took.
+    pub fn unclutter(&self) -> Result<()> {
+        Ok(fs::remove_file(self.mount_point.join("ballast"))?)
+    }
+
+    fn mount(&self) -> Result<()> {
+        shell::run(&format!("mount -o loop,noinit_itable '{0}.image' '{0}'", self.mount_point.display()))
+    }
+}

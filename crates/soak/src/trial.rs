@@ -1,0 +1,277 @@
+//! A local cluster under a recorded load, and the verdict on it.
+//!
+//! The load runs in processes of its own, one for each mount. So it can be killed, and a frozen mount
+//! never blocks this process. A trial passes only if the checker accepts its history, no call failed
+//! outside [`Trial::excusing_errors`], no node died unasked, and the cluster came back to full health.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+use std::{fs, iter};
+
+use anyhow::{Context, Result, bail, ensure};
+use checker::{Event, History, Summary};
+use harness::{Cluster, Node, Plan, wait_until};
+
+use crate::journal::Journal;
+use crate::{Clock, Disk, Recorder, Wiring, shell};
+
+const CLIENTS_PER_MOUNT: u32 = 3;
+/// A journal grows by about this much in 50 calls.
+const PROGRESS: u64 = 12 << 10;
+
+/// What the nodes run on. Anything but the default needs root.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hardware {
+    /// Give each node a link that can be cut and throttled.
+    pub links: bool,
+    /// Give each daemon a disk of this many bytes, that can fail and lose power.
+    pub disks: Option<u64>,
+}
+
+impl Hardware {
+    /// Why it cannot be had on this machine, if it cannot.
+    pub fn obstacle(self) -> Option<&'static str> {
+        let lacks = |script| shell::run(script).is_err();
+        if self.links
+            && lacks("unshare --net sh -ec 'ip link add a type veth; tc qdisc; nft add table bridge a'")
+        {
+            Some("cutting links needs root, network namespaces, iproute2 and nftables")
+        } else if self.disks.is_some() && lacks("test -w \"$(losetup --find)\"; command -v mkfs.ext4") {
+            Some("failing disks need root, loop devices and mkfs.ext4")
+        } else {
+            None
+        }
+    }
+}
+
+/// One process of the load.
+struct Job {
+    process: Child,
+    first_client: u32,
+}
+
+/// A cluster on trial.
+pub struct Trial {
+    jobs: Vec<Job>,
+    // Disks go before the cluster's directory, which holds them.
+    disks: BTreeMap<Node, Disk>,
+    /// The nodes, to be broken at will.
+    pub cluster: Cluster,
+    wiring: Option<Wiring>,
+    clients: u32,
+    excused: Vec<RangeInclusive<u64>>,
+}
+
+/// Setting up.
+impl Trial {
+    /// Starts a cluster and its load, and returns once the load has stored something to lose.
+    pub fn start(binary: &Path, plan: Plan, hardware: Hardware) -> Result<Trial> {
+        let mut trial = Trial::idle(binary, plan, hardware)?;
+        trial.start_load()?;
+        Ok(trial)
+    }
+
+    /// Starts a cluster, with no load yet.
+    pub fn idle(binary: &Path, plan: Plan, hardware: Hardware) -> Result<Trial> {
+        let wiring = hardware.links.then(|| Wiring::new(plan.nodes())).transpose()?;
+        let mut cluster = Cluster::scratch(binary, plan)?;
+        if let Some(wiring) = &wiring {
+            cluster = cluster.on_network(wiring.clone())?;
+        }
+        let daemons = cluster.plan().daemons();
+        let disks = daemons.filter_map(|node| Some((node, hardware.disks?)));
+        let disks = disks.map(|(node, bytes)| Ok((node, Disk::new(&cluster.home(node), bytes)?)));
+        let disks = disks.collect::<Result<_>>()?;
+        let trial = Trial { jobs: Vec::new(), disks, cluster, wiring, clients: 0, excused: Vec::new() };
+        trial.cluster.up()?;
+        fs::create_dir(trial.dir(0))?;
+        fs::create_dir(trial.journals())?;
+        Ok(trial)
+    }
+
+    /// The load's directory, as one mount sees it.
+    pub fn dir(&self, mount: usize) -> PathBuf {
+        self.cluster.home(Node::Mount(mount)).join("load")
+    }
+
+    fn journals(&self) -> PathBuf {
+        self.cluster.dir().join("journals")
+    }
+
+    /// A new client in this process, whose calls are judged with the rest.
+    pub fn recorder(&mut self, mount: usize) -> Result<Recorder> {
+        self.clients += 1;
+        Recorder::new(&self.dir(mount), &self.journals(), self.clients - 1, Clock::Monotonic)
+    }
+}
+
+/// The load.
+impl Trial {
+    /// Starts a job on each mount, and waits for progress.
+    pub fn start_load(&mut self) -> Result<()> {
+        for mount in 0..self.cluster.plan().mounts {
+            let mut command = self.cluster.command();
+            command.args(["soak", "record", "--until-stdin-closes"]).arg(self.dir(mount));
+            command.arg("--journals").arg(self.journals());
+            command
+                .args([format!("--first-client={}", self.clients), format!("--clients={CLIENTS_PER_MOUNT}")]);
+            self.jobs
+                .push(Job { process: command.stdin(Stdio::piped()).spawn()?, first_client: self.clients });
+            self.clients += CLIENTS_PER_MOUNT;
+        }
+        self.await_progress()
+    }
+
+    /// Waits until every client of the load has made some fifty more calls.
+    pub fn await_progress(&self) -> Result<()> {
+        self.await_progress_on(0..self.jobs.len())
+    }
+
+    /// The same, for the clients on some mounts.
+    pub fn await_progress_on(&self, mounts: impl IntoIterator<Item = usize>) -> Result<()> {
+        let firsts = mounts.into_iter().map(|mount| self.jobs[mount].first_client);
+        let length =
+            |client| fs::metadata(Journal::path(&self.journals(), client)).map_or(0, |file| file.len());
+        let goals: Vec<_> = firsts
+            .flat_map(|first| first..first + CLIENTS_PER_MOUNT)
+            .map(|it| (it, length(it) + PROGRESS))
+            .collect();
+        wait_until("the load to go on", || Ok(goals.iter().all(|&(client, goal)| length(client) >= goal)))
+            .with_context(|| self.calls_in_flight())
+    }
+
+    /// Lets the calls in flight return, and ends the load.
+    pub fn stop_load(&mut self) -> Result<()> {
+        self.jobs.iter_mut().for_each(|job| drop(job.process.stdin.take()));
+        let ended = |job: &mut Job| !matches!(job.process.try_wait(), Ok(None));
+        wait_until("the load to end", || Ok(self.jobs.iter_mut().all(ended)))
+            .with_context(|| self.calls_in_flight())?;
+        for mut job in self.jobs.drain(..) {
+            ensure!(job.process.wait()?.success(), "the recorder failed");
+        }
+        Ok(())
+    }
+
+    /// Ends the load with SIGKILL, in the middle of its calls, and waits until it is gone.
+    pub fn kill_load(&mut self) -> Result<()> {
+        self.jobs.iter_mut().try_for_each(|job| job.process.kill())?;
+        let ended = |job: &mut Job| !matches!(job.process.try_wait(), Ok(None));
+        wait_until("the killed load to die", || Ok(self.jobs.iter_mut().all(ended)))?;
+        self.jobs.clear();
+        Ok(())
+    }
+
+    /// Every call so far.
+    pub fn history(&self) -> Result<History> {
+        crate::merge(&self.journals())
+    }
+
+    fn calls_in_flight(&self) -> String {
+        let history = self.history().unwrap_or_default();
+        let pending = history.failures().filter(|event| event.end == u64::MAX).map(Event::to_string);
+        iter::once("calls in flight:".into()).chain(pending).collect::<Vec<_>>().join("\n  ")
+    }
+}
+
+/// Faults, beyond those of [`Cluster`].
+impl Trial {
+    /// The network. The trial must have been given links.
+    pub fn wiring(&self) -> &Wiring {
+        self.wiring.as_ref().expect("a trial with links")
+    }
+
+    /// A daemon's disk. The trial must have been given disks.
+    pub fn disk(&self, node: Node) -> &Disk {
+        &self.disks[&node]
+    }
+
+    /// Kills a daemon and empties its directory.
+    pub fn wipe(&self, node: Node) -> Result<()> {
+        self.cluster.kill(node)?;
+        shell::run(&format!("find '{}/' -mindepth 1 -delete", self.cluster.home(node).display()))
+    }
+
+    /// Kills a daemon, keeps a copy of its directory, and starts it again.
+    pub fn copy_disk(&self, node: Node) -> Result<()> {
+        self.cluster.kill(node)?;
+        let home = self.cluster.home(node);
+        shell::run(&format!("rm -rf '{0}.old'; cp -a --sparse=always '{0}/.' '{0}.old'", home.display()))?;
+        Ok(self.cluster.start(node)?)
+    }
+
+    /// Kills a daemon, and puts back the copy that [`Trial::copy_disk`] made.
+    pub fn restore_disk(&self, node: Node) -> Result<()> {
+        self.wipe(node)?;
+        shell::run(&format!("cp -a '{0}.old/.' '{0}/'; sync -f '{0}/'", self.cluster.home(node).display()))
+    }
+
+    /// Ends these daemons at one instant, and loses all that they had not synced.
+    pub fn cut_power(&self, nodes: &[Node]) -> Result<()> {
+        self.cluster.kill_all(nodes.iter().copied())?;
+        nodes.iter().try_for_each(|&node| self.disk(node).fail())?;
+        nodes.iter().try_for_each(|&node| self.disk(node).power_on())
+    }
+
+    /// Calls may fail while `fault` runs. They must still break no promise.
+    pub fn excusing_errors<T>(&mut self, fault: impl FnOnce(&mut Trial) -> Result<T>) -> Result<T> {
+        let start = Clock::Monotonic.now();
+        let result = fault(self);
+        self.excused.push(start..=Clock::Monotonic.now());
+        result
+    }
+}
+
+/// The verdict.
+impl Trial {
+    /// Waits for full health, and for the load to go on.
+    pub fn await_recovery(&self) -> Result<()> {
+        self.cluster
+            .wait_healthy()
+            .with_context(|| self.cluster.run(&["status"]).unwrap_or_else(|it| it.to_string()))?;
+        self.await_progress()
+    }
+
+    /// Ends the load, reads everything back through every mount, and judges the history so far.
+    pub fn verify(&mut self) -> Result<Summary> {
+        self.stop_load()?;
+        let history = self.history()?;
+        let sweeps = (0..self.cluster.plan().mounts).map(|mount| self.recorder(mount)?.sweep(&history));
+        let sweeps = sweeps.collect::<Result<Vec<_>>>()?;
+        let summary = self.judge()?;
+        for (mine, theirs) in sweeps.iter().flat_map(|sweep| sweep.iter().zip(&sweeps[0])) {
+            ensure!(mine == theirs, "two mounts disagree about {}", mine.0);
+        }
+        Ok(summary)
+    }
+
+    /// Judges the history so far. The load must have ended.
+    pub fn judge(&self) -> Result<Summary> {
+        let history = self.history()?;
+        let summary = checker::check(&history)?;
+        let is_excused =
+            |call: &&Event| self.excused.iter().any(|it| call.start <= *it.end() && *it.start() <= call.end);
+        let mut errors: Vec<_> = history.failures().filter(|call| !is_excused(call)).collect();
+        errors.sort_by_key(|call| call.end);
+        if let Some(first) = errors.first() {
+            bail!("the application saw {} errors, first: {first}", errors.len());
+        }
+        self.cluster.check_alive()?;
+        Ok(summary)
+    }
+
+    /// The end of every trial: full health with no operator, and then nothing lost and nothing wrong.
+    pub fn conclude(&mut self) -> Result<Summary> {
+        self.await_recovery()?;
+        self.verify()
+    }
+}
+
+impl Drop for Trial {
+    fn drop(&mut self) {
+        // With the mounts gone, no job can be stuck in a call.
+        let _ = self.cluster.kill_all(self.cluster.plan().nodes());
+        let _ = self.kill_load();
+    }
+}

@@ -1,0 +1,125 @@
+//! A network namespace for each node, joined by a switch that can drop and throttle. Needs root.
+//!
+//! The namespaces have no names and no link to the machine's own, so they go with their last process.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use harness::{Network, Node};
+
+use crate::shell::{self, Tether};
+
+const PORT: u16 = 7400;
+
+/// A way to cut a node off. Packets vanish in the switch: nobody is told.
+#[derive(Clone, Copy, Debug)]
+pub enum Cut {
+    /// Nothing passes either way.
+    Both,
+    /// It is heard, but hears nothing.
+    Deaf,
+    /// It hears, but is not heard.
+    Mute,
+    /// Its own connections work, so it looks alive to the metadata service; but nobody can call it.
+    NoCallsIn,
+    /// It can be called, but can call nobody.
+    NoCallsOut,
+    /// It reaches every daemon, but no mount reaches it.
+    FromMounts,
+}
+
+impl Cut {
+    /// Every kind.
+    pub const ALL: [Cut; 6] =
+        [Cut::Both, Cut::Deaf, Cut::Mute, Cut::NoCallsIn, Cut::NoCallsOut, Cut::FromMounts];
+
+    fn rules(self, node: Node) -> Vec<String> {
+        let (to, from) = (format!("oifname \"{node}\""), format!("iifname \"{node}\""));
+        match self {
+            Cut::Both => vec![to, from],
+            Cut::Deaf => vec![format!("{to} ether type ip")],
+            Cut::Mute => vec![format!("{from} ether type ip")],
+            Cut::NoCallsIn => vec![format!("{to} tcp dport {PORT}")],
+            Cut::NoCallsOut => vec![format!("{from} tcp dport {PORT}")],
+            Cut::FromMounts => vec![format!("{to} iifname \"mount-*\"")],
+        }
+    }
+}
+
+/// The network of one cluster.
+#[derive(Clone)]
+pub struct Wiring {
+    switch: Arc<Tether>,
+    hosts: Arc<BTreeMap<Node, Tether>>,
+}
+
+impl Wiring {
+    pub(crate) fn new(nodes: impl Iterator<Item = Node>) -> Result<Wiring> {
+        let switch = namespace()?;
+        let hosts = nodes.map(|node| Ok((node, namespace()?))).collect::<Result<BTreeMap<_, _>>>()?;
+        let at_switch = enter(&switch);
+        shell::run(&format!(
+            "{at_switch} ip link add switch up mtu 9000 type bridge
+             {at_switch} ip address add 10.0.0.1/16 dev switch
+             {at_switch} nft 'add table bridge cuts; add chain bridge cuts all {{ type filter hook forward priority 0; }}'"
+        ))?;
+        for (node, host) in &hosts {
+            let (at_host, pid, address) = (enter(host), host.pid(), address(*node));
+            shell::run(&format!(
+                "{at_switch} ip link add {node} up mtu 9000 master switch type veth peer eth0 mtu 9000 netns {pid}
+                 {at_host} ip address add {address}/16 dev eth0
+                 {at_host} ip link set eth0 up
+                 {at_host} ip link set lo up"
+            ))?;
+        }
+        Ok(Wiring { switch: Arc::new(switch), hosts: Arc::new(hosts) })
+    }
+
+    /// Cuts a node off, until [`Wiring::mend`].
+    pub fn cut(&self, node: Node, cut: Cut) -> Result<()> {
+        let rules: Vec<_> =
+            cut.rules(node).iter().map(|rule| format!("add rule bridge cuts all {rule} drop")).collect();
+        shell::run(&format!("{} nft '{}'", enter(&self.switch), rules.join("; ")))
+    }
+
+    /// Ends every cut.
+    pub fn mend(&self) -> Result<()> {
+        shell::run(&format!("{} nft flush chain bridge cuts all", enter(&self.switch)))
+    }
+
+    /// Caps a node's link, each way.
+    pub fn throttle(&self, node: Node, megabits: u32) -> Result<()> {
+        let cap = format!("root tbf rate {megabits}mbit burst 128kb latency 100ms");
+        let (at_switch, at_host) = (enter(&self.switch), enter(&self.hosts[&node]));
+        shell::run(&format!(
+            "{at_switch} tc qdisc replace dev {node} {cap}; {at_host} tc qdisc replace dev eth0 {cap}"
+        ))
+    }
+}
+
+impl Network for Wiring {
+    fn listen(&self, node: Node) -> String {
+        format!("{}:{PORT}", address(node))
+    }
+
+    fn launcher(&self, node: Option<Node>) -> Vec<String> {
+        enter(node.map_or(&self.switch, |node| &self.hosts[&node])).split(' ').map(String::from).collect()
+    }
+}
+
+fn namespace() -> Result<Tether> {
+    Tether::new(&["unshare", "--net"], "")
+}
+
+fn enter(namespace: &Tether) -> String {
+    format!("nsenter --net=/proc/{}/ns/net", namespace.pid())
+}
+
+fn address(node: Node) -> String {
+    match node {
+        Node::Meta(index) => format!("10.0.1.{}", index + 1),
+        Node::Store(index) => format!("10.0.2.{}", index + 1),
+        Node::Mount(index) => format!("10.0.3.{}", index + 1),
+    }
+}
