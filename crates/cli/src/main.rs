@@ -9,6 +9,7 @@ mod key;
 mod local;
 mod process;
 mod progress;
+mod soak;
 mod values;
 
 use std::process::ExitCode;
@@ -44,6 +45,9 @@ enum Command {
     Keygen(key::Keygen),
     /// Create the file system, once, on daemons that are waiting for it
     Format(format::Format),
+    /// Try the promises under a recorded load, while nodes fail
+    #[command(subcommand)]
+    Soak(soak::Soak),
 }
 
 impl Command {
@@ -52,6 +56,7 @@ impl Command {
             Command::Local(local) => local.run(),
             Command::Keygen(keygen) => keygen.run(),
             Command::Format(format) => format.run(),
+            Command::Soak(soak) => soak.run(),
         }
     }
 }

@@ -73,3 +73,24 @@ impl Disk {
         shell::run(&format!("mount -o loop,noinit_itable '{0}.image' '{0}'", self.mount_point.display()))
     }
 }
+
+#[test]
+fn power_loss_keeps_only_what_was_synced_as_root() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let home = dir.path().join("home");
+    let disk = Disk::new(&home, 64 << 20)?;
+    fs::write(home.join("synced"), "kept")?;
+    File::open(home.join("synced"))?.sync_all()?;
+    fs::write(home.join("unsynced"), "lost")?;
+
+    disk.fail()?;
+    assert!(fs::write(home.join("late"), "refused").is_err());
+    disk.power_on()?;
+    assert_eq!(fs::read(home.join("synced"))?, b"kept");
+    assert_eq!(fs::read(home.join("unsynced")).unwrap_or_default(), b"");
+
+    disk.fill()?;
+    assert!(fs::write(home.join("large"), [1; 1 << 16]).is_err());
+    disk.unclutter()?;
+    Ok(fs::write(home.join("large"), [1; 1 << 16])?)
+}

@@ -5,13 +5,13 @@
 //! outside [`Trial::excusing_errors`], no node died unasked, and the cluster came back to full health.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::{fs, iter};
 
 use anyhow::{Context, Result, bail, ensure};
-use checker::{Event, History, Summary};
+use checker::{Event, History, Outcome, Summary};
 use harness::{Cluster, Node, Plan, wait_until};
 
 use crate::journal::Journal;
@@ -52,6 +52,12 @@ struct Job {
     first_client: u32,
 }
 
+impl Job {
+    fn clients(&self) -> Range<u32> {
+        self.first_client..self.first_client + CLIENTS_PER_MOUNT
+    }
+}
+
 /// A cluster on trial.
 pub struct Trial {
     jobs: Vec<Job>,
@@ -61,6 +67,8 @@ pub struct Trial {
     pub cluster: Cluster,
     wiring: Option<Wiring>,
     clients: u32,
+    /// Clients that were killed, whose last calls never return.
+    killed: Vec<u32>,
     excused: Vec<RangeInclusive<u64>>,
 }
 
@@ -75,6 +83,9 @@ impl Trial {
 
     /// Starts a cluster, with no load yet.
     pub fn idle(binary: &Path, plan: Plan, hardware: Hardware) -> Result<Trial> {
+        if let Some(obstacle) = hardware.obstacle() {
+            bail!(obstacle);
+        }
         let wiring = hardware.links.then(|| Wiring::new(plan.nodes())).transpose()?;
         let mut cluster = Cluster::scratch(binary, plan)?;
         if let Some(wiring) = &wiring {
@@ -84,7 +95,15 @@ impl Trial {
         let disks = daemons.filter_map(|node| Some((node, hardware.disks?)));
         let disks = disks.map(|(node, bytes)| Ok((node, Disk::new(&cluster.home(node), bytes)?)));
         let disks = disks.collect::<Result<_>>()?;
-        let trial = Trial { jobs: Vec::new(), disks, cluster, wiring, clients: 0, excused: Vec::new() };
+        let trial = Trial {
+            jobs: Vec::new(),
+            disks,
+            cluster,
+            wiring,
+            clients: 0,
+            killed: Vec::new(),
+            excused: Vec::new(),
+        };
         trial.cluster.up()?;
         fs::create_dir(trial.dir(0))?;
         fs::create_dir(trial.journals())?;
@@ -131,13 +150,10 @@ impl Trial {
 
     /// The same, for the clients on some mounts.
     pub fn await_progress_on(&self, mounts: impl IntoIterator<Item = usize>) -> Result<()> {
-        let firsts = mounts.into_iter().map(|mount| self.jobs[mount].first_client);
+        let clients = mounts.into_iter().flat_map(|mount| self.jobs[mount].clients());
         let length =
             |client| fs::metadata(Journal::path(&self.journals(), client)).map_or(0, |file| file.len());
-        let goals: Vec<_> = firsts
-            .flat_map(|first| first..first + CLIENTS_PER_MOUNT)
-            .map(|it| (it, length(it) + PROGRESS))
-            .collect();
+        let goals: Vec<_> = clients.map(|client| (client, length(client) + PROGRESS)).collect();
         wait_until("the load to go on", || Ok(goals.iter().all(|&(client, goal)| length(client) >= goal)))
             .with_context(|| self.calls_in_flight())
     }
@@ -159,7 +175,7 @@ impl Trial {
         self.jobs.iter_mut().try_for_each(|job| job.process.kill())?;
         let ended = |job: &mut Job| !matches!(job.process.try_wait(), Ok(None));
         wait_until("the killed load to die", || Ok(self.jobs.iter_mut().all(ended)))?;
-        self.jobs.clear();
+        self.killed.extend(self.jobs.drain(..).flat_map(|job| job.clients()));
         Ok(())
     }
 
@@ -250,15 +266,20 @@ impl Trial {
     pub fn judge(&self) -> Result<Summary> {
         let history = self.history()?;
         let summary = checker::check(&history)?;
-        let is_excused =
-            |call: &&Event| self.excused.iter().any(|it| call.start <= *it.end() && *it.start() <= call.end);
-        let mut errors: Vec<_> = history.failures().filter(|call| !is_excused(call)).collect();
+        let mut errors: Vec<_> = history.failures().filter(|call| !self.is_excused(call)).collect();
         errors.sort_by_key(|call| call.end);
         if let Some(first) = errors.first() {
             bail!("the application saw {} errors, first: {first}", errors.len());
         }
         self.cluster.check_alive()?;
         Ok(summary)
+    }
+
+    fn is_excused(&self, call: &Event) -> bool {
+        match call.outcome {
+            Outcome::Pending => self.killed.contains(&call.client),
+            _ => self.excused.iter().any(|window| window.contains(&call.end)),
+        }
     }
 
     /// The end of every trial: full health with no operator, and then nothing lost and nothing wrong.

@@ -62,7 +62,7 @@ impl Wiring {
         shell::run(&format!(
             "{at_switch} ip link add switch up mtu 9000 type bridge
              {at_switch} ip address add 10.0.0.1/16 dev switch
-             {at_switch} nft 'add table bridge cuts; add chain bridge cuts all {{ type filter hook forward priority 0; }}'"
+             {at_switch} nft 'add table bridge cuts; add chain bridge cuts passing {{ type filter hook forward priority 0; }}'"
         ))?;
         for (node, host) in &hosts {
             let (at_host, pid, address) = (enter(host), host.pid(), address(*node));
@@ -79,13 +79,13 @@ impl Wiring {
     /// Cuts a node off, until [`Wiring::mend`].
     pub fn cut(&self, node: Node, cut: Cut) -> Result<()> {
         let rules: Vec<_> =
-            cut.rules(node).iter().map(|rule| format!("add rule bridge cuts all {rule} drop")).collect();
+            cut.rules(node).iter().map(|rule| format!("add rule bridge cuts passing {rule} drop")).collect();
         shell::run(&format!("{} nft '{}'", enter(&self.switch), rules.join("; ")))
     }
 
     /// Ends every cut.
     pub fn mend(&self) -> Result<()> {
-        shell::run(&format!("{} nft flush chain bridge cuts all", enter(&self.switch)))
+        shell::run(&format!("{} nft flush chain bridge cuts passing", enter(&self.switch)))
     }
 
     /// Caps a node's link, each way.
@@ -122,4 +122,29 @@ fn address(node: Node) -> String {
         Node::Store(index) => format!("10.0.2.{}", index + 1),
         Node::Mount(index) => format!("10.0.3.{}", index + 1),
     }
+}
+
+#[test]
+fn each_cut_stops_the_calls_that_it_should_as_root() -> Result<()> {
+    let [victim, peer, mount] = [Node::Store(0), Node::Store(1), Node::Mount(0)];
+    let wiring = Wiring::new([victim, peer, mount].into_iter())?;
+    // Nothing listens, so a call that gets through is refused, and one that does not is never answered.
+    let reaches = |from, to| {
+        let call = format!("timeout 1 bash -c ': </dev/tcp/{}/{PORT}' || [ $? = 1 ]", address(to));
+        shell::run(&format!("{} {call}", enter(&wiring.hosts[&from]))).is_ok()
+    };
+    let expected =
+        [[false; 3], [false; 3], [false; 3], [false, true, false], [true, false, true], [true, true, false]];
+    for (cut, expected) in Cut::ALL.into_iter().zip(expected) {
+        harness::wait_until("a whole network", || Ok(reaches(peer, victim) && reaches(mount, victim)))?;
+        wiring.cut(victim, cut)?;
+        assert_eq!(
+            [reaches(peer, victim), reaches(victim, peer), reaches(mount, victim)],
+            expected,
+            "{cut:?}"
+        );
+        assert!(reaches(mount, peer));
+        wiring.mend()?;
+    }
+    wiring.throttle(victim, 10)
 }
