@@ -23,6 +23,7 @@ async fn main() {
         Some("access") => access(scratch.path()),
         _ => {
             append(scratch.path(), 128 << 10, 64, 256).await;
+            append(scratch.path(), 128 << 10, 256, 64).await;
             append(scratch.path(), 6000, 64, 3000).await;
             append(scratch.path(), 6000, 1, 3000).await;
         }

@@ -100,13 +100,14 @@ pub(crate) async fn scrub(shared: &Arc<Shared>) -> Result<()> {
         let _indexing = job.indexing.lock();
         job.directory.check()?;
         let pinned = job.state.lock().index.clone();
-        Ok((Arc::new(pinned.uncached()?), pinned))
+        Ok(Arc::new((pinned.uncached()?, pinned)))
     };
-    let (uncached, pinned) = shared.host.unblock(open).await.map_err(|error| shared.stop(error))?;
+    let snapshots = shared.host.unblock(open).await.map_err(|error| shared.stop(error))?;
     let mut next = Some(Vec::new());
     while let Some(start) = next {
-        let held = (uncached.clone(), pinned.clone());
-        next = shared.host.unblock(move || scrub_from(&{ held }.0, start)).await?;
+        // The job may outlive this future, so it holds the pin too.
+        let snapshots = snapshots.clone();
+        next = shared.host.unblock(move || scrub_from(&snapshots.0, start)).await?;
     }
     Ok(())
 }

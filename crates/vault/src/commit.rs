@@ -3,6 +3,7 @@
 //! Recovery leans on two orderings. No byte of a batch is written until the batch before is durable. And
 //! the next segment exists, durably, before the batch that points to it is written.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     shared.stop(reason);
 }
 
-async fn keep_committing(shared: &Arc<Shared>) -> Result<std::convert::Infallible> {
+async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
     let mut writer = Writer::default();
     let urgency = || shared.commit_urgency(&shared.state.lock());
     loop {
@@ -52,8 +53,8 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<std::convert::Infallibl
 async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Writer> {
     let mut stalled = (shared.committed().lsn, Instant::now());
     loop {
-        let (job, outcome);
-        job = shared.clone();
+        let job = shared.clone();
+        let outcome;
         (outcome, writer) = shared.host.unblock(move || (writer.commit(&job), writer)).await;
         if shared.committed().lsn != stalled.0 {
             stalled = (shared.committed().lsn, Instant::now());

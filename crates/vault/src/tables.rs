@@ -187,11 +187,12 @@ impl Drop for Tables<'_> {
         if self.state.filling.outline.length() >= self.shared.options.batch_bytes {
             self.state.seal(&self.shared.options);
         }
+        // Work can turn urgent between guards too, as when the disk fills, so `Now` is always signalled.
         let (commit, checkpoint) = self.urgencies();
-        if commit != commit_before {
+        if commit == Urgency::Now || commit != commit_before {
             self.shared.commit_due.raise();
         }
-        if checkpoint != checkpoint_before {
+        if checkpoint == Urgency::Now || checkpoint != checkpoint_before {
             self.shared.checkpoint_due.raise();
         }
     }

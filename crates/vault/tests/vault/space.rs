@@ -1,6 +1,7 @@
 //! Freed space comes back, and a full disk stops blobs but nothing else.
 
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use host::{Access, BLOCK, Host};
@@ -148,5 +149,15 @@ fn an_idle_vault_leaves_its_disk_alone() {
         node.stop_after_disk_changes(0, Stop::Kill);
         settle().await;
         assert!(node.is_running());
+    });
+}
+
+#[test]
+fn blobs_alone_start_a_checkpoint_without_waiting_for_its_timer() {
+    simulate(0, async |node| {
+        let hour = Duration::from_secs(3600);
+        let options = Options { checkpoint_delay: 2 * hour, ..Options::tiny() };
+        let vault = open_with(&node, options).await.unwrap();
+        tokio::time::timeout(hour, fill(&vault, 200)).await.expect("writers waited for the timer");
     });
 }
