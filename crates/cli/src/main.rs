@@ -4,6 +4,7 @@
 //! failed and what to do. The exit status is 0, 1 for failure, or 2 for a mistake in usage.
 
 mod access;
+mod admin;
 mod format;
 mod key;
 mod local;
@@ -45,6 +46,15 @@ enum Command {
     Keygen(key::Keygen),
     /// Create the file system, once, on daemons that are waiting for it
     Format(format::Format),
+    /// Show health, servers, capacity and rebuild progress
+    Status(admin::status::ShowStatus),
+    /// Show space by server
+    Df(admin::df::Df),
+    /// Show live throughput and latency, by server and by client
+    Top(admin::top::Top),
+    /// Take a storage server out of service
+    #[command(subcommand)]
+    Server(admin::server::Server),
     /// Try the promises under a recorded load, while nodes fail
     #[command(subcommand)]
     Soak(soak::Soak),
@@ -56,6 +66,10 @@ impl Command {
             Command::Local(local) => local.run(),
             Command::Keygen(keygen) => keygen.run(),
             Command::Format(format) => format.run(),
+            Command::Status(status) => status.run(),
+            Command::Df(df) => df.run(),
+            Command::Top(top) => top.run(),
+            Command::Server(server) => server.run(),
             Command::Soak(soak) => soak.run(),
         }
     }

@@ -9,6 +9,11 @@ pub fn spinner(message: impl Into<String>) -> ProgressBar {
     shown(ProgressBar::new_spinner(), "{spinner} {msg} ({elapsed})", message.into())
 }
 
+/// A bar that counts up to `length`, with a message after the count. It goes when it is dropped.
+pub fn counter(length: u64, message: impl Into<String>) -> ProgressBar {
+    shown(ProgressBar::new(length), "{bar:30} {pos}/{len} {wide_msg}", message.into())
+}
+
 fn shown(bar: ProgressBar, template: &str, message: String) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("our templates are well formed");
     let bar = bar.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);

@@ -1,0 +1,74 @@
+//! The commands that look after a running cluster. Each prints for people, or with `--json` for scripts.
+
+pub mod df;
+pub mod server;
+pub mod status;
+pub mod top;
+
+mod table;
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use client::MetaLink;
+use protocol::status::{ServerStatus, Status};
+use serde_json::{Value, json};
+
+use crate::access::Access;
+use crate::values;
+
+/// The flags that these commands share.
+#[derive(clap::Args)]
+pub struct Admin {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// How long to wait for the metadata service
+    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = values::duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    access: Access,
+}
+
+impl Admin {
+    /// A link to the metadata service. Call it inside a runtime.
+    fn link(&self) -> Result<MetaLink> {
+        Ok(self.access.resolve()?.meta_link().with_deadline(Some(self.timeout)))
+    }
+
+    /// Prints one form or the other.
+    fn print(&self, json: impl FnOnce() -> Value, text: impl FnOnce() -> String) {
+        emit(&if self.json { format!("{:#}\n", json()) } else { text() });
+    }
+}
+
+/// Writes to stdout. A reader that has seen enough, such as `head`, ends the command quietly.
+fn emit(text: &str) {
+    let mut out = std::io::stdout().lock();
+    if out.write_all(text.as_bytes()).and_then(|()| out.flush()).is_err() {
+        std::process::exit(0);
+    }
+}
+
+/// The status as scripts and the status page read it.
+pub fn status_json(status: &Status) -> Value {
+    let (mut value, space) = (json!(status), status.space());
+    value["code"] = json!(status.code.map(|code| code.to_string()));
+    value["servers"] = status.servers.iter().map(server_json).collect();
+    value["used_bytes"] = json!(space.used);
+    value["free_bytes"] = json!(space.free);
+    value["total_bytes"] = json!(space.total);
+    value
+}
+
+fn server_json(server: &ServerStatus) -> Value {
+    let mut value = json!(server);
+    // An id is printed, and typed, in hexadecimal. As a number it would not survive JavaScript.
+    value["id"] = json!(server.id.to_string());
+    value["used_bytes"] = json!(server.space.used);
+    value["free_bytes"] = json!(server.space.free);
+    value["total_bytes"] = json!(server.space.total);
+    value.as_object_mut().map(|fields| fields.remove("space"));
+    value
+}

@@ -1,0 +1,107 @@
+//! `server drain` and `server remove`. The service does the work, so interrupting these stops nothing.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use client::MetaLink;
+use protocol::ServerId;
+use protocol::cluster::{GetStatus, Retire, Retirement};
+use protocol::status::{ServerState, ServerStatus, Status};
+use serde_json::json;
+
+use super::{Admin, status};
+use crate::{process, progress};
+
+const POLL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Subcommand)]
+pub enum Server {
+    /// Move everything off a live server, and return when it can be switched off
+    #[command(after_help = "Example:\n  stripeline server drain node7:7400")]
+    Drain {
+        #[command(flatten)]
+        target: Target,
+        /// Put the server back in service instead
+        #[arg(long)]
+        cancel: bool,
+    },
+    /// Give up on a dead server now, without waiting out its grace; `status` shows the rebuild
+    Remove {
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The server's id or address, as `stripeline status` shows them
+    id: String,
+    #[command(flatten)]
+    admin: Admin,
+}
+
+impl Server {
+    pub fn run(self) -> Result<()> {
+        process::block_on(async {
+            match self {
+                Self::Drain { target, cancel: false } => target.retire(Retirement::Drain).await,
+                Self::Drain { target, cancel: true } => target.retire(Retirement::Cancel).await,
+                Self::Remove { target } => target.retire(Retirement::Remove).await,
+            }
+        })
+    }
+}
+
+impl Target {
+    async fn retire(&self, how: Retirement) -> Result<()> {
+        let (verb, result, sequel) = match how {
+            Retirement::Drain => ("drain", "drained", "It can be switched off."),
+            Retirement::Remove => {
+                ("remove", "removed", "Whatever it held is being rebuilt on other servers.")
+            }
+            Retirement::Cancel => ("restore", "back in service", "Its share will be moved back to it."),
+        };
+        let link = self.admin.link()?;
+        let ServerStatus { id, address, .. } = self.find(&link.call(GetStatus).await?)?.clone();
+        let answer = link.call(Retire { server: id, how }).await?;
+        answer.with_context(|| format!("cannot {verb} server {id} ({address})"))?;
+        if how == Retirement::Drain {
+            await_drained(&link.with_deadline(None), id).await?;
+        }
+        let json = || json!({ "id": id.to_string(), "address": address, "result": result });
+        self.admin.print(json, || format!("Server {id} ({address}) is {result}. {sequel}\n"));
+        Ok(())
+    }
+
+    fn find<'a>(&self, status: &'a Status) -> Result<&'a ServerStatus> {
+        let named = |server: &&ServerStatus| self.id.parse() == Ok(server.id) || self.id == server.address;
+        match status.servers.iter().filter(named).collect::<Vec<_>>()[..] {
+            [server] => Ok(server),
+            [] => bail!("no server has the id or address {:?}; `stripeline status` lists them", self.id),
+            _ => bail!("a server and its successor both have the address {}; give an id", self.id),
+        }
+    }
+}
+
+async fn await_drained(link: &MetaLink, id: ServerId) -> Result<()> {
+    let bar = progress::counter(0, "groups");
+    loop {
+        let status = link.call(GetStatus).await?;
+        let Some(server) = status.servers.iter().find(|server| server.id == id) else { return Ok(()) };
+        match server.state {
+            ServerState::Drained => return Ok(()),
+            ServerState::Draining | ServerState::Down | ServerState::Replaced => {}
+            _ => bail!("the drain of server {id} was cancelled"),
+        }
+        let left = (server.seats + server.former_seats) as u64;
+        let total = bar.length().unwrap_or(0).max(left);
+        bar.set_length(total);
+        bar.set_position(total - left);
+        let down = status.servers.iter().find(|server| server.state == ServerState::Down);
+        bar.set_message(match down {
+            Some(down) => format!("groups; waiting for {}, which is down", down.address),
+            None => format!("groups; {}", status::rebuild(&status.rebuild)),
+        });
+        tokio::time::sleep(POLL).await;
+    }
+}

@@ -1,0 +1,121 @@
+//! `status`: health, what is wrong, rebuild progress, and the servers.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use client::MetaError;
+use indicatif::HumanDuration;
+use protocol::cluster::GetStatus;
+use protocol::status::{Health, Rebuild, ServerState, ServerStatus, Status};
+use serde_json::json;
+
+use super::table::{bytes, rate, remarks, table};
+use super::{Admin, status_json};
+use crate::process;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  until stripeline status --json | jq -e '.health == \"ok\"'; do sleep 1; done"
+)]
+pub struct ShowStatus {
+    #[command(flatten)]
+    admin: Admin,
+}
+
+impl ShowStatus {
+    pub fn run(self) -> Result<()> {
+        match process::block_on(async { Ok(self.admin.link()?.call(GetStatus).await) })? {
+            Ok(status) => self.admin.print(|| status_json(&status), || report(&status)),
+            Err(error) => {
+                self.admin.print(|| unreachable_json(&error), String::new);
+                return Err(error.into());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// All that can be said without the metadata service.
+pub fn unreachable_json(error: &MetaError) -> serde_json::Value {
+    json!({ "health": Health::Unavailable, "findings": [error.to_string()], "servers": [] })
+}
+
+fn report(status: &Status) -> String {
+    let findings = status.findings.iter().map(|finding| ("", finding.clone()));
+    let lines = [("Health", health(status))].into_iter().chain(findings).chain([
+        ("Rebuild", rebuild(&status.rebuild)),
+        ("Servers", servers(status)),
+        ("Space", space(status)),
+        ("Traffic", traffic(status)),
+        ("Metadata", format!("led by {}, of {} voters", status.leader, status.voters.len())),
+    ]);
+    let summary: String = lines
+        .filter(|(_, text)| !text.is_empty())
+        .map(|(label, text)| format!("{label:<10}{text}\n"))
+        .collect();
+    let headings = ["SERVER", "ADDRESS", "DOMAIN", "GROUPS", "USED", "TO HEAL", "STATE"];
+    format!("{summary}\n{}", table(headings, 3, status.servers.iter().map(row)))
+}
+
+fn health(status: &Status) -> String {
+    match status.degraded_groups {
+        0 => status.health.to_string(),
+        count => format!("{}: {count} of {} groups await healing", status.health, status.groups),
+    }
+}
+
+/// Progress in a line, or nothing if there is nothing to do.
+pub fn rebuild(rebuild: &Rebuild) -> String {
+    let Rebuild { seats_filling, seats_waiting, done_bytes, remaining_bytes, bytes_per_second } = *rebuild;
+    let mut parts = Vec::new();
+    if remaining_bytes > 0 {
+        let total = done_bytes.saturating_add(remaining_bytes);
+        parts.push(format!("{:.0}% of {}", done_bytes as f64 * 100.0 / total as f64, bytes(total)));
+        if let Some(seconds) = remaining_bytes.checked_div(bytes_per_second) {
+            parts.push(format!(
+                "{}, about {} left",
+                rate(bytes_per_second),
+                HumanDuration(Duration::from_secs(seconds))
+            ));
+        }
+    }
+    if seats_filling + seats_waiting > 0 {
+        parts.push(format!("{seats_filling} seats being filled, {seats_waiting} more to move"));
+    }
+    parts.join("; ")
+}
+
+fn servers(status: &Status) -> String {
+    let absent = |server: &&ServerStatus| matches!(server.state, ServerState::Down | ServerState::Replaced);
+    let (all, absent) = (status.servers.len(), status.servers.iter().filter(absent).count());
+    let code =
+        status.code.map_or("not formatted".to_owned(), |code| format!("{} groups of {code}", status.groups));
+    format!("{} of {all} up; {code}", all - absent)
+}
+
+fn space(status: &Status) -> String {
+    let space = status.space();
+    format!("{} used, {} free, parity included", bytes(space.used), bytes(space.free))
+}
+
+fn traffic(status: &Status) -> String {
+    let now = status.history.last().copied().unwrap_or_default();
+    let flows =
+        [("writing", now.write_bytes), ("reading", now.read_bytes)].into_iter().filter(|&(_, flow)| flow > 0);
+    let flows = flows.map(|(verb, flow)| format!("{verb} {}", rate(flow)));
+    let busiest = status.clients.first().map(|client| format!("the busiest client is {}", client.address));
+    flows.chain(busiest).collect::<Vec<_>>().join(", ")
+}
+
+fn row(server: &ServerStatus) -> [String; 7] {
+    let remarks = remarks(server);
+    [
+        server.id.to_string(),
+        server.address.clone(),
+        server.domain.clone().unwrap_or_else(|| "-".to_owned()),
+        server.seats.to_string(),
+        bytes(server.space.used),
+        if server.wanted_bytes == 0 { "-".to_owned() } else { bytes(server.wanted_bytes) },
+        if remarks.is_empty() { server.state.to_string() } else { remarks },
+    ]
+}
