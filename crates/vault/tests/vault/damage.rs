@@ -21,6 +21,10 @@ async fn populate(node: &Node) -> Contents {
     let (vault, mut model) = (open(node).await.unwrap(), Model::new(5));
     model.run(&vault, 60).await.unwrap();
     settle().await;
+    // The last checkpoint gives back a segment, so that the one before it is of no more use.
+    let filler = vault.lock().append_blob(Bytes::from(vec![0; 100_000])).unwrap();
+    vault.lock().free_blob(filler);
+    settle().await;
     let mut contents = model.latest().clone();
     for key in 1000..1003 {
         vault.lock().put(ROWS, &key, &vec![7; 50]);

@@ -156,8 +156,10 @@ fn an_idle_vault_leaves_its_disk_alone() {
 fn blobs_alone_start_a_checkpoint_without_waiting_for_its_timer() {
     simulate(0, async |node| {
         let hour = Duration::from_secs(3600);
-        let options = Options { checkpoint_delay: 2 * hour, ..Options::tiny() };
+        let options = Options { checkpoint_delay: 2 * hour, batch_bytes: 1 << 20, ..Options::tiny() };
         let vault = open_with(&node, options).await.unwrap();
-        tokio::time::timeout(hour, fill(&vault, 200)).await.expect("writers waited for the timer");
+        for _ in 0..50 {
+            tokio::time::timeout(hour, fill(&vault, 4)).await.expect("a writer waited for the timer");
+        }
     });
 }
