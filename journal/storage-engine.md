@@ -1,0 +1,105 @@
+# The storage engine
+
+A storage server must put a fragment and a handful of index rows on disk before it answers, thousands of times a
+second, with memory and restart time that do not grow with what it stores. A Raft voter needs the same without the
+fragments. Both use `crates/vault`.
+
+Figures are from `cargo run --release -p stripeline-vault --example measure -- DIR [append|tables|access]`, on one
+32-core virtual machine with ext4 on a virtual disk. Other work shared it (load 1 to 13), so ranges are over three
+runs, and single figures are single runs.
+
+## One log in front of the index
+
+A durable redb commit takes two syncs and rewrites a path of pages for each key. So redb is kept off the write path:
+blobs and table changes share one log, one write and one sync to a batch. Reads see the changes in a memory overlay,
+and a checkpoint moves them into redb in key order, at most two seconds later. Committing to redb directly was not
+measured.
+
+| Blob, with 8 table operations | Writers | Blobs/s | MiB/s | CPU |
+|---|---|---|---|---|
+| 128 KiB | 64 | 11,600-12,100 | 1,451-1,512 | 0.48-0.60 s/GiB |
+| 128 KiB | 256 | 8,700-10,100 | 1,090-1,259 | 0.62-0.81 s/GiB |
+| 6,000 bytes | 64 | 34,800-40,300 | 199-230 | 54-61 us each |
+| 6,000 bytes | 1 | 3,300-4,000 | 19-23 | 150-177 us each |
+
+A bare loop of direct writes and syncs gave 1,331-1,651 MiB/s, so large blobs go at about the disk's speed. Batches
+limited to 4 MiB did as well as 16 MiB, and 2 MiB about 10% worse with 64 writers. In a profile of all four loads,
+over 40% of the samples were in switching and waking threads; the copy and the checksum together were 6.5%.
+
+Over a million rows, with the 16 MiB cache, including checkpoints: a put in key order takes 1.0 us of CPU, a scattered
+get 3.1 us, a seek 3.2 us, and finding and deleting the first row 4.3 us. Opening a cleanly closed vault of 2 GiB took
+1 ms.
+
+**A wrong guess.** The first runs gave 490-500 MiB/s, and the busy disk got the blame. But every run took 4.1 s:
+two checkpoint timers. A guard woke the checkpointer only if its urgency had changed, and sampled "before" after its
+blob had been counted. So the log grew to its bound, and writers waited for the timer.
+
+## Direct or buffered
+
+The log's pattern alone (copy, write, sync), one thread to a log:
+
+| Logs | Batch | Direct MiB/s | Buffered MiB/s | Direct CPU s/GiB | Buffered CPU s/GiB |
+|---|---|---|---|---|---|
+| 1 | 4 MiB | 1,331-1,651 | 275-341 | 0.12-0.15 | 2.6-3.0 |
+| 32 | 1 MiB | 1,202-1,558 | 1,644-1,928 | 0.35-0.42 | 2.3-5.5 |
+| 32 | 32 KiB | 390-521 | 382-542 | 3.0-3.7 | 3.4-4.6 |
+
+Buffered writes were faster with many logs of large batches, at five or more times the CPU. Many servers on one
+machine run out of CPU first, so the log is direct. With small batches the sync is the cost either way. Blobs are read
+directly too, so there is no read-ahead and no cache for them; that choice was not measured.
+
+## Holes, rather than segments for each large file
+
+The design gave each large file segments of its own, so that deleting it needs no cleaner. That costs a write and a
+sync for each file in every batch, and one more for the table changes, which then are no longer atomic with their
+blobs. The server must also guess which files will be large, and overwrites, truncates and small files would still
+need a cleaner. Punching holes handles them all in one way, and no blob ever moves. Segments for each file were not
+built; holes were measured to see if they are good enough:
+
+| Freed | Log and index before | After | Time, of which 2 s is the checkpoint's delay |
+|---|---|---|---|
+| 1 GiB: every other writer's 128 KiB blobs | 2,071 MiB | 1,060 MiB | 2.5-2.7 s |
+| the other 1 GiB | 1,060 MiB | 4 MiB | 2.0-2.1 s |
+| 549 MiB: every other writer's 6,000-byte blobs | 1,211 MiB | 789 MiB | 5.3-5.9 s (once 12.4 s) |
+| the other 549 MiB | 789 MiB | 35 MiB | 2.2 s |
+
+The price is in the third row. Only whole blocks come back, so scattered small blobs return about three quarters of
+their space until their neighbours go too, and somewhat more slowly than they were written. A file system that cannot
+punch gets its space back by whole segments only. What punching does to the latency of commits was not measured.
+
+## Torn or corrupt
+
+Nothing is written after a batch until it is durable, so only the last batch can be torn, and only its blobs need
+reading at a restart. The next segment is made before the batch that points to it, so a lost last segment is noticed.
+Rot in the very last batch cannot be told from a tear, and drops that batch, until a checkpoint has covered it. That
+is a disk going back in time, which a restarted server or voter already allows for.
+
+redb 5.0 checks its page checksums only when it repairs or is asked to, not on reads. So our backend adds a CRC-32C to
+each page. The scrubber opens a second, read-only redb with no cache over the same file, for otherwise it would check
+only memory. It still reads through the kernel's cache.
+
+**Another wrong guess.** redb's header is the one thing overwritten in place. It first shared a sector with its
+checksum, on the theory that sectors are atomic. The simulated disk cuts a *failed* write at any byte, and seed 11 of
+`a_failed_write_or_sync_is_final_and_loses_nothing_durable` reopened as corrupt. Two alternating copies survive that,
+but alone they would turn rot in the newer into a silent return to a checkpoint whose log has been swept. So each
+checkpoint ends with a third sync that makes the copies alike.
+
+## Queues
+
+A table used as a queue has its deleted rows at the front, where every scan begins. Deletions are kept apart from the
+overlay's rows, so a key put and deleted between checkpoints costs a scan nothing. For rows already in the index, a
+scan notes each run of deleted ones that it walks, and later scans jump it. Hence the 4.3 us above, with up to some
+hundred thousand deletions pending.
+
+## A full disk
+
+Blobs stop at a reserve (256 MiB, or an eighth of a small disk), and checkpoints come sooner as room runs out. Against
+other programs the vault holds a ballast file of 1 to 16 MiB, in proportion to what it stores, and drops it when a
+write finds no room. If that is not enough, a commit is retried for 30 s, a checkpoint not at all, and the vault stops
+with `Full`, never with `Corrupt`.
+
+## Do the tests bite?
+
+Five faults were put in by hand: no sync in recovery, no check of the last batch's blobs, a checkpoint ahead of the
+log, no mirroring of the header, and the missed wake-up above. The last two went unnoticed at first. Their tests were
+sharpened, and each of the five now fails at least one.
