@@ -1,5 +1,24 @@
-//! The client library: the one data path, and calls to the metadata service.
+//! The client: the one data path, under the mount, the preload library and the C API alike.
+//!
+//! A [`File`] cuts calls into records. `write` sends a record to its group, and `read` resolves a range
+//! to records and puts their bytes together. Both talk through a `round` to the group's members, each a
+//! `peer` whose `gauge` tells if it is an outlier. Storage servers heal and compact through this code too.
 
+mod canvass;
+mod compact;
+mod error;
+mod file;
+mod gather;
+mod gauge;
 mod meta_link;
+mod peer;
+mod read;
+mod round;
+mod servers;
+mod write;
 
+pub use error::{Error, Result};
+pub use file::{File, Measure};
 pub use meta_link::{MetaError, MetaLink};
+pub use peer::Miss;
+pub use servers::{Options, Servers};

@@ -1,0 +1,189 @@
+//! Putting one question to many groups: a file's size, or facts to be stored.
+//!
+//! First each server gets one message for all its groups. A group that this leaves open is asked again alone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use layout::Code;
+use protocol::quorum::{Doubt, Standing, Tally};
+use protocol::size::{self, Outline};
+use protocol::store::{Announce, Answer, Extent, Measure, Request};
+use protocol::wire::Call;
+use protocol::{At, Fact, FileId, GroupId, Seat};
+use tokio::time::{Instant, timeout_at};
+
+use crate::peer::Miss;
+use crate::round::{Attempts, Event, Round, Stop};
+use crate::servers::Roster;
+use crate::{Error, Servers};
+
+const RETRY: Duration = Duration::from_millis(50);
+/// How many facts go in one sweep.
+const BATCH: usize = 4096;
+
+/// Something to ask of each of a list of groups, which are named by their places in it.
+trait Question: Sync {
+    type Call: Call<Request = Request, Reply = Vec<Answer<Self::Answer>>>;
+    type Answer: Send + Sync;
+    type Outcome: Send;
+
+    fn call(&self, items: &[(usize, At)]) -> Self::Call;
+    fn judge(code: Code, answers: &[(Seat, &Self::Answer)]) -> Result<Self::Outcome, Doubt>;
+
+    fn judge_all(roster: &Roster, answers: &BTreeMap<Seat, Self::Answer>) -> Result<Self::Outcome, Doubt> {
+        let answers: Vec<_> = answers.iter().map(|(seat, answer)| (*seat, answer)).collect();
+        Self::judge(roster.group.code, &answers)
+    }
+}
+
+struct HowLong(FileId);
+
+impl Question for HowLong {
+    type Call = Measure;
+    type Answer = Extent;
+    type Outcome = Outline;
+
+    fn call(&self, items: &[(usize, At)]) -> Measure {
+        Measure { file: self.0, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    fn judge(code: Code, answers: &[(Seat, &Extent)]) -> Result<Outline, Doubt> {
+        size::outline(code, answers)
+    }
+}
+
+struct Remember<'a>(&'a [(GroupId, FileId, Fact)]);
+
+impl Question for Remember<'_> {
+    type Call = Announce;
+    type Answer = Standing;
+    type Outcome = ();
+
+    fn call(&self, items: &[(usize, At)]) -> Announce {
+        Announce(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
+    }
+
+    fn judge(code: Code, answers: &[(Seat, &Standing)]) -> Result<(), Doubt> {
+        let tally: Tally = answers.iter().map(|(_, standing)| **standing).collect();
+        if tally.completes_write(code) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
+impl Servers {
+    /// Returns once each fact is complete in its group.
+    pub async fn announce(&self, facts: Vec<(GroupId, FileId, Fact)>) -> Result<(), Error> {
+        for batch in facts.chunks(BATCH) {
+            let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
+            self.in_time(self.canvass(&Remember(batch), &groups)).await?;
+        }
+        Ok(())
+    }
+
+    /// What these groups together know of a file's size.
+    pub(crate) async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
+        Ok(self.canvass(&HowLong(file), groups).await?.into_iter().fold(Outline::default(), Outline::merge))
+    }
+
+    async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<Vec<Q::Outcome>, Error> {
+        let rosters = groups.iter().map(|&group| self.roster(group)).collect::<Result<Vec<_>, _>>()?;
+        let outcomes = self.sweep(question, &rosters).await.into_iter().enumerate();
+        let finished = outcomes.map(|(item, outcome)| async move {
+            match outcome {
+                Some(outcome) => Ok(outcome),
+                None => self.insist(question, item, groups[item]).await,
+            }
+        });
+        try_join_all(finished.collect::<Vec<_>>()).await
+    }
+
+    /// Asks every server once, until each group is decided or it is time to hedge.
+    async fn sweep<Q: Question>(&self, question: &Q, rosters: &[Arc<Roster>]) -> Vec<Option<Q::Outcome>> {
+        let mut by_server = BTreeMap::<&str, Vec<(usize, Seat)>>::new();
+        for (item, roster) in rosters.iter().enumerate() {
+            for seat in roster.group.code.seats() {
+                by_server.entry(&roster.group.member(seat).address).or_default().push((item, seat));
+            }
+        }
+        let mut calls = FuturesUnordered::new();
+        for seats in by_server.into_values() {
+            let items: Vec<_> = seats.iter().map(|&(item, _)| (item, rosters[item].group.at())).collect();
+            let peer = rosters[seats[0].0].peer(seats[0].1);
+            calls.push(peer.call(question.call(&items), Bytes::new()).map(|reply| (seats, reply)));
+        }
+
+        let mut answers: Vec<_> = rosters.iter().map(|_| BTreeMap::new()).collect();
+        let mut outcomes: Vec<_> = rosters.iter().map(|_| None).collect();
+        let hedge = Instant::now() + self.hedge();
+        while outcomes.iter().any(Option::is_none) {
+            let Ok(Some((seats, reply))) = timeout_at(hedge, calls.next()).await else { break };
+            for ((item, seat), answer) in seats.into_iter().zip(reply.map(|(all, _)| all).unwrap_or_default())
+            {
+                if let (Ok(answer), None) = (answer, &outcomes[item]) {
+                    answers[item].insert(seat, answer);
+                    outcomes[item] = Q::judge_all(&rosters[item], &answers[item]).ok();
+                }
+            }
+        }
+        outcomes
+    }
+
+    async fn insist<Q: Question>(
+        &self,
+        question: &Q,
+        item: usize,
+        group: GroupId,
+    ) -> Result<Q::Outcome, Error> {
+        let mut attempts = Attempts::default();
+        loop {
+            let roster = self.roster(group)?;
+            match self.ask_group(question, item, &roster).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(stop) => attempts.after(stop, self, &roster).await?,
+            }
+        }
+    }
+
+    async fn ask_group<Q: Question>(
+        &self,
+        question: &Q,
+        item: usize,
+        roster: &Arc<Roster>,
+    ) -> Result<Q::Outcome, Stop> {
+        let group = &roster.group;
+        let mut round = Round::new(self, roster, RETRY);
+        let ask = |round: &mut Round<Q::Call>, seat| {
+            round.ask(seat, question.call(&[(item, group.at())]), Bytes::new())
+        };
+        group.code.seats().for_each(|seat| ask(&mut round, seat));
+        let mut answers = BTreeMap::new();
+        loop {
+            let event = round.next().await?;
+            let impatient = matches!(event, Event::Tick);
+            match event {
+                Event::Answer(seat, mut one, _) => match one.pop() {
+                    Some(Ok(answer)) => drop(answers.insert(seat, answer)),
+                    Some(Err(refusal)) => round.refused(seat, Miss::Refused(refusal))?,
+                    None => {}
+                },
+                Event::Told(seat) => ask(&mut round, seat),
+                Event::Missed(..) | Event::Tick => {}
+            }
+            match Q::judge_all(roster, &answers) {
+                Ok(outcome) => return Ok(outcome),
+                Err(Doubt::Undecided(header)) if impatient => return Err(Stop::Undecided(header)),
+                Err(_) => {}
+            }
+            // Those that answered are asked again too, for they may have caught up since.
+            let waiting = round.waiting();
+            for seat in group.code.seats().filter(|&seat| impatient && !waiting.contains(seat)) {
+                ask(&mut round, seat);
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Compaction: rewriting what lies below a floor as one record at the floor, all in one epoch.
+
+use layout::{Piece, Stripe};
+use protocol::{FileId, Header, Version};
+
+use crate::read::Reading;
+use crate::round::Stop;
+use crate::{Servers, write};
+
+impl Servers {
+    /// Makes one attempt to compact a piece of a file, and tells whether it succeeded.
+    ///
+    /// `floor` must be unique, and of the generation of a cut that the caller has seen. The service
+    /// begins a generation only when all earlier cuts are complete, so no cut bytes can come back.
+    pub async fn compact(&self, file: FileId, piece: &Piece, floor: Version) -> bool {
+        let attempt = tokio::time::timeout(self.options().deadline, self.rewrite(file, piece, floor));
+        matches!(attempt.await, Ok(Ok(())))
+    }
+
+    async fn rewrite(&self, file: FileId, piece: &Piece, floor: Version) -> Result<(), Stop> {
+        let roster = self.roster(piece.group)?;
+        let mut bytes = vec![0; piece.range.len()];
+        let reading = Reading { servers: self, roster: &roster, file, piece, floor: Some(floor) };
+        let coverage = reading.read(&mut bytes).await?;
+        if coverage.oldest_generation != Some(floor.generation) {
+            // The cut that began the floor's generation has not reached the members that answered.
+            return Err(Stop::Again);
+        }
+        let Some(range) = coverage.live else { return Ok(()) };
+        let live = &bytes[(range.start - piece.range.start) as usize..][..range.len()];
+        let stripe =
+            Stripe { code: roster.group.code, chunk: piece.chunk, range, salt: self.host().random() as u32 };
+        let fragments = stripe.encode(live);
+        drop(bytes);
+        let header =
+            Header { file, version: floor, epoch: roster.group.epoch, time: coverage.written, stripe };
+        write::send(self, &roster, &header, &fragments).await.map(drop)
+    }
+}

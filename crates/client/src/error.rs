@@ -1,0 +1,40 @@
+//! Why a call failed, and the errno that says so.
+
+/// The result of a call.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// A failure that trying again at once would not mend. Whatever is worth retrying has been retried.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The deadline passed.
+    #[error("too few storage servers answered before the deadline; see `stripeline status`")]
+    Unavailable,
+    /// The file has a tombstone.
+    #[error("the file was deleted")]
+    Stale,
+    /// Too many members of a group have no room.
+    #[error("the storage servers are full; delete files or add servers")]
+    Full,
+    /// An offset is beyond the greatest size of a file.
+    #[error("the file would be too large")]
+    TooLarge,
+    /// The credential does not allow it.
+    #[error("the storage servers refused permission")]
+    Denied,
+    /// The layout names a group that was never learnt.
+    #[error("group {0} is unknown")]
+    UnknownGroup(protocol::GroupId),
+}
+
+impl Error {
+    /// What a system call reports.
+    pub fn errno(&self) -> i32 {
+        match self {
+            Self::Unavailable | Self::UnknownGroup(_) => libc::EIO,
+            Self::Stale => libc::ESTALE,
+            Self::Full => libc::ENOSPC,
+            Self::TooLarge => libc::EFBIG,
+            Self::Denied => libc::EACCES,
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! An open file: cuts calls into records, and knows where the file ends. It holds no data.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
+use parking_lot::Mutex;
+use protocol::size::{Outline, Reach};
+use protocol::{Fact, FileId, Generation, Timestamp, WriterId};
+use tokio::sync::OnceCell;
+
+use crate::read::{self, Coverage};
+use crate::round::Attempts;
+use crate::write::{Draft, Writer};
+use crate::{Error, Result, Servers};
+
+/// How many chunks of one large call are under way at a time.
+const PIPELINE: usize = 8;
+
+/// A file's size and the time of its last write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Measure {
+    /// Covers every write that had returned when it was asked for.
+    pub size: u64,
+    /// Zero if it was never written.
+    pub written: Timestamp,
+}
+
+/// A cheap handle on an open file. Nothing that it does involves the metadata service.
+#[derive(Clone)]
+pub struct File(Arc<Shared>);
+
+struct Shared {
+    servers: Servers,
+    id: FileId,
+    layout: Layout,
+    writer: Writer,
+    /// Set once the first group knows that the file goes beyond it.
+    spill_noted: OnceCell<()>,
+    /// Whether the first group has ever said so.
+    spill_seen: AtomicBool,
+    /// The latest size seen. Within its generation the file never gets shorter.
+    reach: Mutex<Reach>,
+    surveys_begun: AtomicU64,
+    /// The last survey's number and result. Holding it is the turn to make the next.
+    last_survey: tokio::sync::Mutex<(u64, Outline)>,
+}
+
+impl File {
+    /// Opens a file whose groups `servers` has learnt. Its writes will be dated later than `after`.
+    pub fn new(
+        servers: &Servers,
+        id: FileId,
+        layout: Layout,
+        generation: Generation,
+        after: Timestamp,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            servers: servers.clone(),
+            id,
+            layout,
+            writer: Writer::new(id, WriterId(servers.host().random()), generation, after),
+            spill_noted: OnceCell::new(),
+            spill_seen: AtomicBool::new(false),
+            reach: Mutex::default(),
+            surveys_begun: AtomicU64::new(0),
+            last_survey: tokio::sync::Mutex::default(),
+        }))
+    }
+
+    /// The file's id.
+    pub fn id(&self) -> FileId {
+        self.0.id
+    }
+
+    /// Where its bytes are.
+    pub fn layout(&self) -> &Layout {
+        &self.0.layout
+    }
+
+    /// Writes `bytes`, all at once. When it returns they are on disk, and survive the loss of any one server.
+    ///
+    /// The bytes are encoded before this returns its future, which therefore does not borrow them.
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> impl Future<Output = Result<()>> + Send + use<> {
+        let drafts = span(offset, bytes.len()).map(|span| {
+            self.0
+                .layout
+                .pieces(span)
+                .map(|piece| self.draft(&piece, part(bytes, offset, &piece)))
+                .collect::<Vec<_>>()
+        });
+        let file = self.clone();
+        async move { try_join_all(drafts?.into_iter().map(|draft| file.store(draft))).await.map(drop) }
+    }
+
+    /// Like [`Self::write`], for any number of bytes: they are encoded and sent a few chunks at a time.
+    pub async fn write_all(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let pieces = stream::iter(self.0.layout.pieces(span(offset, bytes.len())?)).map(Ok);
+        pieces
+            .try_for_each_concurrent(PIPELINE, |piece| {
+                self.store(self.draft(&piece, part(bytes, offset, &piece)))
+            })
+            .await
+    }
+
+    /// Makes the file at least `size` long, and changes no byte.
+    pub async fn extend(&self, size: u64) -> Result<()> {
+        if size > MAX_FILE_SIZE {
+            return Err(Error::TooLarge);
+        }
+        if self.measure().await?.size >= size {
+            return Ok(());
+        }
+        let mut piece = self.0.layout.piece_at(size - 1);
+        piece.range = piece.range.end + 1..piece.range.end + 1;
+        self.store(self.draft(&piece, &[])).await
+    }
+
+    /// There is nothing to flush: every write that has returned is on disk.
+    pub async fn sync(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Reads up to `len` bytes. Fewer come only at the end of the file.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        let mut bytes = vec![0; len];
+        let read = self.read_into(offset, &mut bytes).await?;
+        bytes.truncate(read);
+        Ok(bytes.into())
+    }
+
+    /// Fills `out`, unless the file ends first. Returns how much was read.
+    pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
+        let mut end = offset.saturating_add(out.len() as u64).min(MAX_FILE_SIZE).max(offset);
+        let mut known = *self.0.reach.lock();
+        let mut attempts = Attempts::default();
+        loop {
+            let len = (end - offset) as usize;
+            let coverage = self.read_pieces(offset, &mut out[..len]).await?;
+            // A hole is zeros only below a size that was known before the lookup. Otherwise a write
+            // could fill it and a later one extend the file, both between the lookup and the size.
+            let is_inside = |hole_end| hole_end <= known.end && coverage.generation <= known.generation;
+            if coverage.holes_end.is_none_or(is_inside) {
+                return Ok(len);
+            }
+            attempts.pause().await;
+            known = self.survey().await?.reach;
+            end = known.end.clamp(offset, end);
+        }
+    }
+
+    /// The size, as the storage servers have it now.
+    pub async fn measure(&self) -> Result<Measure> {
+        let outline = self.survey().await?;
+        Ok(Measure { size: outline.reach.end, written: outline.written })
+    }
+
+    fn draft(&self, piece: &Piece, bytes: &[u8]) -> Draft {
+        let salt = self.0.servers.host().random() as u32;
+        let stripe =
+            Stripe { code: self.0.layout.code, chunk: piece.chunk, range: piece.range.clone(), salt };
+        Draft { group: piece.group, fragments: stripe.encode(bytes), stripe }
+    }
+
+    async fn store(&self, draft: Draft) -> Result<()> {
+        let Shared { servers, id, layout, writer, spill_noted, .. } = &*self.0;
+        let write = async {
+            if !spill_noted.initialized() && draft.group != layout.first_group() {
+                let note = || servers.announce(vec![(layout.first_group(), *id, Fact::Spilled)]);
+                spill_noted.get_or_try_init(note).await?;
+            }
+            writer.write(servers, &draft).await
+        };
+        servers.in_time(write).await
+    }
+
+    async fn read_pieces(&self, offset: u64, mut out: &mut [u8]) -> Result<Coverage> {
+        let Shared { servers, id, layout, .. } = &*self.0;
+        let mut reads = Vec::new();
+        for piece in layout.pieces(offset..offset + out.len() as u64) {
+            let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
+            reads.push(async move { servers.in_time(read::read(servers, *id, &piece, out)).await });
+        }
+        let mut reads = stream::iter(reads).buffer_unordered(PIPELINE);
+        let mut all = Coverage::default();
+        while let Some(coverage) = reads.try_next().await? {
+            all.generation = all.generation.max(coverage.generation);
+            all.holes_end = all.holes_end.max(coverage.holes_end);
+        }
+        Ok(all)
+    }
+
+    /// Callers share a survey, but only one that began after they asked.
+    async fn survey(&self) -> Result<Outline> {
+        let too_early = self.0.surveys_begun.load(SeqCst);
+        let shared = async {
+            let mut last = self.0.last_survey.lock().await;
+            if last.0 <= too_early {
+                *last = (self.0.surveys_begun.fetch_add(1, SeqCst) + 1, self.ask_groups().await?);
+                let mut reach = self.0.reach.lock();
+                *reach = last.1.reach.max(*reach);
+            }
+            Ok(last.1)
+        };
+        self.0.servers.in_time(shared).await
+    }
+
+    /// Asks the first group alone, unless the file has gone beyond it.
+    async fn ask_groups(&self) -> Result<Outline> {
+        let Shared { servers, id, layout, spill_seen, .. } = &*self.0;
+        let mut attempts = Attempts::default();
+        loop {
+            let (spilled, first) = (spill_seen.load(SeqCst), [layout.first_group()]);
+            let outline = servers.outline(*id, if spilled { &layout.groups } else { &first }).await?;
+            if outline.spilled && !spilled {
+                spill_seen.store(true, SeqCst);
+            } else if outline.size().is_some() {
+                return Ok(outline);
+            } else {
+                attempts.pause().await;
+            }
+        }
+    }
+}
+
+/// The file offsets of `len` bytes at `offset`.
+fn span(offset: u64, len: usize) -> Result<Range<u64>> {
+    let end = offset.checked_add(len as u64).filter(|&end| end <= MAX_FILE_SIZE);
+    Ok(offset..end.ok_or(Error::TooLarge)?)
+}
+
+/// A piece's share of the bytes that start at `offset`.
+fn part<'a>(bytes: &'a [u8], offset: u64, piece: &Piece) -> &'a [u8] {
+    &bytes[(piece.in_file().start - offset) as usize..][..piece.range.len()]
+}

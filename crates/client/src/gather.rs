@@ -1,0 +1,157 @@
+//! Getting blocks of one fragment: from its own member if possible, else by decoding from k others.
+//!
+//! Fragments never change and carry their own checksums, so any copy from any epoch will do.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use protocol::store::Fetch;
+use protocol::{GroupId, Header, Seat, Seats};
+use tokio::time::{Instant, timeout};
+
+use crate::Servers;
+use crate::gauge::Proof;
+use crate::peer::Peer;
+use crate::servers::Roster;
+
+/// Gathering gives up after this many hedges with nobody left to ask.
+const LAST_WAITS: u32 = 8;
+
+/// Verified blocks of one seat's fragment.
+#[derive(Clone)]
+pub(crate) struct Blocks {
+    pub(crate) seat: Seat,
+    pub(crate) blocks: Range<u32>,
+    pub(crate) sealed: Bytes,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Gathering<'a> {
+    pub(crate) servers: &'a Servers,
+    pub(crate) roster: &'a Roster,
+    pub(crate) header: &'a Header,
+    /// What need not be fetched.
+    pub(crate) at_hand: &'a [Blocks],
+    /// Members that are known not to have their fragment.
+    pub(crate) lacking: Seats,
+}
+
+impl Gathering<'_> {
+    /// `None` if too few servers can supply them now.
+    pub(crate) async fn blocks(&self, seat: Seat, blocks: Range<u32>) -> Option<Blocks> {
+        let sealed = match self.without_asking(seat, &blocks) {
+            Some(sealed) => sealed,
+            None => self.fetch_or_decode(seat, &blocks).await?,
+        };
+        Some(Blocks { seat, blocks, sealed })
+    }
+
+    async fn fetch_or_decode(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
+        let code = self.header.stripe.code;
+        let mut have: BTreeMap<Seat, Bytes> =
+            code.seats().filter_map(|other| Some((other, self.without_asking(other, blocks)?))).collect();
+        let mut sources = self.sources(seat);
+        let mut fetches = FuturesUnordered::new();
+        // The seats being fetched that are not yet overdue.
+        let mut expected = Seats::default();
+        let mut waits = 0;
+        while !have.contains_key(&seat) && have.len() < code.k() && waits < LAST_WAITS {
+            while !expected.contains(seat) && have.len() + expected.len() < code.k() {
+                let Some((source, peer)) = sources.pop_front() else { break };
+                if !have.contains_key(&source) {
+                    expected.insert(source);
+                    fetches.push(self.fetch(source, peer, blocks.clone()));
+                }
+            }
+            match timeout(self.servers.hedge() * (1 + waits), fetches.next()).await {
+                Ok(Some((source, sealed))) => {
+                    expected.remove(source);
+                    have.extend(sealed.map(|sealed| (source, sealed)));
+                }
+                Ok(None) => break,
+                Err(_) => (expected, waits) = (Seats::default(), waits + u32::from(sources.is_empty())),
+            }
+        }
+        self.servers.abandon(fetches);
+        have.remove(&seat).or_else(|| {
+            tracing::debug!(rare = "decode", %seat, header = ?self.header, sources = have.len());
+            let sources: Vec<_> = have.into_iter().collect();
+            (sources.len() >= code.k()).then(|| self.header.stripe.rebuild(seat, blocks.clone(), &sources))
+        })
+    }
+
+    /// Blocks that are at hand, or that lie beyond the end of a short fragment.
+    fn without_asking(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
+        let wanted = self.header.stripe.sealed_range(seat, blocks.clone());
+        if wanted.is_empty() {
+            return Some(Bytes::new());
+        }
+        let own = self.at_hand.iter().find(|at_hand| at_hand.seat == seat)?;
+        let held = self.header.stripe.sealed_range(seat, own.blocks.clone());
+        (held.start <= wanted.start && wanted.end <= held.end)
+            .then(|| own.sealed.slice(wanted.start - held.start..wanted.end - held.start))
+    }
+
+    /// Whom to ask, best first: servers that answer, and among them those that spare the decoding.
+    fn sources(&self, seat: Seat) -> VecDeque<(Seat, &Arc<Peer>)> {
+        let code = self.header.stripe.code;
+        let (avoided, now) = (self.roster.outliers(Proof::TO_AVOID), Instant::now());
+        let members = code.seats().filter(|&other| !self.lacking.contains(other));
+        let mut sources: Vec<_> =
+            members.map(|other| (avoided.contains(other), other, self.roster.peer(other))).collect();
+        // Each record starts elsewhere, so that a rebuild's reads spread over all the members.
+        let turn = self.header.stripe.salt as usize % sources.len().max(1);
+        sources.rotate_left(turn);
+        sources.extend(self.roster.formers.iter().map(|(other, peer)| {
+            let reading = peer.reading(now);
+            (
+                *other != seat || reading.down || reading.is_outlier(f64::INFINITY, Proof::TO_SKIP),
+                *other,
+                peer,
+            )
+        }));
+        sources.sort_by_key(|&(doubtful, other, _)| (doubtful, other != seat));
+        sources.into_iter().map(|(_, other, peer)| (other, peer)).collect()
+    }
+
+    fn fetch(
+        &self,
+        seat: Seat,
+        peer: &Arc<Peer>,
+        blocks: Range<u32>,
+    ) -> BoxFuture<'static, (Seat, Option<Bytes>)> {
+        let (group, header, priority) =
+            (self.roster.group.id, self.header.clone(), self.servers.options().priority);
+        let stripe = header.stripe.clone();
+        let reply =
+            peer.gauged(Fetch { group, header, seat, blocks: blocks.clone(), priority }, Bytes::new());
+        let sealed = reply.map(|reply| reply.ok().map(|((), sealed)| sealed));
+        sealed
+            .map(move |sealed| (seat, sealed.filter(|sealed| stripe.verify(seat, blocks, sealed).is_ok())))
+            .boxed()
+    }
+}
+
+impl Servers {
+    /// The whole fragment of a member that lacks it: copied from a former member, or decoded. `own` is the
+    /// caller's own fragment, verified, if it has one. `None` if too few servers can supply theirs now.
+    pub async fn rebuild(
+        &self,
+        group: GroupId,
+        header: &Header,
+        seat: Seat,
+        own: Option<(Seat, Bytes)>,
+    ) -> Option<Bytes> {
+        let roster = self.roster(group).ok()?;
+        let own = own.map(|(seat, sealed)| Blocks { seat, blocks: header.stripe.all_blocks(seat), sealed });
+        let lacking = Seats::from_iter([seat]);
+        let gathering =
+            Gathering { servers: self, roster: &roster, header, at_hand: own.as_slice(), lacking };
+        Some(gathering.blocks(seat, header.stripe.all_blocks(seat)).await?.sealed)
+    }
+}

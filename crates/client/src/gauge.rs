@@ -1,0 +1,134 @@
+//! Tells a server that is slow from one that is merely busy.
+//!
+//! Latency cannot: the busiest healthy server has the longest queue. Throughput cannot either: once writers
+//! wait for a slow server, all servers deliver at its rate. So a gauge measures bytes delivered *per second
+//! spent waiting for them*, which is high both for an idle server and for a healthy one with a backlog.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// What a gauge has seen fades with this time constant, in seconds.
+const MEMORY: f64 = 1.0;
+/// An outlier delivers this many times less than the median of its group.
+const OUTLIER: f64 = 4.0;
+/// Every answer counts for at least this many bytes.
+pub(crate) const LEAST_COST: usize = 4096;
+/// A server whose connection failed is avoided for this long, and then tried again.
+const SHUNNED: Duration = Duration::from_secs(1);
+
+/// How long one must have waited for a server, within [`MEMORY`], before calling it an outlier.
+#[derive(Clone, Copy)]
+pub(crate) struct Proof(f64);
+
+impl Proof {
+    /// Reading around a server costs only some decoding.
+    pub(crate) const TO_AVOID: Self = Self(0.15);
+    /// Skipping one costs k reads to heal.
+    pub(crate) const TO_SKIP: Self = Self(0.55);
+}
+
+pub(crate) struct Gauge {
+    outstanding: usize,
+    waited: f64,
+    delivered: f64,
+    updated: Instant,
+    failed: Option<Instant>,
+}
+
+/// A gauge at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    waited: f64,
+    rate: Option<f64>,
+    pub(crate) down: bool,
+}
+
+impl Gauge {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { outstanding: 0, waited: 0.0, delivered: 0.0, updated: now, failed: None }
+    }
+
+    pub(crate) fn begin(&mut self, now: Instant) {
+        self.advance(now);
+        self.outstanding += 1;
+    }
+
+    /// The call was answered, failed or was withdrawn.
+    pub(crate) fn end(&mut self, now: Instant) {
+        self.advance(now);
+        self.outstanding -= 1;
+    }
+
+    pub(crate) fn deliver(&mut self, bytes: usize) {
+        self.delivered += bytes.max(LEAST_COST) as f64;
+        self.failed = None;
+    }
+
+    pub(crate) fn fail(&mut self, now: Instant) {
+        self.failed = Some(now);
+    }
+
+    pub(crate) fn read(&mut self, now: Instant) -> Reading {
+        self.advance(now);
+        let rate = (self.waited > 1e-6).then(|| self.delivered / self.waited);
+        Reading { waited: self.waited, rate, down: self.failed.is_some_and(|at| now < at + SHUNNED) }
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let kept = (-now.saturating_duration_since(self.updated).as_secs_f64() / MEMORY).exp();
+        let newly = if self.outstanding > 0 { MEMORY * (1.0 - kept) } else { 0.0 };
+        self.waited = self.waited * kept + newly;
+        self.delivered *= kept;
+        self.updated = self.updated.max(now);
+    }
+}
+
+impl Reading {
+    /// The median rate of those that have delivered lately.
+    pub(crate) fn median(readings: &[Self]) -> f64 {
+        let mut rates: Vec<f64> =
+            readings.iter().filter_map(|it| it.rate).filter(|&rate| rate > 0.0).collect();
+        rates.sort_by(f64::total_cmp);
+        rates.get(rates.len() / 2).copied().unwrap_or(f64::INFINITY)
+    }
+
+    pub(crate) fn is_outlier(&self, median: f64, proof: Proof) -> bool {
+        self.waited >= proof.0 && self.rate.is_some_and(|rate| rate * OUTLIER < median)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Three seconds of one call every `period` ms, each taking `latency` ms.
+    fn reading(period: u64, latency: u64) -> Reading {
+        let start = Instant::now();
+        let mut gauge = Gauge::new(start);
+        for ms in 0..3000 {
+            let now = start + Duration::from_millis(ms);
+            if ms % period == 0 {
+                gauge.begin(now);
+            }
+            if ms >= latency && (ms - latency).is_multiple_of(period) {
+                gauge.end(now);
+                gauge.deliver(128 << 10);
+            }
+        }
+        gauge.read(start + Duration::from_secs(3))
+    }
+
+    #[test]
+    fn a_long_queue_does_not_make_an_outlier() {
+        let median = Reading::median(&[reading(50, 30)]);
+        assert!(!reading(50, 900).is_outlier(median, Proof::TO_SKIP));
+    }
+
+    #[test]
+    fn a_server_that_sets_everyones_pace_is_an_outlier() {
+        let median = Reading::median(&[reading(100, 5)]);
+        assert!(reading(100, 100).is_outlier(median, Proof::TO_SKIP));
+        assert!(reading(100, 5000).is_outlier(median, Proof::TO_SKIP));
+    }
+}

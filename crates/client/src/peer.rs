@@ -1,0 +1,182 @@
+//! One storage server, as a client sees it: a link, a gauge, and what is still owed to it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use host::Host;
+use parking_lot::Mutex;
+use protocol::Mark;
+use protocol::store::{Answer, Marks, Refusal, Request};
+use protocol::wire::{self, Call};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use transport::{Link, Message};
+
+use crate::gauge::{Gauge, Reading};
+
+/// How long marks wait for a write to ride on.
+const MARK_DELAY: Duration = Duration::from_millis(200);
+/// Marks beyond this many are dropped. Members then count holders themselves.
+const MAX_MARKS: usize = 8192;
+
+/// Why a call to one server gave nothing.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Miss {
+    /// No answer came.
+    #[error(transparent)]
+    Down(#[from] transport::Error),
+    /// The answer was no.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The answer made no sense.
+    #[error(transparent)]
+    Malformed(#[from] wire::Malformed),
+}
+
+/// A reply and its bulk.
+pub(crate) type Reply<C> = Result<(<C as Call>::Reply, Bytes), Miss>;
+
+pub(crate) struct Peer {
+    link: Link,
+    gauge: Mutex<Gauge>,
+    /// Bytes of unacknowledged fragments whose writes have returned.
+    trailing: AtomicUsize,
+    /// Told when `trailing` falls.
+    pub(crate) relieved: Notify,
+    outbox: Mutex<Outbox>,
+}
+
+#[derive(Default)]
+struct Outbox {
+    marks: Vec<Mark>,
+    timer_runs: bool,
+}
+
+impl Peer {
+    pub(crate) fn new(link: Link) -> Self {
+        Self {
+            link,
+            gauge: Mutex::new(Gauge::new(Instant::now())),
+            trailing: AtomicUsize::new(0),
+            relieved: Notify::new(),
+            outbox: Mutex::default(),
+        }
+    }
+
+    /// Sends a request now. Dropping the future withdraws it, if it has not left.
+    pub(crate) fn call<C: Call<Request = Request>>(
+        &self,
+        call: C,
+        bulk: Bytes,
+    ) -> impl Future<Output = Reply<C>> + Send + use<C> {
+        let bulk = if bulk.is_empty() { Vec::new() } else { vec![bulk] };
+        let pending = self.link.call(Message { head: wire::encode::<Request>(&call.into()), bulk });
+        async move {
+            let message = pending.await?;
+            let reply = wire::decode::<Answer<C::Reply>>(&message.head)??;
+            Ok((reply, message.into_bulk()))
+        }
+    }
+
+    /// Like [`Self::call`], for a request whose time says something about the server's speed.
+    pub(crate) fn gauged<C: Call<Request = Request>>(
+        self: &Arc<Self>,
+        call: C,
+        bulk: Bytes,
+    ) -> impl Future<Output = Reply<C>> + Send + use<C> {
+        let sent = bulk.len();
+        let waiting = Waiting::begin(self.clone());
+        let reply = self.call(call, bulk);
+        async move {
+            let reply = reply.await;
+            let mut gauge = waiting.0.gauge.lock();
+            match &reply {
+                Ok((_, received)) => gauge.deliver(sent + received.len()),
+                Err(Miss::Refused(_)) => gauge.deliver(sent),
+                Err(_) => gauge.fail(Instant::now()),
+            }
+            drop(gauge);
+            reply
+        }
+    }
+
+    pub(crate) fn reading(&self, now: Instant) -> Reading {
+        self.gauge.lock().read(now)
+    }
+
+    pub(crate) fn trailing(&self) -> usize {
+        self.trailing.load(Relaxed)
+    }
+
+    /// Counts a fragment as trailing for as long as the guard lives.
+    pub(crate) fn trail(self: &Arc<Self>, bytes: usize) -> Trailing {
+        self.trailing.fetch_add(bytes, Relaxed);
+        Trailing { peer: self.clone(), bytes }
+    }
+
+    /// Queues a mark, to go with the next write or after a short while.
+    pub(crate) fn mark(self: &Arc<Self>, host: &Host, mark: Mark) {
+        let mut outbox = self.outbox.lock();
+        if outbox.marks.len() < MAX_MARKS {
+            outbox.marks.push(mark);
+        }
+        if !std::mem::replace(&mut outbox.timer_runs, true) {
+            host.detach(self.clone().post_marks());
+        }
+    }
+
+    pub(crate) fn take_marks(&self) -> Vec<Mark> {
+        std::mem::take(&mut self.outbox.lock().marks)
+    }
+
+    /// Sends the queued marks now. They are only a short cut, so a failure is no matter.
+    pub(crate) async fn flush_marks(&self) {
+        let marks = self.take_marks();
+        if !marks.is_empty() {
+            let _ = self.call(Marks(marks), Bytes::new()).await;
+        }
+    }
+
+    async fn post_marks(self: Arc<Self>) {
+        loop {
+            sleep(MARK_DELAY).await;
+            self.flush_marks().await;
+            let mut outbox = self.outbox.lock();
+            if outbox.marks.is_empty() {
+                outbox.timer_runs = false;
+                return;
+            }
+        }
+    }
+}
+
+/// A call that the gauge counts as outstanding.
+struct Waiting(Arc<Peer>);
+
+impl Waiting {
+    fn begin(peer: Arc<Peer>) -> Self {
+        peer.gauge.lock().begin(Instant::now());
+        Self(peer)
+    }
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.gauge.lock().end(Instant::now());
+    }
+}
+
+/// A fragment that is still on its way after its write has returned.
+pub(crate) struct Trailing {
+    peer: Arc<Peer>,
+    bytes: usize,
+}
+
+impl Drop for Trailing {
+    fn drop(&mut self) {
+        self.peer.trailing.fetch_sub(self.bytes, Relaxed);
+        self.peer.relieved.notify_waiters();
+    }
+}

@@ -1,0 +1,230 @@
+//! Reading a range of one chunk: find the records that cover it, then put their bytes together.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use layout::{Piece, Stripe};
+use protocol::quorum::{Doubt, read_quorum};
+use protocol::resolve::{Plan, Source, resolve};
+use protocol::store::{Found, Lookup, Share};
+use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
+use tokio::time::Instant;
+
+use crate::gather::{Blocks, Gathering};
+use crate::gauge::Proof;
+use crate::round::{Attempts, Event, Round, Stop};
+use crate::servers::Roster;
+use crate::{Error, Servers};
+
+/// How many fragments one read fetches or decodes at a time, when they did not come with the headers.
+const FETCHES: usize = 16;
+
+/// What a read found, apart from the bytes.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Coverage {
+    /// The generation of the newest cut that any member knew.
+    pub(crate) generation: Generation,
+    /// The least that this was in any one lookup, if the range took several.
+    pub(crate) oldest_generation: Option<Generation>,
+    /// The file offset at which the last hole ends. Holes were filled with zeros.
+    pub(crate) holes_end: Option<u64>,
+    /// From the first byte that a record covers to the last, in the chunk.
+    pub(crate) live: Option<Range<u32>>,
+    /// The latest time of those records.
+    pub(crate) written: Timestamp,
+}
+
+/// Reads a piece of a file into `out`, which is as long as the piece.
+pub(crate) async fn read(
+    servers: &Servers,
+    file: FileId,
+    piece: &Piece,
+    out: &mut [u8],
+) -> Result<Coverage, Error> {
+    let mut attempts = Attempts::default();
+    loop {
+        let roster = servers.roster(piece.group)?;
+        match (Reading { servers, roster: &roster, file, piece, floor: None }).read(out).await {
+            Ok(coverage) => return Ok(coverage),
+            Err(stop) => attempts.after(stop, servers, &roster).await?,
+        }
+    }
+}
+
+/// One attempt, in one epoch.
+pub(crate) struct Reading<'a> {
+    pub(crate) servers: &'a Servers,
+    pub(crate) roster: &'a Arc<Roster>,
+    pub(crate) file: FileId,
+    pub(crate) piece: &'a Piece,
+    /// A compaction reads only what lies below its floor.
+    pub(crate) floor: Option<Version>,
+}
+
+/// The members' answers to one lookup.
+type Answers = BTreeMap<Seat, (Found, Bytes)>;
+
+impl Reading<'_> {
+    pub(crate) async fn read(&self, out: &mut [u8]) -> Result<Coverage, Stop> {
+        let mut coverage = Coverage::default();
+        let mut left = self.piece.range.clone();
+        while !left.is_empty() {
+            let (plan, answers) = self.look_up(left.clone()).await?;
+            let out = &mut out[(left.start - self.piece.range.start) as usize..];
+            self.assemble(&plan, &answers, left.start, out).await?;
+            self.note_coverage(&plan, left.start, out, &mut coverage);
+            left.start = plan.end;
+        }
+        Ok(coverage)
+    }
+
+    /// Asks the fewest members that could be enough, and the rest if they are not.
+    async fn look_up(&self, range: Range<u32>) -> Result<(Plan, Answers), Stop> {
+        let began = Instant::now();
+        let code = self.roster.group.code;
+        let avoided = self.roster.outliers(Proof::TO_AVOID);
+        let mut shares = self.shares(range.clone(), avoided);
+        let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
+        let ask = |round: &mut Round<Lookup>, seat, share| {
+            let (at, chunk) = (self.roster.group.at(), self.piece.chunk.start);
+            let lookup =
+                Lookup { at, file: self.file, chunk, range: range.clone(), share, floor: self.floor };
+            round.ask(seat, lookup, Bytes::new());
+        };
+        shares.iter().for_each(|(&seat, &share)| ask(&mut round, seat, share));
+
+        let mut answers = Answers::new();
+        let outcome = loop {
+            let event = round.next().await?;
+            let impatient = matches!(event, Event::Tick);
+            match event {
+                Event::Answer(seat, found, bulk) if found.end > range.start => {
+                    drop(answers.insert(seat, (found, bulk)))
+                }
+                Event::Told(seat) => ask(&mut round, seat, shares[&seat]),
+                Event::Answer(..) | Event::Missed(..) | Event::Tick => {}
+            }
+            let waiting = round.waiting();
+            if !impatient && waiting.iter().any(|seat| !avoided.contains(seat)) {
+                continue;
+            }
+            let found: Vec<_> = answers.iter().map(|(&seat, (found, _))| (seat, found)).collect();
+            let all_asked = shares.len() == code.n();
+            match resolve(code, self.piece.chunk.start, range.clone(), &found) {
+                Ok(plan) => break Ok(plan),
+                Err(Doubt::Undecided(header)) if all_asked && (impatient || waiting.is_empty()) => {
+                    break Err(Stop::Undecided(header));
+                }
+                // Enough have answered, but too few of them had caught up.
+                Err(Doubt::TooFew) if impatient && all_asked && answers.len() > code.m() => {
+                    break Err(Stop::Again);
+                }
+                Err(_) => {}
+            }
+            for seat in code.seats().filter(|&seat| !answers.contains_key(&seat) && !waiting.contains(seat)) {
+                if impatient || !shares.contains_key(&seat) {
+                    ask(&mut round, seat, *shares.entry(seat).or_insert(Share::None));
+                }
+            }
+        };
+        self.servers.note_read(began.elapsed());
+        self.servers.abandon(round.into_stragglers());
+        Ok((outcome?, answers))
+    }
+
+    /// Whom to ask first, and for what: the owners of the wanted columns, or k others if one is to be avoided.
+    fn shares(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Share> {
+        let code = self.roster.group.code;
+        let stripe = Stripe { code, chunk: self.piece.chunk, range: range.clone(), salt: 0 };
+        let owners: Seats = stripe.seats_for(range).into_iter().collect();
+        let (senders, share) = if owners.iter().any(|seat| avoided.contains(seat)) {
+            (code.k(), Share::Wide)
+        } else {
+            (owners.len(), Share::Own)
+        };
+        let mut seats: Vec<_> = code.seats().collect();
+        seats.rotate_left(self.piece.chunk.rotation.into());
+        seats.sort_by_key(|&seat| (avoided.contains(seat), !owners.contains(seat)));
+        let shares = std::iter::repeat_n(share, senders).chain(std::iter::repeat(Share::None));
+        seats.into_iter().zip(shares).take(senders.max(read_quorum(code))).collect()
+    }
+
+    /// Copies each source's live bytes to `out`, whose first byte is byte `start` of the chunk.
+    async fn assemble(&self, plan: &Plan, answers: &Answers, start: u32, out: &mut [u8]) -> Result<(), Stop> {
+        let at_hand = verified_blocks(answers);
+        let heard: Seats = answers.keys().copied().collect();
+        let mut needs = Vec::new();
+        for source in &plan.sources {
+            let gathering = Gathering {
+                servers: self.servers,
+                roster: self.roster,
+                header: &source.header,
+                at_hand: at_hand.get(&source.header.version).map_or(&[], Vec::as_slice),
+                lacking: heard.iter().filter(|&seat| !source.holders.contains(seat)).collect(),
+            };
+            for seat in source.header.stripe.seats_for(hull(source)) {
+                needs.push(async move {
+                    let blocks = source.header.stripe.blocks(seat, hull(source));
+                    (source, gathering.blocks(seat, blocks).await)
+                });
+            }
+        }
+        let mut gathered = stream::iter(needs).buffer_unordered(FETCHES);
+        while let Some((source, blocks)) = gathered.next().await {
+            // The record may have been reclaimed, so the next attempt looks it up afresh.
+            let Blocks { seat, blocks, sealed } = blocks.ok_or(Stop::Again)?;
+            for span in &source.spans {
+                let out = &mut out[(span.start - start) as usize..];
+                source.header.stripe.scatter(seat, blocks.clone(), &sealed, span.clone(), out);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fills the holes with zeros, and notes where they and the records are.
+    fn note_coverage(&self, plan: &Plan, start: u32, out: &mut [u8], coverage: &mut Coverage) {
+        let mut holes = Ranges::new(start..plan.end);
+        for source in &plan.sources {
+            source.spans.iter().for_each(|span| drop(holes.take(span)));
+            let live = coverage.live.get_or_insert(hull(source));
+            *live = live.start.min(hull(source).start)..live.end.max(hull(source).end);
+            coverage.written = coverage.written.max(source.header.time);
+        }
+        for hole in holes.take(&(start..plan.end)) {
+            out[(hole.start - start) as usize..(hole.end - start) as usize].fill(0);
+            coverage.holes_end = Some(self.piece.chunk.start + u64::from(hole.end));
+        }
+        coverage.generation = coverage.generation.max(plan.generation);
+        coverage.oldest_generation =
+            Some(coverage.oldest_generation.unwrap_or(plan.generation).min(plan.generation));
+    }
+}
+
+/// From a source's first live byte to its last.
+fn hull(source: &Source) -> Range<u32> {
+    source.spans[0].start..source.spans[source.spans.len() - 1].end
+}
+
+/// The blocks that came with the answers and pass their checksums, by record.
+fn verified_blocks(answers: &Answers) -> BTreeMap<Version, Vec<Blocks>> {
+    let mut verified = BTreeMap::<_, Vec<_>>::new();
+    for (&seat, (found, bulk)) in answers {
+        let mut bulk = bulk.clone();
+        for (index, blocks) in &found.sent {
+            let Some(header) = found.records.get(*index as usize).map(|record| &record.header) else { break };
+            let sealed =
+                bulk.split_to(header.stripe.sealed_range(seat, blocks.clone()).len().min(bulk.len()));
+            if header.stripe.verify(seat, blocks.clone(), &sealed).is_ok() {
+                verified.entry(header.version).or_default().push(Blocks {
+                    seat,
+                    blocks: blocks.clone(),
+                    sealed,
+                });
+            }
+        }
+    }
+    verified
+}

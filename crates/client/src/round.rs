@@ -1,0 +1,230 @@
+//! One exchange with the members of a group, all in one epoch.
+//!
+//! A round never gives up by itself. It ticks, so that its owner can ask others or ask again, and it ends
+//! when it hears of a later epoch. While it is stuck it looks for one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use protocol::store::{Decide, Learn, Refusal, Request};
+use protocol::wire::Call;
+use protocol::{Header, Seat, Seats};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::peer::{Miss, Reply};
+use crate::servers::Roster;
+use crate::{Error, Servers};
+
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// After this long, a round asks at each tick whether the group has moved on.
+const STUCK: Duration = Duration::from_secs(1);
+/// After this long with no word from any member, it asks the metadata service.
+const DESERTED: Duration = Duration::from_secs(3);
+/// After this many tries, a reader asks for the record that it waits on to be settled.
+const TRIES_BEFORE_SETTLING: u32 = 6;
+
+/// Why an attempt ended without a result.
+pub(crate) enum Stop {
+    /// Start over: the group has a later epoch, or the answers are out of date.
+    Again,
+    /// Start over in a while: this record is neither complete nor absent.
+    Undecided(Header),
+    Failed(Error),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+pub(crate) enum Event<R> {
+    Answer(Seat, R, Bytes),
+    /// The member was behind, and has been told. Ask it again now.
+    Told(Seat),
+    Missed(Seat, Miss),
+    /// A while has passed.
+    Tick,
+}
+
+pub(crate) type Calls<C> = FuturesUnordered<BoxFuture<'static, (Seat, Reply<C>)>>;
+
+pub(crate) struct Round<'a, C: Call> {
+    servers: &'a Servers,
+    roster: &'a Arc<Roster>,
+    calls: Calls<C>,
+    waiting: Seats,
+    told: Seats,
+    probes: Calls<Learn>,
+    probed: Seats,
+    began: Instant,
+    /// When a member was last heard.
+    heard: Instant,
+    pause: Duration,
+    tick: Instant,
+}
+
+impl<'a, C: Call<Request = Request>> Round<'a, C> {
+    /// A round whose first tick comes after `pause`.
+    pub(crate) fn new(servers: &'a Servers, roster: &'a Arc<Roster>, pause: Duration) -> Self {
+        let began = Instant::now();
+        let (calls, probes) = Default::default();
+        let (waiting, told, probed) = Default::default();
+        Self {
+            servers,
+            roster,
+            calls,
+            waiting,
+            told,
+            probes,
+            probed,
+            began,
+            heard: began,
+            pause,
+            tick: began + pause,
+        }
+    }
+
+    pub(crate) fn ask(&mut self, seat: Seat, call: C, bulk: Bytes) {
+        self.waiting.insert(seat);
+        self.calls.push(self.roster.peer(seat).gauged(call, bulk).map(move |reply| (seat, reply)).boxed());
+    }
+
+    /// The members that have been asked, and have not answered.
+    pub(crate) fn waiting(&self) -> Seats {
+        self.waiting
+    }
+
+    /// Ends the round, leaving the caller the calls that have not been answered.
+    pub(crate) fn into_stragglers(self) -> Calls<C> {
+        self.calls
+    }
+
+    pub(crate) async fn next(&mut self) -> Result<Event<C::Reply>, Stop> {
+        loop {
+            tokio::select! {
+                biased;
+                Some((seat, reply)) = self.calls.next() => return self.hear(seat, reply),
+                Some((seat, reply)) = self.probes.next() => {
+                    self.probed.remove(seat);
+                    match reply {
+                        Ok(_) => self.heard = Instant::now(),
+                        Err(miss) => self.servers.heed(&miss)?,
+                    }
+                }
+                () = sleep_until(self.tick) => return self.tick(),
+            }
+        }
+    }
+
+    /// Acts on a refusal that came inside an answer, as it would on one that came instead of it.
+    pub(crate) fn refused(&mut self, seat: Seat, miss: Miss) -> Result<(), Stop> {
+        self.hear(seat, Err(miss)).map(drop)
+    }
+
+    fn hear(&mut self, seat: Seat, reply: Reply<C>) -> Result<Event<C::Reply>, Stop> {
+        self.waiting.remove(seat);
+        match reply {
+            Ok((answer, bulk)) => Ok(Event::Answer(seat, answer, bulk)),
+            Err(Miss::Refused(Refusal::Behind)) if !self.told.contains(seat) => {
+                // A connection keeps its order, so this arrives before whatever is asked next.
+                self.told.insert(seat);
+                self.probe(seat);
+                Ok(Event::Told(seat))
+            }
+            Err(miss) => self.servers.heed(&miss).map(|()| Event::Missed(seat, miss)),
+        }
+    }
+
+    fn tick(&mut self) -> Result<Event<C::Reply>, Stop> {
+        let group = &self.roster.group;
+        if self.servers.roster(group.id)?.group.epoch > group.epoch {
+            return Err(Stop::Again);
+        }
+        if self.began.elapsed() >= STUCK {
+            let probed = self.probed;
+            group.code.seats().filter(|&seat| !probed.contains(seat)).for_each(|seat| self.probe(seat));
+        }
+        if self.heard.elapsed() >= DESERTED {
+            self.servers.consult_directory(group.id);
+        }
+        self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+        self.tick = Instant::now() + self.pause;
+        Ok(Event::Tick)
+    }
+
+    /// Tells a member of our epoch. If it knows a later one, it says so.
+    fn probe(&mut self, seat: Seat) {
+        self.probed.insert(seat);
+        let reply = self.roster.peer(seat).call(Learn(self.roster.group.clone()), Bytes::new());
+        self.probes.push(reply.map(move |reply| (seat, reply)).boxed());
+    }
+}
+
+impl Servers {
+    /// Acts on the refusals that concern the whole attempt, not only one member.
+    pub(crate) fn heed(&self, miss: &Miss) -> Result<(), Stop> {
+        match miss {
+            Miss::Refused(Refusal::Ahead(group)) => {
+                self.learn((**group).clone());
+                Err(Stop::Again)
+            }
+            Miss::Refused(Refusal::Overtaken) => Err(Stop::Again),
+            Miss::Refused(Refusal::Deleted) => Err(Error::Stale.into()),
+            Miss::Refused(Refusal::Denied) => Err(Error::Denied.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Lets calls that nobody waits for run to their end, so that their servers' gauges see how long they take.
+    pub(crate) fn abandon<T: 'static>(&self, calls: FuturesUnordered<BoxFuture<'static, T>>) {
+        if !calls.is_empty() {
+            self.host().detach(calls.for_each(|_| async {}));
+        }
+    }
+}
+
+/// Spaces out the attempts of one call. The call's deadline ends them.
+#[derive(Default)]
+pub(crate) struct Attempts(u32);
+
+impl Attempts {
+    /// Waits until it is worth trying again.
+    pub(crate) async fn after(
+        &mut self,
+        stop: Stop,
+        servers: &Servers,
+        roster: &Roster,
+    ) -> Result<(), Error> {
+        match stop {
+            Stop::Failed(error) => return Err(error),
+            Stop::Undecided(header) if self.0 >= TRIES_BEFORE_SETTLING => {
+                demand_decision(servers, roster, header)
+            }
+            Stop::Undecided(_) | Stop::Again => {}
+        }
+        self.pause().await;
+        Ok(())
+    }
+
+    /// Returns at once the first time, and then ever later.
+    pub(crate) async fn pause(&mut self) {
+        if self.0 > 0 {
+            sleep(Duration::from_millis(4 << self.0.min(8)).min(LONGEST_PAUSE)).await;
+        }
+        self.0 += 1;
+    }
+}
+
+/// The record's writer has had time to finish, so it may be dead. Any member can see to the record.
+fn demand_decision(servers: &Servers, roster: &Roster, header: Header) {
+    tracing::debug!(rare = "reader waits for a settler", group = %roster.group.id, ?header);
+    let decide = Decide { group: roster.group.id, header };
+    let calls: Vec<_> =
+        roster.group.code.seats().map(|seat| roster.peer(seat).call(decide.clone(), Bytes::new())).collect();
+    servers.host().detach(tokio::time::timeout(STUCK, futures::future::join_all(calls)).map(drop));
+}

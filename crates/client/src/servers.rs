@@ -1,0 +1,232 @@
+//! The storage servers and groups that this process knows, shared by all its files.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use host::Host;
+use parking_lot::{Mutex, RwLock};
+use protocol::cluster::FetchGroups;
+use protocol::store::{Learn, Priority, Refusal, Request};
+use protocol::wire::Call;
+use protocol::{Group, GroupId, Seat, Seats};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use transport::{Credential, Link, Service};
+
+use crate::gauge::{Proof, Reading};
+use crate::peer::{Miss, Peer};
+use crate::{Error, MetaLink, Result};
+
+/// Ask others once a read has taken this many times the usual.
+const HEDGE_FACTOR: u32 = 3;
+const LEAST_HEDGE: Duration = Duration::from_millis(50);
+/// Background reads queue behind clients, so they are slow for good reason.
+const BACKGROUND_HEDGE: Duration = Duration::from_secs(2);
+/// How long [`Servers::drain`] waits, first for fragments and then for marks.
+const DRAIN: Duration = Duration::from_secs(1);
+const CONSULTATION: Duration = Duration::from_secs(5);
+
+/// How a client behaves.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a call waits for enough servers before it fails.
+    pub deadline: Duration,
+    /// The bytes that may still be on their way to one server after their writes have returned.
+    pub trailing_budget: usize,
+    /// Whether its traffic queues behind that of applications.
+    pub priority: Priority,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { deadline: Duration::from_secs(300), trailing_budget: 1 << 20, priority: Priority::Client }
+    }
+}
+
+/// A cheap handle on the links to the storage servers.
+#[derive(Clone)]
+pub struct Servers(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    credential: Credential,
+    options: Options,
+    /// By address. The rosters own the peers, so a server that has left every group is forgotten.
+    peers: Mutex<BTreeMap<String, Weak<Peer>>>,
+    rosters: RwLock<BTreeMap<GroupId, Arc<Roster>>>,
+    /// Held while it is being consulted.
+    directory: Arc<tokio::sync::Mutex<Option<MetaLink>>>,
+    /// A moving mean, in microseconds.
+    usual_read: AtomicU64,
+    skipped: AtomicU64,
+    /// Each write that has returned, but is not yet marked, holds a receiver.
+    unfinished: watch::Sender<()>,
+}
+
+/// A group in one epoch, with links to its servers.
+pub(crate) struct Roster {
+    pub(crate) group: Group,
+    members: Vec<Arc<Peer>>,
+    pub(crate) formers: Vec<(Seat, Arc<Peer>)>,
+}
+
+impl Roster {
+    pub(crate) fn peer(&self, seat: Seat) -> &Arc<Peer> {
+        &self.members[seat.index()]
+    }
+
+    /// The members that are down, or far slower than the rest.
+    pub(crate) fn outliers(&self, proof: Proof) -> Seats {
+        let now = Instant::now();
+        let readings: Vec<_> = self.members.iter().map(|peer| peer.reading(now)).collect();
+        let median = Reading::median(&readings);
+        let is_outlier = |reading: Reading| reading.down || reading.is_outlier(median, proof);
+        self.group.code.seats().filter(|seat| is_outlier(readings[seat.index()])).collect()
+    }
+}
+
+impl Servers {
+    /// Knows no group yet, and connects to a server when it first has something to send.
+    pub fn new(host: &Host, credential: Credential, options: Options) -> Self {
+        Self(Arc::new(Shared {
+            host: host.clone(),
+            credential,
+            options,
+            peers: Mutex::default(),
+            rosters: RwLock::default(),
+            directory: Arc::default(),
+            usual_read: AtomicU64::new(100_000),
+            skipped: AtomicU64::new(0),
+            unfinished: watch::Sender::new(()),
+        }))
+    }
+
+    /// Remembers a group, unless it knows that epoch or a later one.
+    pub fn learn(&self, group: Group) {
+        let mut rosters = self.0.rosters.write();
+        let known = rosters.get(&group.id).is_some_and(|roster| roster.group.epoch >= group.epoch);
+        if known || !group.is_well_formed() {
+            return;
+        }
+        let members = group.members.iter().map(|member| self.peer(&member.address)).collect();
+        let formers = group.code.seats().flat_map(|seat| {
+            group.member(seat).formers.iter().map(move |former| (seat, self.peer(&former.address)))
+        });
+        let formers = formers.collect();
+        rosters.insert(group.id, Arc::new(Roster { group, members, formers }));
+    }
+
+    /// Names the service to ask for a group if none of its members answers: all may have been replaced.
+    pub fn set_directory(&self, meta: MetaLink) {
+        if let Ok(mut directory) = self.0.directory.try_lock() {
+            *directory = Some(meta);
+        }
+    }
+
+    /// Whether it has learnt a group, in any epoch.
+    pub fn knows(&self, group: GroupId) -> bool {
+        self.0.rosters.read().contains_key(&group)
+    }
+
+    /// Asks one member of a group, telling it of the epoch if it is behind.
+    pub async fn ask<C>(&self, group: &Group, seat: Seat, call: C, bulk: Bytes) -> crate::peer::Reply<C>
+    where
+        C: Call<Request = Request> + Clone,
+    {
+        let peer = self.peer(&group.member(seat).address);
+        match peer.call(call.clone(), bulk.clone()).await {
+            Err(Miss::Refused(Refusal::Behind)) => peer.call(Learn(group.clone()), Bytes::new()).await?,
+            reply => return reply,
+        };
+        peer.call(call, bulk).await
+    }
+
+    /// The members of a group that have lately been down, or far slower than the rest.
+    pub fn outliers(&self, group: GroupId) -> Seats {
+        self.roster(group).map(|roster| roster.outliers(Proof::TO_AVOID)).unwrap_or_default()
+    }
+
+    /// How many fragments were not stored by their member, and were left to healing.
+    pub fn skipped(&self) -> u64 {
+        self.0.skipped.load(Relaxed)
+    }
+
+    /// Gives trailing fragments and marks a short while to arrive. Every write that returned is safe
+    /// without it; a process that exits without it only leaves the servers more to heal.
+    pub async fn drain(&self) {
+        let _ = timeout(DRAIN, self.0.unfinished.closed()).await;
+        let now = Instant::now();
+        let peers: Vec<_> = self.0.peers.lock().values().filter_map(Weak::upgrade).collect();
+        let answering = peers.iter().filter(|peer| peer.trailing() == 0 && !peer.reading(now).down);
+        let _ = timeout(DRAIN, join_all(answering.map(|peer| peer.flush_marks()))).await;
+    }
+
+    /// How it behaves.
+    pub fn options(&self) -> &Options {
+        &self.0.options
+    }
+
+    pub(crate) fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    pub(crate) fn roster(&self, group: GroupId) -> Result<Arc<Roster>> {
+        self.0.rosters.read().get(&group).cloned().ok_or(Error::UnknownGroup(group))
+    }
+
+    /// Starts to ask the metadata service for a group, unless it is being asked already.
+    pub(crate) fn consult_directory(&self, group: GroupId) {
+        let Ok(directory) = self.0.directory.clone().try_lock_owned() else { return };
+        let servers = self.clone();
+        self.0.host.detach(async move {
+            let Some(meta) = &*directory else { return };
+            let groups = meta.with_deadline(Some(CONSULTATION)).call(FetchGroups(vec![group])).await;
+            groups.into_iter().flatten().for_each(|group| servers.learn(group));
+        });
+    }
+
+    /// Fails `call` if it takes longer than the deadline.
+    pub(crate) async fn in_time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout(self.0.options.deadline, call).await.unwrap_or(Err(Error::Unavailable))
+    }
+
+    /// How long to wait for a member before asking another.
+    pub(crate) fn hedge(&self) -> Duration {
+        match self.0.options.priority {
+            Priority::Client => {
+                (Duration::from_micros(self.0.usual_read.load(Relaxed)) * HEDGE_FACTOR).max(LEAST_HEDGE)
+            }
+            Priority::Background => BACKGROUND_HEDGE,
+        }
+    }
+
+    pub(crate) fn note_read(&self, took: Duration) {
+        let took = took.min(Duration::from_millis(500)).as_micros() as u64;
+        let usual = self.0.usual_read.load(Relaxed);
+        self.0.usual_read.store(usual - usual / 16 + took / 16, Relaxed);
+    }
+
+    pub(crate) fn note_skipped(&self, fragments: usize) {
+        self.0.skipped.fetch_add(fragments as u64, Relaxed);
+    }
+
+    /// [`Self::drain`] waits until this is dropped.
+    pub(crate) fn unfinished(&self) -> impl Send + use<> {
+        self.0.unfinished.subscribe()
+    }
+
+    fn peer(&self, address: &str) -> Arc<Peer> {
+        let mut peers = self.0.peers.lock();
+        peers.get(address).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let link = Link::new(&self.0.host, address, Service::Store, self.0.credential.clone());
+            let peer = Arc::new(Peer::new(link));
+            peers.retain(|_, peer| peer.strong_count() > 0);
+            peers.insert(address.to_owned(), Arc::downgrade(&peer));
+            peer
+        })
+    }
+}

@@ -1,0 +1,288 @@
+//! Writing one record: send every member its fragment, and wait for all but the slowest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use layout::Stripe;
+use parking_lot::Mutex;
+use protocol::quorum::{Standing, Tally};
+use protocol::store::{Ack, Refusal, Write};
+use protocol::{FileId, Generation, GroupId, Header, Mark, Seat, Seats, Timestamp, Version, WriterId};
+use tokio::time::{sleep, timeout};
+
+use crate::gauge::{LEAST_COST, Proof};
+use crate::peer::{Miss, Trailing};
+use crate::round::{Attempts, Calls, Event, Round, Stop};
+use crate::servers::Roster;
+use crate::{Error, Result, Servers};
+
+/// How long a write waits before it asks again those that failed.
+const RETRY: Duration = Duration::from_millis(100);
+/// An outlier is skipped once it owes this share of the trailing budget.
+const OUTLIERS_SHARE: usize = 4;
+/// How often a writer that waits for a straggler looks whether it has become an outlier.
+const RECHECK: Duration = Duration::from_millis(50);
+/// How long a mark waits for the last acknowledgement. With it, members need not tell one another.
+const MARK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Draws the versions of one open file. They only rise.
+pub(crate) struct Writer {
+    file: FileId,
+    last: Mutex<Version>,
+    /// Its records' times are later than this, whatever its clock says.
+    after: Timestamp,
+}
+
+/// A record that has no version yet.
+pub(crate) struct Draft {
+    pub(crate) group: GroupId,
+    pub(crate) stripe: Stripe,
+    pub(crate) fragments: Vec<Bytes>,
+}
+
+impl Writer {
+    pub(crate) fn new(file: FileId, id: WriterId, generation: Generation, after: Timestamp) -> Self {
+        Self { file, last: Mutex::new(Version { generation, counter: 0, writer: id }), after }
+    }
+
+    /// Returns once the record is complete, and above every record that was complete when it began.
+    pub(crate) async fn write(&self, servers: &Servers, draft: &Draft) -> Result<()> {
+        let mut attempts = Attempts::default();
+        loop {
+            let roster = servers.roster(draft.group)?;
+            match self.write_in_epoch(servers, &roster, draft).await {
+                Ok(()) => return Ok(()),
+                Err(stop) => attempts.after(stop, servers, &roster).await?,
+            }
+        }
+    }
+
+    async fn write_in_epoch(
+        &self,
+        servers: &Servers,
+        roster: &Arc<Roster>,
+        draft: &Draft,
+    ) -> std::result::Result<(), Stop> {
+        let mut above = Version::default();
+        for first in std::iter::once(true).chain(std::iter::repeat(false)) {
+            let header = self.header(servers, roster, draft, above);
+            let heard = send(servers, roster, &header, &draft.fragments).await?;
+            // Whatever else a later round hears of is concurrent with this write, so any order will do.
+            above = if first { heard.highest.max(heard.floor) } else { heard.floor };
+            if above <= header.version {
+                break;
+            }
+            tracing::debug!(rare = "second round", ?header, ?above);
+        }
+        Ok(())
+    }
+
+    fn header(&self, servers: &Servers, roster: &Roster, draft: &Draft, above: Version) -> Header {
+        let now = servers.host().wall_nanos();
+        let mut last = self.last.lock();
+        last.generation = last.generation.max(above.generation);
+        last.counter = now.max(last.counter.max(above.counter).saturating_add(1));
+        let time = Timestamp(now.max(self.after.0.saturating_add(1)));
+        Header {
+            file: self.file,
+            version: *last,
+            epoch: roster.group.epoch,
+            time,
+            stripe: draft.stripe.clone(),
+        }
+    }
+}
+
+/// The highest versions that any acknowledgement named.
+pub(crate) struct Heard {
+    highest: Version,
+    floor: Version,
+}
+
+/// One round: returns when the record is complete, and its stragglers may be left behind.
+pub(crate) async fn send(
+    servers: &Servers,
+    roster: &Arc<Roster>,
+    header: &Header,
+    fragments: &[Bytes],
+) -> std::result::Result<Heard, Stop> {
+    let round = Round::new(servers, roster, RETRY);
+    let mut sending = Sending { servers, roster, header, fragments, round, acks: BTreeMap::new() };
+    sending.reach_quorum().await?;
+    let heard = Heard {
+        highest: sending.acks.values().map(|ack| ack.highest).max().unwrap_or_default(),
+        floor: sending.acks.values().map(|ack| ack.floor).max().unwrap_or_default(),
+    };
+    sending.leave_stragglers().await;
+    Ok(heard)
+}
+
+struct Sending<'a> {
+    servers: &'a Servers,
+    roster: &'a Arc<Roster>,
+    header: &'a Header,
+    fragments: &'a [Bytes],
+    round: Round<'a, Write>,
+    acks: BTreeMap<Seat, Ack>,
+}
+
+impl Sending<'_> {
+    async fn reach_quorum(&mut self) -> std::result::Result<(), Stop> {
+        let code = self.roster.group.code;
+        let mut skipped = self.skippable();
+        let mut full = Seats::default();
+        code.seats().filter(|&seat| !skipped.contains(seat)).for_each(|seat| self.offer(seat));
+        while !self.acks.values().map(|ack| ack.standing).collect::<Tally>().completes_write(code) {
+            match self.round.next().await? {
+                Event::Answer(seat, ack, _) => drop(self.acks.insert(seat, ack)),
+                Event::Told(seat) => self.offer(seat),
+                Event::Missed(seat, miss) => {
+                    if matches!(miss, Miss::Refused(Refusal::Full)) {
+                        full.insert(seat);
+                    }
+                    if full.len() >= code.m() {
+                        return Err(Error::Full.into());
+                    }
+                    // Now the write cannot do without those that it meant to skip.
+                    std::mem::take(&mut skipped).iter().for_each(|seat| self.offer(seat));
+                }
+                Event::Tick => self.offer_again(&mut skipped),
+            }
+        }
+        Ok(())
+    }
+
+    fn offer(&mut self, seat: Seat) {
+        let write = Write {
+            group: self.roster.group.id,
+            header: self.header.clone(),
+            priority: self.servers.options().priority,
+            marks: self.roster.peer(seat).take_marks(),
+        };
+        self.round.ask(seat, write, self.fragments[seat.index()].clone());
+    }
+
+    /// Offers the record to those that failed, and to those whose standing may have risen since they answered.
+    fn offer_again(&mut self, skipped: &mut Seats) {
+        let waiting = self.round.waiting();
+        if !skipped.is_empty() {
+            let outliers = self.roster.outliers(Proof::TO_SKIP);
+            if waiting.is_empty() || waiting.iter().any(|seat| outliers.contains(seat)) {
+                *skipped = Seats::default();
+            }
+        }
+        for seat in self.roster.group.code.seats() {
+            let worth_it = match self.acks.get(&seat) {
+                Some(ack) => {
+                    ack.standing < Standing::CaughtUp && self.acks.len() > self.roster.group.code.k()
+                }
+                None => !skipped.contains(seat),
+            };
+            if worth_it && !waiting.contains(seat) {
+                self.offer(seat);
+            }
+        }
+    }
+
+    /// The outliers that have enough to do already, as far as the code can spare them.
+    fn skippable(&self) -> Seats {
+        let code = self.roster.group.code;
+        let enough = self.servers.options().trailing_budget / OUTLIERS_SHARE;
+        let mut laden: Vec<_> =
+            code.seats().filter(|&seat| self.roster.peer(seat).trailing() > enough).collect();
+        if !laden.is_empty() {
+            let outliers = self.roster.outliers(Proof::TO_SKIP);
+            laden.retain(|&seat| outliers.contains(seat));
+            laden.sort_by_key(|&seat| self.roster.peer(seat).trailing());
+        }
+        laden.into_iter().rev().take(code.m() - 1).collect()
+    }
+
+    /// The record is complete. This is the backpressure that skipping would otherwise remove: the write
+    /// returns only when each straggler has answered, has room in its budget, or is an outlier.
+    async fn leave_stragglers(self) {
+        let Self { servers, roster, header, fragments, round, acks } = self;
+        let waiting = round.waiting();
+        let mark =
+            Mark { group: roster.group.id, header: header.clone(), holders: acks.into_keys().collect() };
+        let calls = round.into_stragglers();
+        let mut tail = Tail { servers: servers.clone(), roster: roster.clone(), mark, calls, waiting };
+
+        let mut trailing = Vec::new();
+        for seat in waiting.iter() {
+            let (peer, cost) = (roster.peer(seat), fragments[seat.index()].len().max(LEAST_COST));
+            while tail.waiting.contains(seat) {
+                let relieved = peer.relieved.notified();
+                let has_room = peer.trailing() < servers.options().trailing_budget;
+                if has_room || roster.outliers(Proof::TO_SKIP).contains(seat) {
+                    trailing.push(peer.trail(cost));
+                    break;
+                }
+                tokio::select! {
+                    biased;
+                    () = tail.hear_one() => {}
+                    () = relieved => {}
+                    () = sleep(RECHECK) => {}
+                }
+            }
+        }
+        if tail.waiting.is_empty() {
+            tail.post_marks();
+            tail.count_skipped();
+        } else {
+            servers.host().detach(tail.finish(trailing, servers.unfinished()));
+        }
+    }
+}
+
+/// What is left of a write once its record is complete.
+struct Tail {
+    servers: Servers,
+    roster: Arc<Roster>,
+    mark: Mark,
+    calls: Calls<Write>,
+    waiting: Seats,
+}
+
+impl Tail {
+    async fn finish(mut self, _trailing: Vec<Trailing>, unfinished: impl Send) {
+        let _ = timeout(MARK_PATIENCE, self.hear_all()).await;
+        self.post_marks();
+        drop(unfinished);
+        self.hear_all().await;
+        self.count_skipped();
+    }
+
+    async fn hear_all(&mut self) {
+        while !self.waiting.is_empty() {
+            self.hear_one().await;
+        }
+    }
+
+    async fn hear_one(&mut self) {
+        if let Some((seat, reply)) = self.calls.next().await {
+            self.waiting.remove(seat);
+            if reply.is_ok() {
+                self.mark.holders.insert(seat);
+            }
+        }
+    }
+
+    /// The others hear of the record from the holders' logs.
+    fn post_marks(&self) {
+        for seat in self.mark.holders.iter() {
+            self.roster.peer(seat).mark(self.servers.host(), self.mark.clone());
+        }
+    }
+
+    fn count_skipped(&self) {
+        let skipped = self.roster.group.code.n() - self.mark.holders.len();
+        if skipped > 0 {
+            tracing::debug!(rare = "skipped a member", mark = ?self.mark);
+            self.servers.note_skipped(skipped);
+        }
+    }
+}
