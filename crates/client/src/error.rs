@@ -24,13 +24,20 @@ pub enum Error {
     /// The layout names a group that was never learnt.
     #[error("group {0} is unknown")]
     UnknownGroup(protocol::GroupId),
+    /// The namespace said no.
+    #[error(transparent)]
+    Refused(#[from] protocol::namespace::Refusal),
+    /// The metadata service gave no reply.
+    #[error(transparent)]
+    Meta(#[from] crate::MetaError),
 }
 
 impl Error {
     /// What a system call reports.
     pub fn errno(&self) -> i32 {
         match self {
-            Self::Unavailable | Self::UnknownGroup(_) => libc::EIO,
+            Self::Unavailable | Self::UnknownGroup(_) | Self::Meta(_) => libc::EIO,
+            Self::Refused(refusal) => refusal.errno(),
             Self::Stale => libc::ESTALE,
             Self::Full => libc::ENOSPC,
             Self::TooLarge => libc::EFBIG,

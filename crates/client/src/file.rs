@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
@@ -32,7 +32,16 @@ pub struct Measure {
 
 /// A cheap handle on an open file. Nothing that it does involves the metadata service.
 #[derive(Clone)]
-pub struct File(Arc<Shared>);
+pub struct File {
+    shared: Arc<Shared>,
+    guard: Option<Arc<dyn Guard>>,
+}
+
+/// Decides whether one descriptor may still read and write.
+pub(crate) trait Guard: Send + Sync {
+    /// Asked at each attempt of a write, once it has chosen its epoch, and at the end of a read.
+    fn admit(&self) -> BoxFuture<'_, Result<()>>;
+}
 
 struct Shared {
     servers: Servers,
@@ -59,7 +68,7 @@ impl File {
         generation: Generation,
         after: Timestamp,
     ) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Shared {
             servers: servers.clone(),
             id,
             layout,
@@ -69,17 +78,28 @@ impl File {
             reach: Mutex::default(),
             surveys_begun: AtomicU64::new(0),
             last_survey: tokio::sync::Mutex::default(),
-        }))
+        };
+        Self { shared: Arc::new(shared), guard: None }
+    }
+
+    /// The same file, for a descriptor whose I/O must stop when its locks are lost.
+    pub(crate) fn guarded(&self, guard: Arc<dyn Guard>) -> Self {
+        Self { shared: self.shared.clone(), guard: Some(guard) }
+    }
+
+    /// Takes note of a truncate or a new mtime, which spares the next write its second round.
+    pub(crate) fn learn(&self, generation: Generation, after: Timestamp) {
+        self.shared.writer.learn(generation, after);
     }
 
     /// The file's id.
     pub fn id(&self) -> FileId {
-        self.0.id
+        self.shared.id
     }
 
     /// Where its bytes are.
     pub fn layout(&self) -> &Layout {
-        &self.0.layout
+        &self.shared.layout
     }
 
     /// Writes `bytes`, all at once. When it returns they are on disk, and survive the loss of any one server.
@@ -87,7 +107,7 @@ impl File {
     /// The bytes are encoded before this returns its future, which therefore does not borrow them.
     pub fn write(&self, offset: u64, bytes: &[u8]) -> impl Future<Output = Result<()>> + Send + use<> {
         let drafts = span(offset, bytes.len()).map(|span| {
-            self.0
+            self.shared
                 .layout
                 .pieces(span)
                 .map(|piece| self.draft(&piece, part(bytes, offset, &piece)))
@@ -99,7 +119,7 @@ impl File {
 
     /// Like [`Self::write`], for any number of bytes: they are encoded and sent a few chunks at a time.
     pub async fn write_all(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        let pieces = stream::iter(self.0.layout.pieces(span(offset, bytes.len())?)).map(Ok);
+        let pieces = stream::iter(self.shared.layout.pieces(span(offset, bytes.len())?)).map(Ok);
         pieces
             .try_for_each_concurrent(PIPELINE, |piece| {
                 self.store(self.draft(&piece, part(bytes, offset, &piece)))
@@ -115,7 +135,7 @@ impl File {
         if self.measure().await?.size >= size {
             return Ok(());
         }
-        let mut piece = self.0.layout.piece_at(size - 1);
+        let mut piece = self.shared.layout.piece_at(size - 1);
         piece.range = piece.range.end + 1..piece.range.end + 1;
         self.store(self.draft(&piece, &[])).await
     }
@@ -136,7 +156,7 @@ impl File {
     /// Fills `out`, unless the file ends first. Returns how much was read.
     pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
         let mut end = offset.saturating_add(out.len() as u64).min(MAX_FILE_SIZE).max(offset);
-        let mut known = *self.0.reach.lock();
+        let mut known = *self.shared.reach.lock();
         let mut attempts = Attempts::default();
         loop {
             let len = (end - offset) as usize;
@@ -160,26 +180,26 @@ impl File {
     }
 
     fn draft(&self, piece: &Piece, bytes: &[u8]) -> Draft {
-        let salt = self.0.servers.host().random() as u32;
+        let salt = self.shared.servers.host().random() as u32;
         let stripe =
-            Stripe { code: self.0.layout.code, chunk: piece.chunk, range: piece.range.clone(), salt };
+            Stripe { code: self.shared.layout.code, chunk: piece.chunk, range: piece.range.clone(), salt };
         Draft { group: piece.group, fragments: stripe.encode(bytes), stripe }
     }
 
     async fn store(&self, draft: Draft) -> Result<()> {
-        let Shared { servers, id, layout, writer, spill_noted, .. } = &*self.0;
+        let Shared { servers, id, layout, writer, spill_noted, .. } = &*self.shared;
         let write = async {
             if !spill_noted.initialized() && draft.group != layout.first_group() {
                 let note = || servers.announce(vec![(layout.first_group(), *id, Fact::Spilled)]);
                 spill_noted.get_or_try_init(note).await?;
             }
-            writer.write(servers, &draft).await
+            writer.write(servers, &draft, self.guard.as_deref()).await
         };
         servers.in_time(write).await
     }
 
     async fn read_pieces(&self, offset: u64, mut out: &mut [u8]) -> Result<Coverage> {
-        let Shared { servers, id, layout, .. } = &*self.0;
+        let Shared { servers, id, layout, .. } = &*self.shared;
         let mut reads = Vec::new();
         for piece in layout.pieces(offset..offset + out.len() as u64) {
             let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
@@ -191,27 +211,30 @@ impl File {
             all.generation = all.generation.max(coverage.generation);
             all.holes_end = all.holes_end.max(coverage.holes_end);
         }
+        if let Some(guard) = &self.guard {
+            guard.admit().await?;
+        }
         Ok(all)
     }
 
     /// Callers share a survey, but only one that began after they asked.
     async fn survey(&self) -> Result<Outline> {
-        let too_early = self.0.surveys_begun.load(SeqCst);
+        let too_early = self.shared.surveys_begun.load(SeqCst);
         let shared = async {
-            let mut last = self.0.last_survey.lock().await;
+            let mut last = self.shared.last_survey.lock().await;
             if last.0 <= too_early {
-                *last = (self.0.surveys_begun.fetch_add(1, SeqCst) + 1, self.ask_groups().await?);
-                let mut reach = self.0.reach.lock();
+                *last = (self.shared.surveys_begun.fetch_add(1, SeqCst) + 1, self.ask_groups().await?);
+                let mut reach = self.shared.reach.lock();
                 *reach = last.1.reach.max(*reach);
             }
             Ok(last.1)
         };
-        self.0.servers.in_time(shared).await
+        self.shared.servers.in_time(shared).await
     }
 
     /// Asks the first group alone, unless the file has gone beyond it.
     async fn ask_groups(&self) -> Result<Outline> {
-        let Shared { servers, id, layout, spill_seen, .. } = &*self.0;
+        let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
         let mut attempts = Attempts::default();
         loop {
             let (spilled, first) = (spill_seen.load(SeqCst), [layout.first_group()]);

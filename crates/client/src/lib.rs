@@ -3,6 +3,8 @@
 //! A [`File`] cuts calls into records. `write` sends a record to its group, and `read` resolves a range
 //! to records and puts their bytes together. Both talk through a `round` to the group's members, each a
 //! `peer` whose `gauge` tells if it is an outlier. Storage servers heal and compact through this code too.
+//!
+//! A [`Client`] adds `names`, and a `session`: the lease under which it opens and locks files.
 
 mod canvass;
 mod compact;
@@ -11,14 +13,19 @@ mod file;
 mod gather;
 mod gauge;
 mod meta_link;
+mod names;
 mod peer;
 mod read;
 mod round;
 mod servers;
+mod session;
 mod write;
 
 pub use error::{Error, Result};
 pub use file::{File, Measure};
 pub use meta_link::{MetaError, MetaLink};
+pub use names::{Client, Created, Stripes};
 pub use peer::Miss;
+pub use protocol::namespace;
 pub use servers::{Options, Servers};
+pub use session::Handle;

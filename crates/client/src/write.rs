@@ -13,6 +13,7 @@ use protocol::store::{Ack, Refusal, Write};
 use protocol::{FileId, Generation, GroupId, Header, Mark, Seat, Seats, Timestamp, Version, WriterId};
 use tokio::time::{sleep, timeout};
 
+use crate::file::Guard;
 use crate::gauge::{LEAST_COST, Proof};
 use crate::peer::{Miss, Trailing};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
@@ -33,7 +34,7 @@ pub(crate) struct Writer {
     file: FileId,
     last: Mutex<Version>,
     /// Its records' times are later than this, whatever its clock says.
-    after: Timestamp,
+    after: Mutex<Timestamp>,
 }
 
 /// A record that has no version yet.
@@ -45,14 +46,32 @@ pub(crate) struct Draft {
 
 impl Writer {
     pub(crate) fn new(file: FileId, id: WriterId, generation: Generation, after: Timestamp) -> Self {
-        Self { file, last: Mutex::new(Version { generation, counter: 0, writer: id }), after }
+        Self {
+            file,
+            last: Mutex::new(Version { generation, counter: 0, writer: id }),
+            after: Mutex::new(after),
+        }
+    }
+
+    pub(crate) fn learn(&self, generation: Generation, after: Timestamp) {
+        let (mut last, mut known) = (self.last.lock(), self.after.lock());
+        last.generation = last.generation.max(generation);
+        *known = after.max(*known);
     }
 
     /// Returns once the record is complete, and above every record that was complete when it began.
-    pub(crate) async fn write(&self, servers: &Servers, draft: &Draft) -> Result<()> {
+    pub(crate) async fn write(
+        &self,
+        servers: &Servers,
+        draft: &Draft,
+        guard: Option<&dyn Guard>,
+    ) -> Result<()> {
         let mut attempts = Attempts::default();
         loop {
             let roster = servers.roster(draft.group)?;
+            if let Some(guard) = guard {
+                guard.admit().await?;
+            }
             match self.write_in_epoch(servers, &roster, draft).await {
                 Ok(()) => return Ok(()),
                 Err(stop) => attempts.after(stop, servers, &roster).await?,
@@ -85,7 +104,7 @@ impl Writer {
         let mut last = self.last.lock();
         last.generation = last.generation.max(above.generation);
         last.counter = now.max(last.counter.max(above.counter).saturating_add(1));
-        let time = Timestamp(now.max(self.after.0.saturating_add(1)));
+        let time = Timestamp(now.max(self.after.lock().0.saturating_add(1)));
         Header {
             file: self.file,
             version: *last,

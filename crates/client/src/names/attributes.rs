@@ -1,0 +1,133 @@
+//! Attributes, extended attributes and striping.
+//!
+//! A regular file's size and latest write are measured on the storage servers. All else is the inode's.
+
+use layout::Layout;
+use protocol::cluster::FetchGroups;
+use protocol::namespace::{
+    Attributes, Body, Capacity, Changes, Describe, GetXattr, Inode, ListXattrs, Refusal, RemoveXattr,
+    SetAttributes, SetStriping, SetXattr, StatFs, Striping, XattrMode,
+};
+use protocol::{FileId, Group, Timestamp};
+
+use super::Client;
+use crate::{Measure, Result};
+
+/// How a file is striped, or how a directory's new files will be.
+#[derive(Clone, Debug)]
+pub enum Stripes {
+    /// A regular file's layout, down to its servers.
+    File {
+        /// The layout.
+        layout: Layout,
+        /// Its groups, as they are now.
+        groups: Vec<Group>,
+    },
+    /// A directory's default.
+    Directory(Striping),
+}
+
+impl Client {
+    /// An inode's attributes.
+    pub async fn stat(&self, id: FileId) -> Result<Attributes> {
+        let (inode, measure) = self.inspect(id).await?;
+        Ok(combine(&inode, measure))
+    }
+
+    /// An inode's attributes, without asking any storage server. A regular file has a size of zero, and times
+    /// that take no account of its writes.
+    pub async fn describe(&self, id: FileId) -> Result<Attributes> {
+        Ok(self.ask(Describe(id)).await?.attributes)
+    }
+
+    /// Changes an inode, and returns its attributes as they then are.
+    pub async fn set_attributes(&self, id: FileId, changes: Changes) -> Result<Attributes> {
+        // A new mtime must outrank every write so far, whatever the writers' clocks said.
+        let before = if changes.mtime.is_some() { self.inspect(id).await?.1 } else { None };
+        let written = before.map_or(Timestamp::default(), |measure| measure.written);
+        let inode = self.ask(SetAttributes { id, changes, written }).await?;
+        let Some(size) = changes.size.or(before.map(|measure| measure.size)) else {
+            return self.measured(inode).await;
+        };
+        if let (Some(file), Body::File(contents)) = (self.session().file(id), &inode.body) {
+            file.learn(contents.generation, contents.mtime_order);
+        }
+        Ok(combine(&inode, Some(Measure { size, written })))
+    }
+
+    /// Sets a file's length. It returns once no reader anywhere can see what was cut off.
+    pub async fn truncate(&self, id: FileId, size: u64) -> Result<()> {
+        self.set_attributes(id, Changes { size: Some(size), ..Changes::default() }).await.map(drop)
+    }
+
+    /// Reads an extended attribute.
+    pub async fn get_xattr(&self, id: FileId, name: &[u8]) -> Result<Vec<u8>> {
+        self.ask(GetXattr { id, name: name.to_vec() }).await
+    }
+
+    /// The names of an inode's extended attributes.
+    pub async fn list_xattrs(&self, id: FileId) -> Result<Vec<Vec<u8>>> {
+        self.ask(ListXattrs(id)).await
+    }
+
+    /// Writes an extended attribute.
+    pub async fn set_xattr(&self, id: FileId, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {
+        self.ask(SetXattr { id, name: name.to_vec(), value: value.to_vec(), mode }).await
+    }
+
+    /// Removes an extended attribute.
+    pub async fn remove_xattr(&self, id: FileId, name: &[u8]) -> Result<()> {
+        self.ask(RemoveXattr { id, name: name.to_vec() }).await
+    }
+
+    /// How full the file system is.
+    pub async fn statfs(&self) -> Result<Capacity> {
+        Ok(self.meta().call(StatFs).await?)
+    }
+
+    /// The striping of a regular file or a directory.
+    pub async fn get_stripes(&self, id: FileId) -> Result<Stripes> {
+        match self.ask(Describe(id)).await?.body {
+            Body::File(contents) => {
+                let groups = self.meta().call(FetchGroups(contents.layout.groups.clone())).await?;
+                Ok(Stripes::File { layout: contents.layout, groups })
+            }
+            Body::Directory(striping) => Ok(Stripes::Directory(striping)),
+            Body::Other => Err(Refusal::Invalid.into()),
+        }
+    }
+
+    /// Sets the striping that a directory hands down to the files and directories made in it from now on.
+    pub async fn set_default_striping(&self, directory: FileId, striping: Striping) -> Result<()> {
+        self.ask(SetStriping { directory, striping }).await
+    }
+
+    /// The attributes of an inode that has just been fetched.
+    pub(super) async fn measured(&self, inode: Inode) -> Result<Attributes> {
+        Ok(combine(&inode, self.measure(&inode).await?))
+    }
+
+    /// Fetches an inode and measures it: both at once, if its layout is at hand because it is open.
+    async fn inspect(&self, id: FileId) -> Result<(Inode, Option<Measure>)> {
+        if let Some(file) = self.session().file(id) {
+            return futures::try_join!(self.ask(Describe(id)), async { file.measure().await.map(Some) });
+        }
+        let inode = self.ask(Describe(id)).await?;
+        let measure = self.measure(&inode).await?;
+        Ok((inode, measure))
+    }
+
+    async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
+        let Body::File(contents) = &inode.body else { return Ok(None) };
+        self.file(inode.attributes.id, contents).await?.measure().await.map(Some)
+    }
+}
+
+fn combine(inode: &Inode, measure: Option<Measure>) -> Attributes {
+    match (&inode.body, measure) {
+        (Body::File(contents), Some(Measure { size, written })) => {
+            contents.measured(inode.attributes, size, written)
+        }
+        _ => inode.attributes,
+    }
+}

@@ -1,0 +1,95 @@
+//! The file system as a library: what a mount, the benchmark and the simulator all call.
+//!
+//! Calls go by inode, as the kernel's do. No name or attribute is cached, and no permission is checked.
+
+mod attributes;
+mod open;
+mod paths;
+mod tree;
+
+use std::sync::Arc;
+
+use host::{Host, Task};
+use parking_lot::Mutex;
+use protocol::namespace::{Answer, Request};
+use protocol::wire::Call;
+use transport::Credential;
+
+pub use attributes::Stripes;
+pub use open::Created;
+
+use crate::session::Session;
+use crate::{MetaLink, Options, Result, Servers};
+
+/// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    meta: MetaLink,
+    servers: Servers,
+    session: Arc<Session>,
+    keeper: Mutex<Option<Task>>,
+    /// Held while groups are fetched, so that a burst of opens asks once.
+    fetching: tokio::sync::Mutex<()>,
+}
+
+impl Client {
+    /// Finds the metadata service from the addresses of any nodes, and takes a lease.
+    pub async fn connect(
+        host: &Host,
+        meta: &[String],
+        credential: impl Into<Credential>,
+        options: Options,
+    ) -> Result<Self> {
+        let credential = credential.into();
+        let meta =
+            MetaLink::new(host, meta.to_vec(), credential.clone()).with_deadline(Some(options.deadline));
+        let session = Session::begin(meta.clone(), options.deadline).await?;
+        let servers = Servers::new(host, credential, options);
+        servers.set_directory(meta.clone());
+        let kept = session.clone();
+        let keeper = Mutex::new(Some(host.spawn(async move { kept.keep().await })));
+        Ok(Self(Arc::new(Shared {
+            host: host.clone(),
+            meta,
+            servers,
+            session,
+            keeper,
+            fetching: Default::default(),
+        })))
+    }
+
+    /// Finishes sending to stragglers, then closes every file and releases every lock. A client that ends
+    /// without this leaves them until its lease lapses.
+    pub async fn shutdown(&self) {
+        self.0.servers.drain().await;
+        self.0.keeper.lock().take();
+        if let Err(error) = self.0.session.end().await {
+            tracing::warn!(%error, "cannot give the lease back; it will lapse");
+        }
+    }
+
+    /// The data path.
+    pub fn servers(&self) -> &Servers {
+        &self.0.servers
+    }
+
+    /// The link to the metadata service.
+    pub fn meta(&self) -> &MetaLink {
+        &self.0.meta
+    }
+
+    pub(crate) fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    pub(crate) fn session(&self) -> &Arc<Session> {
+        &self.0.session
+    }
+
+    async fn ask<T>(&self, call: impl Call<Request = Request, Reply = Answer<T>>) -> Result<T> {
+        Ok(self.0.meta.call(call).await??)
+    }
+}

@@ -1,0 +1,129 @@
+//! Finding, listing, making and removing names. Each is one request to the service.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::FileId;
+use protocol::namespace::{
+    Attributes, Blueprint, Cookie, Entry, Find, Kind, Link, List, ListInodes, Make, Permissions, Place,
+    ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink,
+};
+
+use super::Client;
+use crate::{Error, Result};
+
+/// How many files of a listing are measured at once.
+const MEASURES: usize = 64;
+
+impl Client {
+    /// Looks a name up, and measures it if it is a regular file.
+    pub async fn lookup(&self, parent: FileId, name: &[u8]) -> Result<Attributes> {
+        // A file that is buried before it is measured has lost the name, perhaps to another.
+        loop {
+            match self.measured(self.ask(Find(Place::new(parent, name))).await?).await {
+                Err(Error::Stale) => {}
+                found => return found,
+            }
+        }
+    }
+
+    /// Looks a name up without asking any storage server. See [`Client::describe`].
+    pub async fn find(&self, parent: FileId, name: &[u8]) -> Result<Attributes> {
+        Ok(self.ask(Find(Place::new(parent, name))).await?.attributes)
+    }
+
+    /// The next entries of a directory, starting with `.` and `..`. There are none only at the end.
+    pub async fn readdir(&self, directory: FileId, after: Cookie, limit: u32) -> Result<Vec<Entry>> {
+        self.ask(List { directory, after, limit }).await
+    }
+
+    /// The same, each with its attributes.
+    pub async fn readdir_plus(
+        &self,
+        directory: FileId,
+        after: Cookie,
+        limit: u32,
+    ) -> Result<Vec<(Entry, Attributes)>> {
+        let page = self.ask(ListInodes(List { directory, after, limit })).await?;
+        let measures = stream::iter(page).map(|(entry, inode)| async move {
+            let unmeasured = inode.attributes;
+            match self.measured(inode).await {
+                Err(Error::Stale) => Ok((entry, unmeasured)),
+                measured => Ok((entry, measured?)),
+            }
+        });
+        measures.buffered(MEASURES).try_collect().await
+    }
+
+    /// Makes a directory.
+    pub async fn mkdir(&self, parent: FileId, name: &[u8], permissions: Permissions) -> Result<Attributes> {
+        self.make(parent, name, permissions, Blueprint::Directory).await
+    }
+
+    /// Makes a regular file, a pipe, a socket or a device.
+    pub async fn mknod(
+        &self,
+        parent: FileId,
+        name: &[u8],
+        kind: Kind,
+        permissions: Permissions,
+        device: u32,
+    ) -> Result<Attributes> {
+        let blueprint = match kind {
+            Kind::File => Blueprint::File(Striping::default()),
+            kind => Blueprint::Special(kind, device),
+        };
+        self.make(parent, name, permissions, blueprint).await
+    }
+
+    /// Makes a symbolic link.
+    pub async fn symlink(
+        &self,
+        parent: FileId,
+        name: &[u8],
+        target: &[u8],
+        permissions: Permissions,
+    ) -> Result<Attributes> {
+        self.make(parent, name, permissions, Blueprint::Symlink(target.to_vec())).await
+    }
+
+    /// Reads a symbolic link.
+    pub async fn readlink(&self, id: FileId) -> Result<Vec<u8>> {
+        self.ask(ReadLink(id)).await
+    }
+
+    /// Gives an inode one more name.
+    pub async fn link(&self, id: FileId, parent: FileId, name: &[u8]) -> Result<Attributes> {
+        self.measured(self.ask(Link { id, place: Place::new(parent, name) }).await?).await
+    }
+
+    /// Removes a name. A file with no other is deleted once no client has it open.
+    pub async fn unlink(&self, parent: FileId, name: &[u8]) -> Result<()> {
+        self.ask(Unlink(Place::new(parent, name))).await
+    }
+
+    /// Removes an empty directory.
+    pub async fn rmdir(&self, parent: FileId, name: &[u8]) -> Result<()> {
+        self.ask(RemoveDirectory(Place::new(parent, name))).await
+    }
+
+    /// Moves a name, atomically.
+    pub async fn rename(
+        &self,
+        parent: FileId,
+        name: &[u8],
+        new_parent: FileId,
+        new_name: &[u8],
+        mode: RenameMode,
+    ) -> Result<()> {
+        self.ask(Rename { from: Place::new(parent, name), to: Place::new(new_parent, new_name), mode }).await
+    }
+
+    async fn make(
+        &self,
+        parent: FileId,
+        name: &[u8],
+        permissions: Permissions,
+        blueprint: Blueprint,
+    ) -> Result<Attributes> {
+        Ok(self.ask(Make { place: Place::new(parent, name), permissions, blueprint }).await?.attributes)
+    }
+}

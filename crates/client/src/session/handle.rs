@@ -1,0 +1,126 @@
+//! An open file, and the guard that stops its I/O once a lock taken through it may have gone to someone else.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use protocol::FileId;
+use protocol::namespace::Refusal;
+use tokio::time::Instant;
+
+use super::{Descriptor, OpenFile, Reservation, Session, State};
+use crate::file::Guard;
+use crate::{Client, File, Result};
+
+/// One descriptor on a regular file. It dereferences to the [`File`], for reads and writes.
+///
+/// Dropping the last clone closes it, without waiting, and releases the locks that were taken through it.
+#[derive(Clone)]
+pub struct Handle(pub(super) Arc<Opened>);
+
+pub(super) struct Opened {
+    pub client: Client,
+    pub watch: Arc<Watch>,
+    file: File,
+}
+
+/// Watches over the locks of one descriptor.
+pub(super) struct Watch {
+    pub session: Arc<Session>,
+    pub id: FileId,
+    pub descriptor: Descriptor,
+}
+
+impl Handle {
+    /// The file's inode number.
+    pub fn id(&self) -> FileId {
+        self.0.watch.id
+    }
+
+    /// The file's data path.
+    pub fn file(&self) -> &File {
+        &self.0.file
+    }
+
+    /// Another descriptor on a file that the client has open already.
+    pub(crate) fn reopen(client: &Client, id: FileId) -> Option<Self> {
+        let added = client.session().state.lock().add_descriptor(id);
+        added.map(|added| Self::new(client, id, added))
+    }
+
+    /// A descriptor on a file that the service has just opened, unless the lease has changed meanwhile.
+    pub(crate) fn adopt(
+        client: &Client,
+        mut reservation: Reservation,
+        id: FileId,
+        file: File,
+    ) -> Option<Self> {
+        let mut state = client.session().state.lock();
+        if state.lease != Some(reservation.hold.lease) {
+            return None;
+        }
+        // If another open came first, the reservation stays in doubt, and so its hold is closed.
+        state.files.entry(id).or_insert_with(|| {
+            reservation.in_doubt = false;
+            OpenFile {
+                hold: reservation.hold.id,
+                file,
+                descriptors: Default::default(),
+                holdings: Default::default(),
+            }
+        });
+        state.add_descriptor(id).map(|added| Self::new(client, id, added))
+    }
+
+    fn new(client: &Client, id: FileId, (descriptor, file): (Descriptor, File)) -> Self {
+        let watch = Arc::new(Watch { session: client.session().clone(), id, descriptor });
+        Self(Arc::new(Opened { client: client.clone(), file: file.guarded(watch.clone()), watch }))
+    }
+}
+
+impl Deref for Handle {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        self.file()
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        let Watch { session, id, descriptor } = &*self.watch;
+        let state = &mut *session.state.lock();
+        let Some(open) = state.files.get_mut(id) else { return };
+        open.descriptors.remove(descriptor);
+        let (hold, was_last) = (open.hold, open.descriptors.is_empty());
+        if open.holdings.close(*descriptor) {
+            session.declare_later(state, *id);
+        }
+        if was_last {
+            state.files.remove(id);
+            session.close_later(state, hold);
+        }
+    }
+}
+
+impl Watch {
+    /// Whether I/O may go on, or `None` while that depends on the next renewal.
+    fn permits(&self, state: &State) -> Option<bool> {
+        let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return Some(true) };
+        if holdings.is_lost(self.descriptor) {
+            return Some(false);
+        }
+        (!holdings.is_locked_through(self.descriptor) || Instant::now() < state.safe_until).then_some(true)
+    }
+}
+
+/// An attempt that is admitted chose its epoch before the lease could lapse, and so before the fence that
+/// precedes any new grant. Either it is complete by then, or it never will be.
+impl Guard for Watch {
+    fn admit(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async {
+            let permitted = self.session.in_time(self.session.until(|state| self.permits(state))).await?;
+            if permitted { Ok(()) } else { Err(Refusal::Lapsed.into()) }
+        })
+    }
+}

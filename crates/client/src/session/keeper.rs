@@ -1,0 +1,151 @@
+//! The session's work in the background: renewing the lease, and telling the service what was let go.
+
+use std::mem;
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::FileId;
+use protocol::namespace::{
+    BeginLease, Close, Declare, EndLease, LEASE_TIME, LeaseId, RenewLease, Setback, Term,
+};
+use tokio::time::{Instant, sleep};
+
+use super::{Session, State};
+use crate::{MetaLink, Result};
+
+/// Closes are gathered for this long, so that a stream of small files shares a commit.
+const CLOSE_DELAY: Duration = Duration::from_millis(100);
+const MAX_CLOSES: usize = 4096;
+/// The pause after an error that the link does not retry by itself, such as a wrong key.
+const PAUSE: Duration = Duration::from_secs(1);
+
+impl Session {
+    /// Runs for the life of the client.
+    pub async fn keep(&self) {
+        futures::join!(self.keep_lease(), self.send_closes(), self.send_claims());
+    }
+
+    /// Gives the lease back, so that nobody has to wait for it to lapse. [`Session::keep`] must have stopped.
+    pub async fn end(&self) -> Result<()> {
+        let Some(lease) = self.lose_lease() else { return Ok(()) };
+        Ok(self.meta.call(EndLease(lease)).await??)
+    }
+
+    /// Takes a new lease, with a hold on each file that is open here.
+    pub(super) async fn take_lease(&self, link: &MetaLink) -> Result<()> {
+        let holds = {
+            let mut state = self.state.lock();
+            state.closed.clear();
+            state.files.iter().map(|(&id, open)| (open.hold, id)).collect()
+        };
+        let sent = Instant::now();
+        let lease = link.call(BeginLease { holds }).await??;
+        self.state.lock().lease = Some(lease);
+        self.note_renewal(sent);
+        Ok(())
+    }
+
+    /// Takes note of a leader. From here on, grants by earlier ones are ignored.
+    pub(super) fn enter(&self, term: Term) {
+        let mut state = self.state.lock();
+        state.term = state.term.max(term);
+    }
+
+    async fn keep_lease(&self) {
+        let mut reclaimed = None;
+        loop {
+            let lease = self.state.lock().lease;
+            let step = match lease {
+                Some(lease) => self.renew(lease, &mut reclaimed).await,
+                None => self.take_lease(&self.patient).await,
+            };
+            if let Err(error) = step {
+                tracing::warn!(%error, "cannot renew the lease");
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// `reclaimed` is the term whose leader is known to have all this client's claims.
+    async fn renew(&self, lease: LeaseId, reclaimed: &mut Option<Term>) -> Result<()> {
+        let renewal = self.state.lock().renewal(lease, *reclaimed);
+        let (term, sent) = (renewal.term, Instant::now());
+        match self.patient.call(renewal).await? {
+            Ok(()) => {
+                *reclaimed = Some(term);
+                self.note_renewal(sent);
+            }
+            Err(Setback::NewTerm(term)) => self.enter(term),
+            Err(Setback::Lapsed | Setback::NotOpen) => {
+                tracing::warn!(rare = "client outlived its lease", "the lease lapsed; its locks are lost");
+                self.lose_lease();
+            }
+        }
+        Ok(())
+    }
+
+    fn note_renewal(&self, sent: Instant) {
+        self.state.lock().safe_until = sent + LEASE_TIME;
+        self.lease_news.notify_waiters();
+    }
+
+    fn lose_lease(&self) -> Option<LeaseId> {
+        let mut state = self.state.lock();
+        state.files.values_mut().for_each(|open| open.holdings.lose());
+        self.lease_news.notify_waiters();
+        state.lease.take()
+    }
+
+    async fn send_closes(&self) {
+        loop {
+            self.closes_due.notified().await;
+            sleep(CLOSE_DELAY).await;
+            let (lease, closed) =
+                self.until(|state| Some((state.lease?, mem::take(&mut state.closed)))).await;
+            for holds in closed.chunks(MAX_CLOSES) {
+                // A lease that has lapsed has no holds left to close.
+                if let Err(error) = self.patient.call(Close { lease, holds: holds.to_vec() }).await {
+                    tracing::warn!(%error, "cannot close files; they stay open until the lease ends");
+                }
+            }
+        }
+    }
+
+    async fn send_claims(&self) {
+        loop {
+            self.claims_due.notified().await;
+            let files = mem::take(&mut self.state.lock().undeclared);
+            for declared in join_all(files.into_iter().map(|file| self.declare(&self.patient, file))).await {
+                if let Err(error) = declared {
+                    tracing::warn!(%error, "cannot release locks; they stay until the file is closed");
+                }
+            }
+        }
+    }
+
+    /// Tells the leader this client's claim on a file. With no lease or no hold, there is nothing to tell.
+    pub(super) async fn declare(&self, link: &MetaLink, file: FileId) -> Result<()> {
+        loop {
+            let Some(declaration) = self.state.lock().declaration(file) else { return Ok(()) };
+            match link.call(declaration).await? {
+                Err(Setback::NewTerm(term)) => self.enter(term),
+                Ok(_) | Err(Setback::Lapsed | Setback::NotOpen) => return Ok(()),
+            }
+        }
+    }
+}
+
+impl State {
+    pub(super) fn declaration(&mut self, file: FileId) -> Option<Declare> {
+        Some(Declare { lease: self.lease?, term: self.term, claim: self.claim(file), awaited: None })
+    }
+
+    fn renewal(&mut self, lease: LeaseId, reclaimed: Option<Term>) -> RenewLease {
+        let reclaim = (reclaimed != Some(self.term)).then(|| {
+            let locked = self.files.iter().filter(|(_, open)| open.holdings.len() > 0);
+            let locked: Vec<FileId> = locked.map(|(&id, _)| id).collect();
+            locked.into_iter().map(|file| self.claim(file)).collect()
+        });
+        RenewLease { lease, term: self.term, reclaim }
+    }
+}

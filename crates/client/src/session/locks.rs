@@ -1,0 +1,183 @@
+//! Locks across nodes, and appends, which take one.
+//!
+//! A lock enters this client's holdings only after it is granted, and leaves them before the service is told.
+//! So the service never thinks that a client holds less than the client does.
+
+use std::ops::RangeInclusive;
+
+use protocol::namespace::{
+    Claim, Declare, Lock, LockFamily, LockMode, LockOwner, Patience, Refusal, Setback, Ticket, Verdict, Wish,
+};
+
+use super::handle::Watch;
+use super::holdings::Holdings;
+use super::{Handle, State};
+use crate::file::Guard;
+use crate::{Error, Result};
+
+impl Handle {
+    /// Takes a lock, waiting in turn for as long as it takes. Dropping the future gives up the wait.
+    pub async fn lock(&self, lock: Lock) -> Result<()> {
+        self.0.watch.ask(lock, Patience::Wait).await.map(drop)
+    }
+
+    /// Takes a lock, or fails with [`Refusal::WouldBlock`].
+    pub async fn try_lock(&self, lock: Lock) -> Result<()> {
+        match self.0.watch.ask(lock, Patience::Try).await? {
+            Verdict::Granted => Ok(()),
+            Verdict::Blocked(_) => Err(Refusal::WouldBlock.into()),
+        }
+    }
+
+    /// Finds a lock that would stand in the way of this one.
+    pub async fn test_lock(&self, lock: Lock) -> Result<Option<Lock>> {
+        match self.0.watch.ask(lock, Patience::Test).await? {
+            Verdict::Granted => Ok(None),
+            Verdict::Blocked(obstacle) => Ok(Some(obstacle)),
+        }
+    }
+
+    /// Releases an owner's locks on a range, through whichever descriptor it took them. If it has none there,
+    /// nothing is sent.
+    pub async fn unlock(
+        &self,
+        family: LockFamily,
+        owner: LockOwner,
+        range: RangeInclusive<u64>,
+    ) -> Result<()> {
+        let watch = &self.0.watch;
+        let released = watch.holdings(&mut watch.session.state.lock())?.release(family, owner, &range);
+        if released { watch.declare().await } else { Ok(()) }
+    }
+
+    /// Writes at the end of the file, and returns where that was. Appends never overlap, on any client.
+    pub async fn append(&self, bytes: &[u8]) -> Result<u64> {
+        self.0.watch.admit().await?;
+        // With a descriptor of its own, a lapse in the middle fails this append and no other.
+        let turn = Handle::reopen(&self.0.client, self.id()).ok_or(Refusal::NotFound)?;
+        let owner = LockOwner(turn.0.watch.descriptor.0);
+        let lock = Lock {
+            family: LockFamily::Append,
+            owner,
+            mode: LockMode::Exclusive,
+            range: Lock::EVERYTHING,
+            pid: 0,
+        };
+        self.0.watch.session.in_time(turn.lock(lock)).await??;
+
+        // The lock must outlast the write, even if the caller stops waiting.
+        let (bytes, (done, result)) = (bytes.to_vec(), tokio::sync::oneshot::channel());
+        self.0.client.host().detach(async move { drop(done.send(turn.write_at_end(&bytes).await)) });
+        result.await.unwrap_or(Err(Refusal::Lapsed.into()))
+    }
+
+    async fn write_at_end(self, bytes: &[u8]) -> Result<u64> {
+        let end = self.measure().await?.size;
+        self.write_all(end, bytes).await.map(|()| end)
+    }
+}
+
+impl Watch {
+    fn holdings<'a>(&self, state: &'a mut State) -> Result<&'a mut Holdings> {
+        Ok(&mut state.files.get_mut(&self.id).ok_or(Refusal::NotFound)?.holdings)
+    }
+
+    async fn ask(&self, lock: Lock, patience: Patience) -> Result<Verdict> {
+        let asking = self.wish(lock, patience)?;
+        let link = if patience == Patience::Wait { &self.session.patient } else { &self.session.meta };
+        let mut lapsed = None;
+        loop {
+            self.session.lease_other_than(lapsed).await?;
+            let Some(declaration) = self.session.state.lock().declaration(self.id) else { continue };
+            let asked = (Some(declaration.lease), declaration.term);
+            match link.call(Declare { awaited: Some(asking.wish.ticket), ..declaration }).await? {
+                Ok(Some(verdict)) => {
+                    let weakened = {
+                        let state = &mut *self.session.state.lock();
+                        if (state.lease, state.term) != asked {
+                            continue;
+                        }
+                        asking.conclude(self.holdings(state)?, &verdict)?
+                    };
+                    return if weakened { self.declare().await.map(|()| verdict) } else { Ok(verdict) };
+                }
+                Ok(None) => {}
+                Err(Setback::NewTerm(term)) => self.session.enter(term),
+                Err(Setback::Lapsed) => lapsed = asked.0,
+                Err(Setback::NotOpen) => return Err(Error::Stale),
+            }
+        }
+    }
+
+    fn wish(&self, lock: Lock, patience: Patience) -> Result<Asking<'_>> {
+        let state = &mut *self.session.state.lock();
+        let wish = Wish { ticket: Ticket(state.next()), lock, patience };
+        let holdings = self.holdings(state)?;
+        let Lock { family, owner, mode, ref range, .. } = wish.lock;
+        if range.is_empty() {
+            return Err(Refusal::Invalid.into());
+        }
+        if holdings.len() >= Claim::MAX_LOCKS {
+            return Err(Refusal::TooManyLocks.into());
+        }
+        // As on Linux, flock lets go before it upgrades, or two upgraders would wait for each other.
+        let upgrades = mode == LockMode::Exclusive && holdings.has(&wish.lock, LockMode::Shared);
+        if upgrades && family == LockFamily::Whole && patience != Patience::Test {
+            holdings.release(family, owner, range);
+        }
+        holdings.wish(wish.clone());
+        Ok(Asking { watch: self, wish })
+    }
+
+    /// Tells the service of a claim that has shrunk. If the caller stops waiting, the keeper does it.
+    async fn declare(&self) -> Result<()> {
+        let mut owed = Owed(Some(self));
+        self.session.declare(&self.session.meta, self.id).await?;
+        owed.0 = None;
+        Ok(())
+    }
+}
+
+/// A declaration that is left to the keeper, unless it is made first.
+struct Owed<'a>(Option<&'a Watch>);
+
+impl Drop for Owed<'_> {
+    fn drop(&mut self) {
+        if let Some(Watch { session, id, .. }) = self.0 {
+            session.declare_later(&mut session.state.lock(), *id);
+        }
+    }
+}
+
+/// A wish in the client's claim. Dropping it before its verdict withdraws it.
+struct Asking<'a> {
+    watch: &'a Watch,
+    wish: Wish,
+}
+
+impl Asking<'_> {
+    /// Acts on the verdict. Returns whether that made an exclusive lock shared, which others may wait for.
+    fn conclude(&self, holdings: &mut Holdings, verdict: &Verdict) -> Result<bool> {
+        let Wish { ticket, lock, patience } = &self.wish;
+        if holdings.is_lost(self.watch.descriptor) {
+            return Err(Refusal::Lapsed.into());
+        }
+        holdings.withdraw(*ticket);
+        if *verdict != Verdict::Granted || *patience == Patience::Test {
+            return Ok(false);
+        }
+        let weakens = lock.mode == LockMode::Shared && holdings.has(lock, LockMode::Exclusive);
+        holdings.take(lock.clone(), self.watch.descriptor);
+        Ok(weakens)
+    }
+}
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        let Watch { session, id, .. } = self.watch;
+        let state = &mut *session.state.lock();
+        if self.watch.holdings(state).is_ok_and(|holdings| holdings.withdraw(self.wish.ticket)) {
+            session.declare_later(state, *id);
+        }
+    }
+}

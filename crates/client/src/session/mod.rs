@@ -1,0 +1,179 @@
+//! A client's lease, and the opens and locks that it holds under it.
+//!
+//! However many descriptors a client has on a file, it has one hold and one [`File`] for it. So only the first
+//! open asks the service, and all descriptors share their measures. Closing never waits.
+
+mod handle;
+mod holdings;
+mod keeper;
+mod locks;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::FileId;
+use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+pub use handle::Handle;
+use holdings::Holdings;
+
+use crate::{File, MetaLink, Result};
+
+/// What a [`Client`](crate::Client), its handles and its background tasks share.
+pub(crate) struct Session {
+    /// Gives up at the deadline.
+    meta: MetaLink,
+    /// Never gives up.
+    patient: MetaLink,
+    deadline: Duration,
+    state: Mutex<State>,
+    /// Wakes everyone when the lease is renewed, lost or replaced.
+    lease_news: Notify,
+    closes_due: Notify,
+    claims_due: Notify,
+}
+
+struct State {
+    /// `None` from the news of a lapse until there is a new lease.
+    lease: Option<LeaseId>,
+    /// The latest leader heard of. Grants by earlier ones are ignored.
+    term: Term,
+    /// No leader lets the lease lapse before this.
+    safe_until: Instant,
+    /// The source of hold ids, descriptors, tickets and serials.
+    counter: u64,
+    files: BTreeMap<FileId, OpenFile>,
+    /// Holds that the service has yet to be told are closed.
+    closed: Vec<HoldId>,
+    /// Files whose claim has shrunk, with nobody waiting to tell the service.
+    undeclared: BTreeSet<FileId>,
+}
+
+struct OpenFile {
+    hold: HoldId,
+    file: File,
+    descriptors: BTreeSet<Descriptor>,
+    holdings: Holdings,
+}
+
+/// Names one open of a file on this client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Descriptor(u64);
+
+impl State {
+    fn next(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+
+    /// This client's claim on a file as it is now, which supersedes all earlier ones.
+    fn claim(&mut self, file: FileId) -> Claim {
+        let serial = self.next();
+        let (held, wishes) = self.files.get(&file).map(|open| open.holdings.lists()).unwrap_or_default();
+        Claim { file, serial, held, wishes }
+    }
+
+    fn add_descriptor(&mut self, id: FileId) -> Option<(Descriptor, File)> {
+        let descriptor = Descriptor(self.next());
+        let open = self.files.get_mut(&id)?;
+        open.descriptors.insert(descriptor);
+        Some((descriptor, open.file.clone()))
+    }
+}
+
+impl Session {
+    /// Takes a lease. It lasts for as long as [`Session::keep`] runs.
+    pub async fn begin(meta: MetaLink, deadline: Duration) -> Result<Arc<Self>> {
+        let state = State {
+            lease: None,
+            term: Term::default(),
+            safe_until: Instant::now(),
+            counter: 0,
+            files: BTreeMap::new(),
+            closed: Vec::new(),
+            undeclared: BTreeSet::new(),
+        };
+        let session = Self {
+            patient: meta.with_deadline(None),
+            meta,
+            deadline,
+            state: Mutex::new(state),
+            lease_news: Notify::new(),
+            closes_due: Notify::new(),
+            claims_due: Notify::new(),
+        };
+        session.take_lease(&session.meta).await?;
+        Ok(Arc::new(session))
+    }
+
+    /// The data path of a file that is open here.
+    pub fn file(&self, id: FileId) -> Option<File> {
+        self.state.lock().files.get(&id).map(|open| open.file.clone())
+    }
+
+    /// A hold for an open that is about to be sent, under any lease but one that is known to have lapsed.
+    pub async fn reserve_hold(&self, lapsed: Option<LeaseId>) -> Result<Reservation<'_>> {
+        let lease = self.lease_other_than(lapsed).await?;
+        let hold = Hold { lease, id: HoldId(self.state.lock().next()) };
+        Ok(Reservation { session: self, hold, in_doubt: true })
+    }
+
+    async fn lease_other_than(&self, lapsed: Option<LeaseId>) -> Result<LeaseId> {
+        self.in_time(self.until(|state| state.lease.filter(|&lease| Some(lease) != lapsed))).await
+    }
+
+    /// Waits for a condition that only news of the lease can bring about.
+    async fn until<T>(&self, mut condition: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let news = self.lease_news.notified();
+            if let Some(value) = condition(&mut self.state.lock()) {
+                return value;
+            }
+            news.await;
+        }
+    }
+
+    async fn in_time<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        Ok(timeout(self.deadline, wait).await.map_err(|_| Refusal::Lapsed)?)
+    }
+
+    fn close_later(&self, state: &mut State, hold: HoldId) {
+        state.closed.push(hold);
+        self.closes_due.notify_one();
+    }
+
+    fn declare_later(&self, state: &mut State, file: FileId) {
+        state.undeclared.insert(file);
+        self.claims_due.notify_one();
+    }
+}
+
+/// A hold that the service may have taken, and that no descriptor owns yet. Dropping it closes it.
+pub(crate) struct Reservation<'a> {
+    session: &'a Session,
+    hold: Hold,
+    in_doubt: bool,
+}
+
+impl Reservation<'_> {
+    pub fn hold(&self) -> Hold {
+        self.hold
+    }
+
+    /// The service refused the open, so there is nothing to close.
+    pub fn refused(mut self) {
+        self.in_doubt = false;
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        if self.in_doubt {
+            self.session.close_later(&mut self.session.state.lock(), self.hold.id);
+        }
+    }
+}
