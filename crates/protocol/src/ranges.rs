@@ -31,6 +31,14 @@ impl Ranges {
         self.last_in(range).is_some()
     }
 
+    /// From the first byte of `range` that is left to the last.
+    pub fn hull(&self, range: &Range<u32>) -> Option<Range<u32>> {
+        let (_, last) = self.last_in(range)?;
+        let holds_start = self.meets(&(range.start..range.start + 1));
+        let start = if holds_start { range.start } else { *self.parts.range(range.start..).next()?.0 };
+        Some(start..last.end)
+    }
+
     /// Removes `range`, and returns the parts of it that were left, in order.
     pub fn take(&mut self, range: &Range<u32>) -> Vec<Range<u32>> {
         let mut taken = Vec::new();

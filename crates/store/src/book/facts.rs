@@ -1,0 +1,102 @@
+//! What is known of a file apart from its records: how far it reaches, its cuts, and its chunks' floors.
+
+use std::ops::Range;
+
+use protocol::size::{Outline, Reach};
+use protocol::store::{Cursor, News};
+use protocol::{Cut, Fact, FileId, Seats, Version};
+
+use super::schema::{CHUNKS, CUTS, Entry, OBJECTS, Object, object_key};
+use super::{Book, Result};
+
+impl Book<'_, '_> {
+    /// Stores a fact, unless it follows from those that are known.
+    pub(crate) fn note(&mut self, file: FileId, fact: Fact) -> Result<()> {
+        let mut object = self.object(file)?;
+        match fact {
+            Fact::Cut(cut) => {
+                let outline =
+                    Outline { reach: Reach::from(&cut), generation: cut.generation, ..Outline::default() };
+                object.outline = object.outline.merge(outline);
+                self.cut(file, cut)?;
+            }
+            Fact::Spilled if object.outline.spilled => {}
+            Fact::Spilled => {
+                object.outline.spilled = true;
+                object.spill_logged = Some(self.log_fact(file, fact)?);
+            }
+            Fact::Floor { chunk, version } => self.raise_floor(file, chunk, version)?,
+        }
+        self.tables.put(OBJECTS, &object_key(self.tenure, file), &object);
+        Ok(())
+    }
+
+    pub(super) fn object(&self, file: FileId) -> Result<Object> {
+        Ok(self.tables.get(OBJECTS, &object_key(self.tenure, file))?.unwrap_or_default())
+    }
+
+    /// Every file with a record has an object, which is how its records are found when it is deleted.
+    pub(super) fn note_in_object(&mut self, entry: &Entry) -> Result<()> {
+        let key = object_key(self.tenure, entry.header.file);
+        let old = self.tables.get(OBJECTS, &key)?;
+        let reach = if entry.is_marked() { Reach::from(&entry.header) } else { Reach::default() };
+        let mut object = old.unwrap_or_default();
+        object.outline =
+            object.outline.merge(Outline { reach, written: entry.header.time, ..Outline::default() });
+        if old != Some(object) {
+            self.tables.put(OBJECTS, &key, &object);
+        }
+        Ok(())
+    }
+
+    /// The cuts that begin within a range of a chunk, and the latest that begins before it.
+    pub(super) fn cuts(&self, file: FileId, chunk: u64, range: &Range<u32>) -> Result<Vec<Cut>> {
+        let key = object_key(self.tenure, file);
+        let mut cuts = Vec::new();
+        for row in self.tables.range(CUTS, (key, 0)..(key, chunk + u64::from(range.end))).rev() {
+            let (_, (cut, _)) = row?;
+            cuts.push(cut);
+            if cut.from <= chunk + u64::from(range.start) {
+                break;
+            }
+        }
+        Ok(cuts)
+    }
+
+    /// A cut covers every earlier one that begins no sooner. So those that are kept rise in both.
+    fn cut(&mut self, file: FileId, cut: Cut) -> Result<()> {
+        let key = object_key(self.tenure, file);
+        let before = self.tables.range(CUTS, (key, 0)..=(key, cut.from)).next_back().transpose()?;
+        if before.is_some_and(|(_, (other, _))| other.generation >= cut.generation) {
+            return Ok(());
+        }
+        let later = self.tables.range(CUTS, (key, cut.from)..=(key, u64::MAX));
+        let covered =
+            later.take_while(|row| !matches!(row, Ok((_, (other, _))) if other.generation > cut.generation));
+        for (place, (_, logged)) in covered.collect::<Result<Vec<_>>>()? {
+            self.tables.delete(CUTS, &place);
+            self.unlog(logged);
+        }
+        let logged = self.log_fact(file, Fact::Cut(cut))?;
+        self.tables.put(CUTS, &(key, cut.from), &(cut, logged));
+        self.account_for_cut(file, cut)?;
+        self.trim_later(file, cut)
+    }
+
+    fn raise_floor(&mut self, file: FileId, chunk: u64, version: Version) -> Result<()> {
+        let key = (object_key(self.tenure, file), chunk);
+        let mut summary = self.summary(key)?;
+        match summary.floor {
+            Some((floor, _)) if floor >= version => return Ok(()),
+            Some((_, logged)) => self.unlog(logged),
+            None => {}
+        }
+        summary.floor = Some((version, self.log_fact(file, Fact::Floor { chunk, version })?));
+        self.tables.put(CHUNKS, &key, &summary);
+        Ok(())
+    }
+
+    fn log_fact(&mut self, file: FileId, fact: Fact) -> Result<Cursor> {
+        self.log(News::Fact(file, fact), Seats::default())
+    }
+}

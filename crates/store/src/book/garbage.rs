@@ -1,0 +1,133 @@
+//! Freeing what tombstones and cuts cover, and the books of seats that were given up.
+//!
+//! Each of those takes effect at once, in one row. The records go later, a few at a time.
+
+use std::ops::RangeInclusive;
+
+use layout::{MAX_CHUNK, MAX_SEATS};
+use protocol::cluster::{Grave, Orders};
+use protocol::{Cut, Epoch, FileId};
+use serde::de::DeserializeOwned;
+use vault::{Key, Table, Tables};
+
+use super::schema::{
+    CHUNKS, CURSORS, CUTS, GRAVE_CURSOR, GRAVES, Graves, LEDGERS, OBJECTS, ObjectKey, PURGES, RECORDS,
+    RecordKey, TENURES, TRIMS, UNTIDY, object_key,
+};
+use super::{Book, Result, Tenure};
+use crate::Tuning;
+
+/// The rows that one step frees, so that it does not hold the lock for long.
+const STEP: usize = 128;
+
+pub(crate) fn is_buried(tables: &Tables, file: FileId) -> Result<bool> {
+    Ok(tables.range(GRAVES, ..=file.0).next_back().transpose()?.is_some_and(|(_, last)| file.0 <= last))
+}
+
+/// The tombstones that this disk has.
+pub(crate) fn graves(tables: &Tables) -> Result<Graves> {
+    Ok(tables.get(GRAVE_CURSOR, &())?.unwrap_or_default())
+}
+
+/// Stores tombstones, and queues their files' objects in each of `tenures` to be freed.
+pub(crate) fn bury(tables: &mut Tables, tenures: &[Tenure], orders: &Orders) -> Result<()> {
+    let before = graves(tables)?;
+    if orders.cursor <= before.complete {
+        return Ok(());
+    }
+    for &Grave { first: FileId(first), last: FileId(last) } in &orders.graves {
+        let merged = tables.range(GRAVES, first..=last).collect::<Result<Vec<_>>>()?;
+        merged.iter().for_each(|(first, _)| tables.delete(GRAVES, first));
+        tables.put(GRAVES, &first, &last);
+        for &tenure in tenures {
+            if tables.range(OBJECTS, (tenure, first)..=(tenure, last)).next().is_some() {
+                tables.put(PURGES, &(tenure, first), &last);
+            }
+        }
+    }
+    let complete = if orders.more { before.complete } else { orders.cursor };
+    tables.put(GRAVE_CURSOR, &(), &Graves { read: orders.cursor, complete });
+    Ok(())
+}
+
+/// Queues a whole book to be freed.
+pub(crate) fn close(tables: &mut Tables, tenure: Tenure) {
+    tables.delete(TENURES, &tenure);
+    (0..MAX_SEATS as u8).for_each(|seat| tables.delete(CURSORS, &(tenure, seat)));
+    tables.put(PURGES, &(tenure, 0), &u64::MAX);
+}
+
+pub(crate) fn has_garbage(tables: &Tables) -> bool {
+    tables.range(PURGES, ..).next().is_some() || tables.range(TRIMS, ..).next().is_some()
+}
+
+/// Frees a few rows. Returns false if there was nothing to do.
+pub(crate) fn free_some(tables: &mut Tables, tuning: &Tuning) -> Result<bool> {
+    let purge = tables.range(PURGES, ..).next().transpose()?;
+    let trim = tables.range(TRIMS, ..).next().transpose()?;
+    // Freeing logs nothing, so it needs no epoch.
+    if let Some((key @ (tenure, first), last)) = purge {
+        if Book::new(tables, tenure, Epoch::default(), tuning).purge(first..=last)? {
+            tables.delete(PURGES, &key);
+            if tables.get(TENURES, &tenure)?.is_none() {
+                tables.delete(LEDGERS, &tenure);
+            }
+        }
+    } else if let Some((object, resume)) = &trim {
+        Book::new(tables, object.0, Epoch::default(), tuning).trim(*object, resume)?;
+    }
+    Ok(purge.is_some() || trim.is_some())
+}
+
+impl Book<'_, '_> {
+    pub(super) fn trim_later(&mut self, file: FileId, cut: Cut) -> Result<()> {
+        let object = object_key(self.tenure, file);
+        let from = RecordKey::first((object, cut.from.saturating_sub(MAX_CHUNK.into()))).to_bytes();
+        let resume = self.tables.get(TRIMS, &object)?.map_or(from.clone(), |resume| resume.min(from));
+        self.tables.put(TRIMS, &object, &resume);
+        self.effects.garbage = true;
+        Ok(())
+    }
+
+    fn trim(&mut self, object: ObjectKey, mut resume: &[u8]) -> Result<()> {
+        let all = RecordKey::of_files(self.tenure, object.1..=object.1);
+        let start = RecordKey::decode(&mut resume).unwrap_or(all.start);
+        let rows = self.tables.range(RECORDS, start..all.end).take(STEP + 1).collect::<Result<Vec<_>>>()?;
+        rows.iter().take(STEP).try_for_each(|(_, entry)| self.reclaim(entry))?;
+        match rows.get(STEP) {
+            Some((next, _)) => self.tables.put(TRIMS, &object, &next.to_bytes()),
+            None => self.tables.delete(TRIMS, &object),
+        }
+        Ok(())
+    }
+
+    /// Returns true once nothing is left of these files. Objects go last, since they show that something is.
+    fn purge(&mut self, files: RangeInclusive<u64>) -> Result<bool> {
+        let (first, last) = ((self.tenure, *files.start()), (self.tenure, *files.end()));
+        let records = self.tables.range(RECORDS, RecordKey::of_files(self.tenure, files)).take(STEP);
+        let records = records.collect::<Result<Vec<_>>>()?;
+        records.iter().try_for_each(|(_, entry)| self.replace(Some(entry), None))?;
+        let within = || (first, 0)..=(last, u64::MAX);
+        Ok(records.len() < STEP
+            && self.clear(CHUNKS, within(), |summary| summary.floor.map(|(_, logged)| logged))?
+            && self.clear(UNTIDY, within(), |_| None)?
+            && self.clear(CUTS, within(), |(_, logged)| Some(logged))?
+            && self.clear(OBJECTS, first..=last, |object| object.spill_logged)?)
+    }
+
+    /// Deletes some rows, and their entries in the log. Returns true if they were the last.
+    fn clear<K: Key, V: DeserializeOwned>(
+        &mut self,
+        table: Table<K, V>,
+        keys: RangeInclusive<K>,
+        logged: fn(V) -> Option<protocol::store::Cursor>,
+    ) -> Result<bool> {
+        let rows = self.tables.range(table, keys).take(STEP).collect::<Result<Vec<_>>>()?;
+        let done = rows.len() < STEP;
+        for (key, value) in rows {
+            self.tables.delete(table, &key);
+            logged(value).into_iter().for_each(|cursor| self.unlog(cursor));
+        }
+        Ok(done)
+    }
+}

@@ -1,0 +1,96 @@
+//! The header log, from which members learn what they lack.
+//!
+//! An entry goes when its record or fact does, and whatever covers that is logged too. So the log is never
+//! longer than the book, and whoever reads it to the end knows all that the book does.
+
+use std::ops::Bound;
+
+use layout::MAX_SEATS;
+use protocol::store::{Cursor, News};
+use protocol::{Epoch, Header, Seat, Seats};
+use vault::Table;
+
+use super::schema::{CURSORS, LEDGERS, LOG, Logged, RECORDS, RecordKey, UNMARKED, WANTED, log_key};
+use super::{Book, Entry, Result, is_buried, ledger};
+
+impl Book<'_, '_> {
+    /// Acts on an entry of a peer's log.
+    pub(crate) fn hear(&mut self, news: &News, blank: bool) -> Result<()> {
+        let (News::Marked(Header { file, .. }) | News::Unmarked(Header { file, .. }) | News::Fact(file, _)) =
+            news;
+        match news {
+            _ if is_buried(self.tables, *file)? => Ok(()),
+            News::Marked(header) => self.mark(header, Seats::default()),
+            News::Unmarked(header) => self.inherit(header, blank),
+            News::Fact(file, fact) => self.note(*file, *fact),
+        }
+    }
+
+    /// A page of the log after a cursor, less what `holder` is known to have; the cursor that follows it; and
+    /// whether it is the last.
+    pub(crate) fn excerpt(&self, after: Cursor, holder: Option<Seat>) -> Result<(Vec<News>, Cursor, bool)> {
+        let end = (self.tenure, u32::MAX, u64::MAX);
+        let mut rows =
+            self.tables.range(LOG, (Bound::Excluded(log_key(self.tenure, after)), Bound::Included(end)));
+        let (mut page, mut next) = (Vec::new(), after);
+        for row in rows.by_ref().take(self.tuning.page_limit) {
+            let ((_, epoch, count), Logged { news, holders }) = row?;
+            next = Cursor { epoch: Epoch(epoch), count };
+            if !(holder.is_some_and(|seat| holders.contains(seat)) && next.epoch == self.epoch) {
+                page.push(news);
+            }
+        }
+        let last = rows.next().is_none();
+        Ok((page, if last { self.head()? } else { next }, last))
+    }
+
+    /// A page of the unmarked records, after one of them.
+    pub(crate) fn unmarked(&self, after: Option<&Header>) -> Result<Vec<Entry>> {
+        self.page_of(UNMARKED, after)
+    }
+
+    /// A page of the marked records whose fragments are missing, after one of them.
+    pub(crate) fn wanted(&self, after: Option<&Header>) -> Result<Vec<Entry>> {
+        self.page_of(WANTED, after)
+    }
+
+    pub(crate) fn head(&self) -> Result<Cursor> {
+        super::head(self.tables, self.tenure)
+    }
+
+    /// How far the log of the peer in a seat has been read. A new occupant's entries are of later epochs.
+    pub(crate) fn cursor(&self, seat: Seat) -> Result<Cursor> {
+        Ok(self.tables.get(CURSORS, &(self.tenure, seat.0))?.unwrap_or_default())
+    }
+
+    pub(crate) fn advance(&mut self, seat: Seat, cursor: Cursor) -> Result<()> {
+        if cursor > self.cursor(seat)? {
+            self.tables.put(CURSORS, &(self.tenure, seat.0), &cursor);
+        }
+        Ok(())
+    }
+
+    pub(super) fn log(&mut self, news: News, holders: Seats) -> Result<Cursor> {
+        let mut ledger = ledger(self.tables, self.tenure)?;
+        ledger.head = Cursor { epoch: self.epoch, count: ledger.head.count + 1 };
+        self.tables.put(LEDGERS, &self.tenure, &ledger);
+        self.tables.put(LOG, &log_key(self.tenure, ledger.head), &Logged { news, holders });
+        for seat in (0..MAX_SEATS as u8).map(Seat).filter(|&seat| !holders.contains(seat)) {
+            self.effects.news_for.insert(seat);
+        }
+        self.effects.head = ledger.head;
+        Ok(ledger.head)
+    }
+
+    pub(super) fn unlog(&mut self, cursor: Cursor) {
+        self.tables.delete(LOG, &log_key(self.tenure, cursor));
+    }
+
+    fn page_of(&self, keys: Table<RecordKey, ()>, after: Option<&Header>) -> Result<Vec<Entry>> {
+        let all = RecordKey::of_files(self.tenure, 0..=u64::MAX);
+        let start = after
+            .map_or(Bound::Included(all.start), |header| Bound::Excluded(RecordKey::of(self.tenure, header)));
+        let page = self.tables.range(keys, (start, Bound::Excluded(all.end))).take(self.tuning.page_limit);
+        page.filter_map(|row| row.and_then(|(key, ())| self.tables.get(RECORDS, &key)).transpose()).collect()
+    }
+}

@@ -1,0 +1,87 @@
+//! What a member knows: its records, the facts about their files, and a log of both for its peers.
+//!
+//! These are decisions over tables, with no waiting and no network. `schema` has the tables; `records` and
+//! `facts` change them; `view` and `log` answer from them; `waste` and `garbage` find what can go.
+
+mod facts;
+mod garbage;
+mod log;
+mod records;
+mod schema;
+mod view;
+mod waste;
+
+use protocol::store::Cursor;
+use protocol::{Epoch, Seats};
+use vault::Tables;
+
+pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
+pub(crate) use schema::{ChunkKey, Entry, Tenure, Trust, entry, next_to_scrub, note_scrubbed};
+use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
+pub(crate) use view::Blocks;
+pub(crate) use waste::untidy_chunks;
+
+use crate::Tuning;
+
+pub(crate) type Result<T> = std::result::Result<T, vault::Error>;
+
+/// One seat's part of the tables, for the length of one step.
+pub(crate) struct Book<'a, 'v> {
+    pub(crate) tables: &'a mut Tables<'v>,
+    tenure: Tenure,
+    epoch: Epoch,
+    tuning: &'a Tuning,
+    pub(crate) effects: Effects,
+}
+
+/// The work that a step has made for others.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Effects {
+    pub(crate) wanted: bool,
+    pub(crate) unmarked: bool,
+    pub(crate) untidy: bool,
+    pub(crate) garbage: bool,
+    /// The peers that may lack something that was logged, and where the log then ended.
+    pub(crate) news_for: Seats,
+    pub(crate) head: Cursor,
+}
+
+impl<'a, 'v> Book<'a, 'v> {
+    pub(crate) fn new(tables: &'a mut Tables<'v>, tenure: Tenure, epoch: Epoch, tuning: &'a Tuning) -> Self {
+        Self { tables, tenure, epoch, tuning, effects: Effects::default() }
+    }
+
+    pub(crate) fn set_trust(&mut self, trust: Trust) {
+        self.tables.put(TENURES, &self.tenure, &trust);
+    }
+}
+
+/// Every book on this disk.
+pub(crate) fn tenures(tables: &Tables) -> Result<Vec<Tenure>> {
+    tables.range(TENURES, ..).map(|row| Ok(row?.0)).collect()
+}
+
+/// What the disk says of a seat. If it has no such book, it begins one that says `at_first`.
+pub(crate) fn open(tables: &mut Tables, tenure: Tenure, at_first: Trust) -> Result<Trust> {
+    let trust = tables.get(TENURES, &tenure)?.unwrap_or(at_first);
+    tables.put(TENURES, &tenure, &trust);
+    Ok(trust)
+}
+
+/// Where a book's log ends.
+pub(crate) fn head(tables: &Tables, tenure: Tenure) -> Result<Cursor> {
+    Ok(ledger(tables, tenure)?.head)
+}
+
+pub(crate) fn ledger(tables: &Tables, tenure: Tenure) -> Result<Ledger> {
+    Ok(tables.get(LEDGERS, &tenure)?.unwrap_or_default())
+}
+
+/// If not, any seat that the server turns out to have was its own before this disk was.
+pub(crate) fn has_registered(tables: &Tables) -> Result<bool> {
+    Ok(tables.get(REGISTERED, &())?.is_some())
+}
+
+pub(crate) fn note_registered(tables: &mut Tables) {
+    tables.put(REGISTERED, &(), &());
+}

@@ -1,0 +1,272 @@
+//! The life of a record on one member: stored or inherited, marked, and at last reclaimed or discarded.
+//!
+//! A record is in `UNMARKED` until it is marked, and in the log from then on. A marked record is in
+//! `WANTED` while its fragment is missing. No record is kept that marks and cuts cover entirely.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use protocol::store::News;
+use protocol::{Header, Ranges, Seats, Version, overlap};
+use vault::Blob;
+
+use super::schema::{
+    CHUNKS, ChunkKey, Entry, LEDGERS, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, WANTED,
+};
+use super::{Book, Result, ledger};
+
+/// What lies around a record.
+struct Surroundings {
+    overlapping: Vec<Entry>,
+    /// The highest version that overlaps it, cuts included.
+    highest: Version,
+    floor: Version,
+    /// Whether marks and cuts cover all of it.
+    covered: bool,
+}
+
+impl Book<'_, '_> {
+    /// Stores a fragment. Returns the highest version that overlaps the record, and its chunk's floor.
+    pub(crate) fn store(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
+        let around = self.surroundings(header)?;
+        let known = self.entry(header)?;
+        if !around.covered && known.as_ref().is_none_or(|entry| entry.fragment.is_none()) {
+            let fragment = Some(self.tables.append_blob(fragment)?);
+            let entry = Entry { fragment, ..known.clone().unwrap_or_else(|| bare(header)) };
+            self.replace(known.as_ref(), Some(&entry))?;
+        }
+        Ok((around.highest, around.floor))
+    }
+
+    /// Stores the fragment of a marked record, if it is still wanted.
+    pub(crate) fn restore(&mut self, header: &Header, fragment: Bytes) -> Result<bool> {
+        let wanted = self.entry(header)?.filter(|entry| entry.is_marked() && entry.fragment.is_none());
+        let Some(known) = wanted else { return Ok(false) };
+        let entry = Entry { fragment: Some(self.tables.append_blob(fragment)?), ..known.clone() };
+        self.replace(Some(&known), Some(&entry)).map(|()| true)
+    }
+
+    /// Remembers an unmarked record that a peer reported during a join.
+    pub(crate) fn inherit(&mut self, header: &Header, blank: bool) -> Result<()> {
+        let known = self.entry(header)?;
+        let is_news = known.as_ref().is_none_or(|entry| blank && !entry.blank && entry.fragment.is_none());
+        if is_news && !self.is_covered(header)? {
+            tracing::debug!(rare = "inherited a header", ?header, blank);
+            self.replace(
+                known.as_ref(),
+                Some(&Entry { blank, ..known.clone().unwrap_or_else(|| bare(header)) }),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Notes that a record is complete, and reclaims what it finishes covering.
+    pub(crate) fn mark(&mut self, header: &Header, holders: Seats) -> Result<()> {
+        let known = self.entry(header)?;
+        if known.as_ref().is_some_and(Entry::is_marked) {
+            return Ok(());
+        }
+        let around = self.surroundings(header)?;
+        if around.covered {
+            return self.replace(known.as_ref(), None);
+        }
+        let mut entry = known.clone().unwrap_or_else(|| bare(header));
+        if entry.fragment.is_none() && header.stripe.sealed_len(self.tenure.seat) == 0 {
+            entry.fragment = Some(self.tables.append_blob(Bytes::new())?);
+        }
+        // In another epoch, a seat that acknowledged it may have another disk.
+        let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
+        entry.logged = Some(self.log(News::Marked(header.clone()), holders)?);
+        self.replace(known.as_ref(), Some(&entry))?;
+        let mut lower = around.overlapping.iter().filter(|other| other.header.version < header.version);
+        lower.try_for_each(|other| self.reclaim(other))
+    }
+
+    /// Drops a record that the settler found absent.
+    pub(crate) fn discard(&mut self, header: &Header) -> Result<()> {
+        let unmarked = self.entry(header)?.filter(|entry| !entry.is_marked());
+        self.replace(unmarked.as_ref(), None)
+    }
+
+    /// Gives up a fragment that failed its checksum, unless it was freed while it was being read. The member
+    /// may have acknowledged it, so for this record it counts as blank.
+    pub(crate) fn lose(&mut self, header: &Header, fragment: Blob) -> Result<bool> {
+        let Some(known) = self.entry(header)?.filter(|entry| entry.fragment == Some(fragment)) else {
+            return Ok(false);
+        };
+        self.replace(Some(&known), Some(&Entry { fragment: None, blank: true, ..known.clone() }))
+            .map(|()| true)
+    }
+
+    /// Drops a record if marks and cuts cover all of it.
+    pub(super) fn reclaim(&mut self, entry: &Entry) -> Result<()> {
+        if self.is_covered(&entry.header)? {
+            tracing::debug!(rare = "reclaimed a record", header = ?entry.header);
+            self.replace(Some(entry), None)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn entry(&self, header: &Header) -> Result<Option<Entry>> {
+        self.tables.get(RECORDS, &RecordKey::of(self.tenure, header))
+    }
+
+    pub(super) fn is_covered(&self, header: &Header) -> Result<bool> {
+        // A large record under many small ones is asked about at each of their marks. Its ends answer fast.
+        let Range { start, end } = header.range();
+        if end - start > 2 {
+            for byte in [end - 1..end, start..start + 1] {
+                if !self.surroundings_of_part(header, byte)?.covered {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(self.surroundings(header)?.covered)
+    }
+
+    fn surroundings(&self, header: &Header) -> Result<Surroundings> {
+        self.surroundings_of_part(header, header.range())
+    }
+
+    fn surroundings_of_part(&self, header: &Header, part: Range<u32>) -> Result<Surroundings> {
+        let chunk = RecordKey::of(self.tenure, header).chunk;
+        let summary = self.summary(chunk)?;
+        let (overlapping, _) = self.overlapping(chunk, &summary, part.clone(), usize::MAX)?;
+        let generation = self.object(header.file)?.outline.generation;
+        // Cuts of the record's own generation, or an earlier one, are below it.
+        let was_cut = generation > header.version.generation;
+        let cuts = if was_cut { self.cuts(header.file, header.chunk(), &part)? } else { Vec::new() };
+
+        let marks = overlapping.iter().filter(|entry| entry.is_marked()).map(|entry| &entry.header);
+        let covers = marks.map(|mark| (mark.version, mark.range()));
+        let covers = covers.chain(cuts.iter().map(|cut| (cut.version(), cut.range_in(header.chunk()))));
+        let mut left = Ranges::new(part.clone());
+        covers
+            .filter(|(version, _)| *version > header.version)
+            .for_each(|(_, range)| drop(left.take(&range)));
+
+        let versions =
+            overlapping.iter().map(|entry| entry.header.version).chain(cuts.iter().map(|cut| cut.version()));
+        Ok(Surroundings {
+            highest: versions.max().unwrap_or_default(),
+            floor: summary.floor.map(|(version, _)| version).unwrap_or_default(),
+            // A record with no bytes only sets the size, and the next cut sets it anew.
+            covered: if part.is_empty() { was_cut } else { left.is_empty() },
+            overlapping,
+        })
+    }
+
+    /// The records that overlap a prefix of `range`, and the end of that prefix. It is the whole range
+    /// unless one class has more than `limit` records there.
+    pub(super) fn overlapping(
+        &self,
+        chunk: ChunkKey,
+        summary: &Summary,
+        mut range: Range<u32>,
+        limit: usize,
+    ) -> Result<(Vec<Entry>, u32)> {
+        let mut entries = Vec::new();
+        for class in (0..u16::BITS as u8).filter(|class| summary.classes & (1 << class) != 0) {
+            for (taken, row) in self.tables.range(RECORDS, RecordKey::near(chunk, class, &range)).enumerate()
+            {
+                let (key, entry) = row?;
+                if taken >= limit && key.start > range.start {
+                    range.end = key.start;
+                    break;
+                }
+                entries.push(entry);
+            }
+        }
+        entries.retain(|entry| overlap(&entry.header.range(), &range).is_some());
+        Ok((entries, range.end))
+    }
+
+    pub(super) fn summary(&self, chunk: ChunkKey) -> Result<Summary> {
+        Ok(self.tables.get(CHUNKS, &chunk)?.unwrap_or_default())
+    }
+
+    /// The one place where a record's row changes. It keeps every other table in step.
+    pub(super) fn replace(&mut self, old: Option<&Entry>, new: Option<&Entry>) -> Result<()> {
+        let Some(header) = new.or(old).map(|entry| &entry.header) else { return Ok(()) };
+        let key = RecordKey::of(self.tenure, header);
+        let change = |test: fn(&Entry) -> bool| match (old.is_some_and(test), new.is_some_and(test)) {
+            (was, is) if was != is => Some(is),
+            _ => None,
+        };
+        match new {
+            Some(entry) => self.tables.put(RECORDS, &key, entry),
+            None => self.tables.delete(RECORDS, &key),
+        }
+        if let Some(fragment) =
+            old.and_then(|old| old.fragment).filter(|_| new.is_none_or(|new| new.fragment.is_none()))
+        {
+            self.tables.free_blob(fragment);
+        }
+        if let Some(cursor) = old.and_then(|old| old.logged).filter(|_| new.is_none()) {
+            self.unlog(cursor);
+        }
+        match change(|entry| !entry.is_marked()) {
+            Some(true) => {
+                self.tables.put(UNMARKED, &key, &());
+                self.effects.unmarked = true;
+            }
+            Some(false) => self.tables.delete(UNMARKED, &key),
+            None => {}
+        }
+        if let Some(wanted) = change(|entry| entry.is_marked() && entry.fragment.is_none()) {
+            self.set_wanted(key, header, wanted)?;
+        }
+        if let Some(entry) = new {
+            self.note_in_object(entry)?;
+        }
+        self.summarize(key, header, change(|_| true), change(Entry::is_marked))
+    }
+
+    fn set_wanted(&mut self, key: RecordKey, header: &Header, wanted: bool) -> Result<()> {
+        let mut ledger = ledger(self.tables, self.tenure)?;
+        let step = if wanted { 1 } else { -1 };
+        ledger.wanted = ledger.wanted.saturating_add_signed(step);
+        let bytes = header.stripe.sealed_len(self.tenure.seat) as i64;
+        ledger.wanted_bytes = ledger.wanted_bytes.saturating_add_signed(step * bytes);
+        self.tables.put(LEDGERS, &self.tenure, &ledger);
+        if wanted {
+            self.tables.put(WANTED, &key, &());
+            self.effects.wanted = true;
+        } else {
+            self.tables.delete(WANTED, &key);
+        }
+        Ok(())
+    }
+
+    /// Updates the chunk's summary for a record that has come or gone, or whose mark has.
+    fn summarize(
+        &mut self,
+        key: RecordKey,
+        header: &Header,
+        exists: Option<bool>,
+        marked: Option<bool>,
+    ) -> Result<()> {
+        if exists.is_none() && marked.is_none() {
+            return Ok(());
+        }
+        let mut summary = self.summary(key.chunk)?;
+        if let Some(exists) = exists {
+            summary.classes |= 1 << key.class;
+            summary.records = summary.records.saturating_add_signed(if exists { 1 } else { -1 });
+        }
+        if let Some(marked) = marked {
+            self.account(key.chunk, &mut summary, header, marked);
+        }
+        if summary.records == 0 && summary.floor.is_none() {
+            self.tables.delete(CHUNKS, &key.chunk);
+            self.tables.delete(UNTIDY, &key.chunk);
+        } else {
+            self.tables.put(CHUNKS, &key.chunk, &summary);
+        }
+        Ok(())
+    }
+}
+
+fn bare(header: &Header) -> Entry {
+    Entry { header: header.clone(), fragment: None, blank: false, logged: None }
+}

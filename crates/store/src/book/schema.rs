@@ -1,0 +1,249 @@
+//! The tables. This is disk format: a change here needs a new version of the vault's directory.
+
+use std::ops::{Bound, Range, RangeInclusive};
+
+use layout::{Chunk, Code};
+use protocol::cluster::GraveCursor;
+use protocol::size::Outline;
+use protocol::store::{Cursor, News};
+use protocol::{
+    Cut, Epoch, FileId, Generation, GroupId, Header, Holding, Seat, Seats, Sighting, Version, WriterId,
+};
+use serde::{Deserialize, Serialize};
+use vault::{Blob, Key, Table, Tables};
+
+use super::Result;
+
+pub(super) const REGISTERED: Table<(), ()> = Table::new(0);
+pub(super) const TENURES: Table<Tenure, Trust> = Table::new(1);
+pub(super) const LEDGERS: Table<Tenure, Ledger> = Table::new(2);
+/// How far each peer's log has been read, by seat.
+pub(super) const CURSORS: Table<(Tenure, u8), Cursor> = Table::new(3);
+/// Every marked record and every fact that is still kept, in the order of their coming.
+pub(super) const LOG: Table<LogKey, Logged> = Table::new(4);
+
+pub(super) const OBJECTS: Table<ObjectKey, Object> = Table::new(5);
+/// By the offset that they cut from. Each has a later generation than those before it.
+pub(super) const CUTS: Table<(ObjectKey, u64), (Cut, Cursor)> = Table::new(6);
+pub(super) const CHUNKS: Table<ChunkKey, Summary> = Table::new(7);
+pub(super) const RECORDS: Table<RecordKey, Entry> = Table::new(8);
+
+pub(super) const UNMARKED: Table<RecordKey, ()> = Table::new(9);
+/// Marked records whose fragment is missing.
+pub(super) const WANTED: Table<RecordKey, ()> = Table::new(10);
+/// Chunks to compact, and whether each has been left alone since the compactor last looked.
+pub(super) const UNTIDY: Table<ChunkKey, bool> = Table::new(11);
+/// Objects with a cut, and the record from which to go on freeing what it covers.
+pub(super) const TRIMS: Table<ObjectKey, Vec<u8>> = Table::new(12);
+/// Runs of objects to free: from this one to that file.
+pub(super) const PURGES: Table<ObjectKey, u64> = Table::new(13);
+
+/// Runs of deleted files: from the first to the last.
+pub(super) const GRAVES: Table<u64, u64> = Table::new(14);
+pub(super) const GRAVE_CURSOR: Table<(), Graves> = Table::new(15);
+/// The last record that the scrubber has read in this pass.
+const SCRUBBED: Table<(), Vec<u8>> = Table::new(16);
+
+/// One spell in one seat. A server that comes back to a group begins a new book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Tenure {
+    pub(crate) group: GroupId,
+    pub(crate) since: Epoch,
+    pub(crate) seat: Seat,
+}
+
+impl Key for Tenure {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.group.0, self.since.0, self.seat.0).encode(out);
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        let (group, since, seat) = Key::decode(input)?;
+        Some(Self { group: GroupId(group), since: Epoch(since), seat: Seat(seat) })
+    }
+}
+
+/// A file in a book.
+pub(super) type ObjectKey = (Tenure, u64);
+/// A chunk of it, by file offset.
+pub(crate) type ChunkKey = (ObjectKey, u64);
+pub(super) type LogKey = (Tenure, u32, u64);
+
+pub(super) fn log_key(tenure: Tenure, cursor: Cursor) -> LogKey {
+    (tenure, cursor.epoch.0, cursor.count)
+}
+
+/// Within a chunk, records are sorted by size class and then by start. Those of one class that overlap a
+/// range therefore lie together, however many others the chunk has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RecordKey {
+    pub(super) chunk: ChunkKey,
+    pub(super) class: u8,
+    pub(super) start: u32,
+    version: Version,
+}
+
+/// A record of class c is at most 8^c bytes long.
+const CLASS_BITS: u32 = 3;
+
+impl RecordKey {
+    pub(crate) fn of(tenure: Tenure, header: &Header) -> Self {
+        let class = (header.range().len() as u32).next_power_of_two().ilog2().div_ceil(CLASS_BITS) as u8;
+        let chunk = ((tenure, header.file.0), header.chunk());
+        Self { chunk, class, start: header.range().start, version: header.version }
+    }
+
+    pub(crate) fn tenure(&self) -> Tenure {
+        self.chunk.0.0
+    }
+
+    /// No record of the chunk, or of a later one, is below this.
+    pub(super) fn first(chunk: ChunkKey) -> Self {
+        Self { chunk, class: 0, start: 0, version: Version::default() }
+    }
+
+    /// The records of a run of files.
+    pub(super) fn of_files(tenure: Tenure, files: RangeInclusive<u64>) -> Range<Self> {
+        Self::first(((tenure, *files.start()), 0))..Self::first(((tenure, *files.end()), u64::MAX))
+    }
+
+    /// The records of one class that could overlap `range`.
+    pub(super) fn near(chunk: ChunkKey, class: u8, range: &Range<u32>) -> Range<Self> {
+        let longest = 1 << (u32::from(class) * CLASS_BITS);
+        let at = |start| Self { class, start, ..Self::first(chunk) };
+        at(range.start.saturating_sub(longest - 1))..at(range.end)
+    }
+
+    /// The key as a value, for a chore to resume from.
+    pub(super) fn to_bytes(self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        bytes
+    }
+}
+
+impl Key for RecordKey {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Version { generation, counter, writer } = self.version;
+        (self.chunk, self.class, self.start, generation.0, counter, writer.0).encode(out);
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        let (chunk, class, start, generation, counter, writer) = Key::decode(input)?;
+        let version = Version { generation: Generation(generation), counter, writer: WriterId(writer) };
+        Some(Self { chunk, class, start, version })
+    }
+}
+
+/// What of a member's standing must survive a restart.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Trust {
+    pub(crate) blank: bool,
+    pub(crate) fenced: bool,
+}
+
+/// How far the service's tombstones have been read.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Graves {
+    /// It has acted on none beyond this.
+    pub(crate) read: GraveCursor,
+    /// It has all up to this. A grave that grows moves to the end, so only reaching the end shows that.
+    pub(crate) complete: GraveCursor,
+}
+
+/// A book's running totals.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub(crate) head: Cursor,
+    pub(crate) wanted: u64,
+    pub(crate) wanted_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Logged {
+    pub(super) news: News,
+    /// Peers that need not be told, for as long as the epoch in which it was logged lasts.
+    pub(super) holders: Seats,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Object {
+    pub(super) outline: Outline,
+    pub(super) spill_logged: Option<Cursor>,
+}
+
+/// A chunk at a glance.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    /// Bit c is set if it may have records of class c.
+    pub(super) classes: u16,
+    pub(super) records: u64,
+    pub(super) floor: Option<(Version, Cursor)>,
+    /// Known once it has a marked record.
+    pub(super) tally: Option<Cost>,
+}
+
+/// What a chunk's marked records take up.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Cost {
+    pub(super) code: Code,
+    pub(super) chunk: Chunk,
+    /// From their first byte to their last that was not cut.
+    pub(super) hull: Range<u32>,
+    /// Their bytes on all the members' disks.
+    pub(super) bytes: u64,
+    pub(super) highest_counter: u64,
+}
+
+/// A record, as far as this member has it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub(crate) header: Header,
+    pub(crate) fragment: Option<Blob>,
+    /// With no fragment: whether the member was blank when it inherited the header.
+    pub(super) blank: bool,
+    /// Its place in the log, which it gets when it is marked.
+    pub(super) logged: Option<Cursor>,
+}
+
+impl Entry {
+    pub(super) fn is_marked(&self) -> bool {
+        self.logged.is_some()
+    }
+
+    pub(super) fn holding(&self) -> Holding {
+        if self.fragment.is_some() { Holding::Fragment } else { Holding::Inherited { blank: self.blank } }
+    }
+
+    pub(super) fn sighting(&self) -> Sighting {
+        Sighting { header: self.header.clone(), holding: self.holding(), marked: self.is_marked() }
+    }
+}
+
+pub(super) fn object_key(tenure: Tenure, file: FileId) -> ObjectKey {
+    (tenure, file.0)
+}
+
+/// A record in any book, a former's too.
+pub(crate) fn entry(tables: &Tables, tenure: Tenure, header: &Header) -> Result<Option<Entry>> {
+    Ok(tables.get(RECORDS, &RecordKey::of(tenure, header))?.filter(|entry| entry.header == *header))
+}
+
+/// The next records of the scrubber's pass over all the books.
+pub(crate) fn next_to_scrub(tables: &Tables, limit: usize) -> Result<Vec<(RecordKey, Entry)>> {
+    let last = tables.get(SCRUBBED, &())?.and_then(|bytes| RecordKey::decode(&mut &bytes[..]));
+    tables
+        .range(RECORDS, (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+        .take(limit)
+        .collect()
+}
+
+/// `None` ends the pass.
+pub(crate) fn note_scrubbed(tables: &mut Tables, last: Option<RecordKey>) -> Result<()> {
+    match last {
+        Some(key) => tables.put(SCRUBBED, &(), &key.to_bytes()),
+        None if tables.get(SCRUBBED, &())?.is_some() => tables.delete(SCRUBBED, &()),
+        None => {}
+    }
+    Ok(())
+}

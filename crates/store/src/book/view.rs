@@ -1,0 +1,112 @@
+//! A member's answers to readers and settlers.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use layout::MAX_CHUNK;
+use protocol::quorum::Standing;
+use protocol::size::Reach;
+use protocol::store::{Extent, Found, Lookup, Share, Vote};
+use protocol::{Fact, FileId, Header, Ranges};
+use vault::Blob;
+
+use super::schema::{RECORDS, RecordKey, UNMARKED, object_key};
+use super::{Book, Entry, Result, is_buried};
+
+/// Blocks of a fragment that a reader is likely to need.
+pub(crate) struct Blocks {
+    /// The record's place in the answer.
+    pub(crate) index: usize,
+    pub(crate) fragment: Blob,
+    pub(crate) blocks: Range<u32>,
+    pub(crate) bytes: usize,
+}
+
+impl Book<'_, '_> {
+    /// The records that overlap a range, and which blocks to send with them. `None` if it is for a
+    /// compaction that has been overtaken.
+    pub(crate) fn look_up(
+        &mut self,
+        lookup: &Lookup,
+        standing: Standing,
+    ) -> Result<Option<(Found, Vec<Blocks>)>> {
+        let &Lookup { file, chunk, floor, .. } = lookup;
+        if let Some(version) = floor {
+            self.note(file, Fact::Floor { chunk, version })?;
+        }
+        let key = (object_key(self.tenure, file), chunk);
+        let (mut entries, end) =
+            self.overlapping(key, &self.summary(key)?, lookup.range.clone(), self.tuning.lookup_limit)?;
+        let generation = self.object(file)?.outline.generation;
+        if let Some(floor) = floor {
+            // What lay below the floor may have been reclaimed under such a mark or cut.
+            if generation > floor.generation
+                || entries.iter().any(|it| it.is_marked() && it.header.version >= floor)
+            {
+                return Ok(None);
+            }
+            entries.retain(|entry| entry.header.version < floor);
+        }
+        entries.sort_by_key(|entry| Reverse(entry.header.version));
+        let cuts = self.cuts(file, chunk, &(lookup.range.start..end))?;
+        let records = entries.iter().map(Entry::sighting).collect();
+        let found = Found { standing, end, generation, cuts, records, sent: Vec::new() };
+        let blocks =
+            if lookup.share == Share::None { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
+        Ok(Some((found, blocks)))
+    }
+
+    /// How far a file reaches, and the unmarked records that would make it reach further.
+    pub(crate) fn extent(&self, file: FileId, standing: Standing) -> Result<Extent> {
+        let outline = self.object(file)?.outline;
+        let mut beyond = Vec::new();
+        for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, file.0..=file.0)) {
+            let entry = self.tables.get(RECORDS, &row?.0)?;
+            beyond.extend(
+                entry.filter(|it| Reach::from(&it.header) > outline.reach).as_ref().map(Entry::sighting),
+            );
+        }
+        Ok(Extent { standing, outline, beyond })
+    }
+
+    pub(crate) fn vote(&self, header: &Header) -> Result<Vote> {
+        Ok(match self.entry(header)? {
+            _ if is_buried(self.tables, header.file)? || self.is_covered(header)? => Vote::Covered,
+            Some(entry) => Vote::Knows { holding: entry.holding(), marked: entry.is_marked() },
+            None => Vote::Lacks,
+        })
+    }
+
+    /// Leaves out what this member's own marks and cuts cover. `entries` are sorted highest first.
+    fn likely_live(&self, lookup: &Lookup, found: &Found, entries: &[Entry]) -> Vec<Blocks> {
+        let mut left = Ranges::new(lookup.range.start..found.end);
+        let mut cuts = found.cuts.iter().peekable();
+        let mut room = MAX_CHUNK as usize;
+        let mut wanted = Vec::new();
+        for (index, entry) in entries.iter().enumerate() {
+            while let Some(cut) = cuts.next_if(|cut| cut.version() > entry.header.version) {
+                left.take(&cut.range_in(lookup.chunk));
+            }
+            let Some(live) = left.hull(&entry.header.range()) else { continue };
+            if entry.is_marked() {
+                left.take(&live);
+            }
+            let blocks = self.share(&entry.header, live, lookup.share);
+            let bytes = entry.header.stripe.sealed_range(self.tenure.seat, blocks.clone()).len();
+            if let Some(fragment) = entry.fragment.filter(|_| (1..=room).contains(&bytes)) {
+                room -= bytes;
+                wanted.push(Blocks { index, fragment, blocks, bytes });
+            }
+        }
+        wanted
+    }
+
+    fn share(&self, header: &Header, live: Range<u32>, share: Share) -> Range<u32> {
+        let stripe = &header.stripe;
+        if share == Share::Own {
+            return stripe.blocks(self.tenure.seat, live);
+        }
+        let each = stripe.seats_for(live.clone()).into_iter().map(|seat| stripe.blocks(seat, live.clone()));
+        each.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
+    }
+}

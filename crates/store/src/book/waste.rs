@@ -1,0 +1,103 @@
+//! Which chunks are worth compacting: those whose records take much more room than one record would.
+//!
+//! Every member keeps the accounts. The one that has the chunk's first column acts on them.
+
+use std::ops::Bound;
+
+use layout::{Piece, Stripe};
+use protocol::{Cut, FileId, Header, Version, WriterId};
+use vault::Tables;
+
+use super::schema::{CHUNKS, ChunkKey, Cost, Summary, UNTIDY, object_key};
+use super::{Book, Result};
+
+/// About what a record takes in each member's index.
+const INDEX_BYTES: u64 = 192;
+/// A chunk is compacted once it is left alone, if it wastes more than this share of what it needs.
+const TOLERATED_SHARE: u64 = 7;
+/// It is compacted even while it is being written, if it takes this many times what it needs.
+const URGENT_FACTOR: u64 = 4;
+
+impl Cost {
+    /// What one record over the same bytes would take.
+    fn needed(&self) -> u64 {
+        room_for(&Stripe { code: self.code, chunk: self.chunk, range: self.hull.clone(), salt: 0 })
+    }
+}
+
+fn room_for(stripe: &Stripe) -> u64 {
+    let each = stripe.code.seats().map(|seat| stripe.sealed_len(seat) as u64 + INDEX_BYTES);
+    if stripe.range.is_empty() { 0 } else { each.sum() }
+}
+
+/// A page of the chunks that await compaction, in all the books.
+pub(crate) fn untidy_chunks(tables: &Tables, after: Option<ChunkKey>, limit: usize) -> Result<Vec<ChunkKey>> {
+    let rows = tables.range(UNTIDY, (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+    rows.take(limit).map(|row| Ok(row?.0)).collect()
+}
+
+impl Book<'_, '_> {
+    /// Looks at an untidy chunk. Returns what to compact and at which floor, if it is time.
+    pub(crate) fn plan_compaction(
+        &mut self,
+        key: ChunkKey,
+        writer: WriterId,
+    ) -> Result<Option<(Piece, Version)>> {
+        let summary = self.summary(key)?;
+        let Some(cost) = summary.tally.filter(|cost| self.is_wasteful(cost)) else {
+            self.tables.delete(UNTIDY, &key);
+            return Ok(None);
+        };
+        if self.tables.get(UNTIDY, &key)? != Some(true) && cost.bytes < cost.needed() * URGENT_FACTOR {
+            self.tables.put(UNTIDY, &key, &true);
+            return Ok(None);
+        }
+        let generation = self.object(FileId(key.0.1))?.outline.generation;
+        let counter =
+            cost.highest_counter.max(summary.floor.map_or(0, |(floor, _)| floor.counter)).saturating_add(1);
+        let piece = Piece { group: self.tenure.group, chunk: cost.chunk, range: cost.hull };
+        Ok(Some((piece, Version { generation, counter, writer })))
+    }
+
+    /// Adds a marked record to its chunk's cost, or takes it out.
+    pub(super) fn account(&mut self, key: ChunkKey, summary: &mut Summary, header: &Header, marked: bool) {
+        let (stripe, room) = (&header.stripe, room_for(&header.stripe));
+        let fresh = Cost { code: stripe.code, chunk: stripe.chunk, hull: 0..0, bytes: 0, highest_counter: 0 };
+        let cost = summary.tally.get_or_insert(fresh);
+        if !marked {
+            cost.bytes = cost.bytes.saturating_sub(room);
+        } else if room > 0 {
+            let hull = if cost.hull.is_empty() { &stripe.range } else { &cost.hull };
+            cost.hull = hull.start.min(stripe.range.start)..hull.end.max(stripe.range.end);
+            cost.bytes += room;
+            cost.highest_counter = cost.highest_counter.max(header.version.counter);
+            self.flag_if_wasteful(key, cost);
+        }
+    }
+
+    /// The part of a record beyond a cut is waste.
+    pub(super) fn account_for_cut(&mut self, file: FileId, cut: Cut) -> Result<()> {
+        let object = object_key(self.tenure, file);
+        let last = self.tables.range(CHUNKS, (object, 0)..(object, cut.from)).next_back().transpose()?;
+        if let Some((key, mut summary)) = last
+            && let Some(cost) = &mut summary.tally
+        {
+            cost.hull.end = cut.range_in(key.1).start.clamp(cost.hull.start, cost.hull.end);
+            self.flag_if_wasteful(key, cost);
+            self.tables.put(CHUNKS, &key, &summary);
+        }
+        Ok(())
+    }
+
+    fn flag_if_wasteful(&mut self, key: ChunkKey, cost: &Cost) {
+        if cost.chunk.rotation == self.tenure.seat.0 && self.is_wasteful(cost) {
+            self.tables.put(UNTIDY, &key, &false);
+            self.effects.untidy = true;
+        }
+    }
+
+    fn is_wasteful(&self, cost: &Cost) -> bool {
+        let needed = cost.needed();
+        needed > 0 && cost.bytes > needed + needed / TOLERATED_SHARE + self.tuning.compact_slack
+    }
+}

@@ -1,0 +1,166 @@
+//! Seeing to the unmarked records that their writers have left behind.
+//!
+//! The member counts their holders, and marks those that are complete. The rest go to the settler, which
+//! can only have those of earlier epochs. So for the others it first asks for a new epoch.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::cluster::NewEpoch;
+use protocol::quorum::{Evidence, Standing, Verdict};
+use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
+use protocol::{Header, Seat, Seats, Version};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Post;
+use crate::server::Server;
+
+/// How often unmarked records are looked at, while there are any.
+const PERIOD: Duration = Duration::from_secs(1);
+/// A live writer marks its record sooner than this.
+const ABANDONED: Duration = Duration::from_secs(2);
+/// How long a poll waits in all, and how long for the rest once k + 1 have answered.
+const POLL: Duration = Duration::from_secs(3);
+const STRAGGLERS: Duration = Duration::from_millis(300);
+/// A settler that takes longer is replaced.
+const SETTLER: Duration = Duration::from_secs(20);
+const MAX_DEMANDS: usize = 256;
+
+/// The result of a poll for one record.
+pub(super) struct Finding {
+    pub(super) header: Header,
+    pub(super) evidence: Evidence,
+    /// `None` if a member has marks that cover the record. They will reach the others, who will reclaim it.
+    pub(super) verdict: Option<Verdict>,
+}
+
+pub(super) async fn run(post: Post) {
+    let mut first_seen = BTreeMap::<Version, Instant>::new();
+    let mut settler_failures = 0;
+    while let Ok((unmarked, demanded)) =
+        post.step(|member, book| Ok((book.unmarked(None)?, std::mem::take(&mut member.term.demanded))))
+    {
+        let now = Instant::now();
+        let seen = |version| (version, first_seen.get(&version).copied().unwrap_or(now));
+        first_seen = unmarked.iter().map(|entry| seen(entry.header.version)).collect();
+        let age =
+            |header: &Header| first_seen.get(&header.version).map_or(Duration::ZERO, |&seen| now - seen);
+
+        let left_behind = unmarked.iter().map(|entry| &entry.header);
+        let left_behind =
+            left_behind.filter(|header| header.epoch < post.group.epoch || age(header) >= ABANDONED);
+        let due = left_behind.filter(|header| !demanded.contains(header)).chain(&demanded).cloned().collect();
+        let (heard, open) = count_holders(&post, due).await;
+        let inherited = unmarked.iter().filter(|entry| entry.fragment.is_none()).count();
+        post.update(|member| member.undecided = open.len().max(inherited) as u64);
+
+        let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);
+        let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);
+        settler_failures = if earlier.is_empty() || hand_to_settler(&post, earlier).await {
+            0
+        } else {
+            settler_failures + 1
+        };
+        let overdue =
+            |header| demanded.contains(header) || age(header) >= post.server.config.tuning.settle_after;
+        if settler_failures > 1 || current.iter().any(overdue) {
+            let failed = |seat| !heard.contains(seat) || (settler_failures > 1 && seat == post.group.settler);
+            let silent = post.others().filter(|&seat| failed(seat)).collect();
+            ask_for_epoch(&post, silent, !demanded.is_empty()).await;
+        }
+
+        if unmarked.is_empty() {
+            tokio::select! {
+                biased;
+                () = post.bells.demanded.notified() => continue,
+                () = post.bells.unmarked.notified() => {}
+            }
+        }
+        let _ = timeout(PERIOD, post.bells.demanded.notified()).await;
+    }
+}
+
+/// Polls the members, and marks the records that are complete. Returns who answered, and the other records.
+pub(super) async fn count_holders(post: &Post, headers: Vec<Header>) -> (Seats, Vec<Finding>) {
+    if headers.is_empty() {
+        return (post.group.code.seats().collect(), Vec::new());
+    }
+    let answers = poll(post, &headers).await;
+    let findings = headers.into_iter().enumerate().map(|(nth, header)| judge(post, header, nth, &answers));
+    let (complete, open): (Vec<_>, Vec<_>) = findings.partition(|it| it.verdict == Some(Verdict::Complete));
+    for Finding { header, evidence, .. } in complete {
+        tracing::debug!(rare = "marked by counting", group = %post.group.id, ?header);
+        let _ = post.step(|_, book| book.mark(&header, evidence.holders));
+    }
+    (answers.into_keys().collect(), open)
+}
+
+async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Polled> {
+    let ask = async |seat| {
+        (seat, post.ask(seat, Poll { at: post.group.at(), headers: headers.to_vec() }, Bytes::new()).await)
+    };
+    let mut calls: FuturesUnordered<_> = post.group.code.seats().map(ask).collect();
+    let mut answers = BTreeMap::new();
+    let mut deadline = Instant::now() + POLL;
+    while let Ok(Some((seat, answer))) = timeout_at(deadline, calls.next()).await {
+        answers.extend(
+            answer
+                .filter(|(polled, _)| polled.votes.len() == headers.len())
+                .map(|(polled, _)| (seat, polled)),
+        );
+        if answers.len() > post.group.code.k() {
+            deadline = deadline.min(Instant::now() + STRAGGLERS);
+        }
+    }
+    answers
+}
+
+fn judge(post: &Post, header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Finding {
+    let mut evidence = Evidence::default();
+    let mut covered = false;
+    for (&seat, polled) in answers {
+        match polled.votes[nth] {
+            Vote::Knows { holding, marked } => evidence.add(seat, holding, marked),
+            Vote::Covered => covered = true,
+            Vote::Lacks => {}
+        }
+    }
+    let heard: Vec<(Seat, Standing)> =
+        answers.iter().map(|(&seat, polled)| (seat, polled.standing)).collect();
+    Finding { header, evidence, verdict: (!covered).then(|| evidence.verdict(post.group.code, &heard)) }
+}
+
+async fn hand_to_settler(post: &Post, headers: Vec<Header>) -> bool {
+    let settle = post.ask(post.group.settler, Settle { at: post.group.at(), headers }, Bytes::new());
+    matches!(timeout(SETTLER, settle).await, Ok(Some(_)))
+}
+
+/// A new epoch fences the writers, and names a settler that is up.
+pub(super) async fn ask_for_epoch(post: &Post, silent: Seats, blocking: bool) {
+    tracing::debug!(rare = "new epoch to settle", group = %post.group.id, epoch = %post.group.epoch, blocking);
+    if let Ok(Some(group)) =
+        post.server.config.meta.call(NewEpoch { at: post.group.at(), silent, blocking }).await
+    {
+        let _ = post.server.learn(group);
+    }
+}
+
+impl Server {
+    /// A reader waits for this record, so a member that knows it gives its writer no more time.
+    pub(crate) fn demand(&self, Decide { group, header }: Decide) -> Answer<()> {
+        let noted = self.in_group(group, |member, book| {
+            let is_known =
+                member.check(&header).is_ok() && book.entry(&header)?.is_some_and(|it| it.header == header);
+            let demanded = &mut member.term.demanded;
+            if is_known && demanded.len() < MAX_DEMANDS && !demanded.contains(&header) {
+                demanded.push(header);
+                member.term.bells.demanded.notify_one();
+            }
+            Ok(())
+        });
+        noted.map(drop)
+    }
+}

@@ -1,0 +1,168 @@
+//! Reading the peers' header logs: first to join, and then to hear of whatever this member missed.
+//!
+//! A joiner surveys each peer: its unmarked records, and then its log to the end. In that order, a record
+//! that is marked meanwhile is not missed. It is caught up once it has surveyed a witness set in one epoch.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use protocol::Seat;
+use protocol::cluster::GraveCursor;
+use protocol::quorum::{Standing, Tally, fence_quorum};
+use protocol::store::{Answer, Cursor, Follow, News, Page, Refusal, Start};
+use tokio::time::{sleep, timeout};
+
+use super::Post;
+use crate::book::{self, Book, Result};
+use crate::seats::Member;
+use crate::server::Server;
+
+/// How long a question for news waits for some. Its answer moves the cursor on even if there is none, so
+/// this bounds what a restart has to read.
+const LONG_POLL: Duration = Duration::from_secs(20);
+/// Between two questions to one peer, so that news comes in batches.
+const PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+pub(super) async fn run(post: Post) {
+    join_all(post.others().map(|peer| follow(&post, peer))).await;
+}
+
+async fn follow(post: &Post, peer: Seat) {
+    let mut pause = PAUSE;
+    while let Ok((standing, fenced)) = post.step(|member, _| Ok((member.standing, member.fenced))) {
+        let joining = standing != Standing::CaughtUp || fenced;
+        let heard = if joining {
+            survey(post, peer, standing).await
+        } else {
+            read_log(post, peer, Start::News).await.map(drop)
+        };
+        pause = if heard.is_some() || joining { PAUSE } else { (pause * 2).min(LONGEST_PAUSE) };
+        sleep(pause).await;
+    }
+}
+
+/// Inherits all that a peer knows, and counts it as a witness.
+async fn survey(post: &Post, peer: Seat, own_standing: Standing) -> Option<()> {
+    let mut page = read_page(post, peer, Start::Unmarked(None)).await?;
+    let standing = page.standing;
+    while let Some(News::Unmarked(last)) = page.news.pop().filter(|_| !page.last) {
+        page = read_page(post, peer, Start::Unmarked(Some(last))).await?;
+    }
+    // The peer has forgotten the records of deleted files, so its silence on those needs their tombstones.
+    let graves = read_log(post, peer, Start::Log).await?;
+    while post.step(|_, book| book::graves(book.tables)).ok()?.complete < graves {
+        sleep(PAUSE).await;
+    }
+    let counted = post.step(|member, book| {
+        if member.standing == own_standing {
+            member.term.witnesses.insert(peer, standing);
+        }
+        member.try_catch_up(book)
+    });
+    counted.ok()
+}
+
+/// Reads a peer's log to its end. Returns the tombstones that the peer had then.
+async fn read_log(post: &Post, peer: Seat, start: fn(Cursor) -> Start) -> Option<GraveCursor> {
+    loop {
+        let page = read_page(post, peer, start(post.step(|_, book| book.cursor(peer)).ok()?)).await?;
+        post.step(|_, book| book.advance(peer, page.next)).ok()?;
+        if page.last {
+            return Some(page.graves);
+        }
+    }
+}
+
+async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
+    post.update(|member| member.term.silent.remove(peer));
+    let Some((page, _)) =
+        post.ask(peer, Follow { at: post.group.at(), seat: post.seat, from }, Bytes::new()).await
+    else {
+        post.update(|member| member.term.silent.insert(peer));
+        return None;
+    };
+    post.server.vault.room().await;
+    let heard = post.step(|member, book| {
+        member.learn_from(peer, &page, book);
+        page.news.iter().try_for_each(|news| book.hear(news, member.standing == Standing::Blank))
+    });
+    heard.ok().map(|()| page)
+}
+
+impl Member {
+    /// Takes from a page what it says about this member itself.
+    fn learn_from(&mut self, peer: Seat, page: &Page, book: &mut Book) {
+        let (first_epoch, head) = self.started;
+        let went_back =
+            page.followed > head && (self.tenure.since..first_epoch).contains(&page.followed.epoch);
+        if went_back && self.standing == Standing::Joining {
+            tracing::warn!(rare = "disk went back", group = %self.group.id, "this disk is older than it was");
+            self.standing = Standing::Blank;
+            self.term.witnesses.clear();
+            book.set_trust(self.trust());
+        }
+        if !page.fenced {
+            self.term.unfenced.insert(peer);
+        }
+        if self.fenced && self.term.unfenced.len() >= fence_quorum(self.group.code) {
+            tracing::debug!(rare = "fence lifted", group = %self.group.id);
+            self.fenced = false;
+            book.set_trust(self.trust());
+        }
+    }
+
+    /// Its own disk counts among the witnesses, for what it is worth.
+    fn try_catch_up(&mut self, book: &mut Book) -> Result<()> {
+        let witnesses: Tally = self.term.witnesses.values().copied().chain([self.standing]).collect();
+        if self.standing == Standing::CaughtUp || !witnesses.has_witness_set(self.group.code) {
+            return Ok(());
+        }
+        tracing::debug!(group = %self.group.id, witnesses = ?self.term.witnesses, "caught up");
+        self.standing = Standing::CaughtUp;
+        self.undecided = book.unmarked(None)?.iter().filter(|entry| entry.fragment.is_none()).count() as u64;
+        book.set_trust(self.trust());
+        Ok(())
+    }
+}
+
+impl Server {
+    /// The other side: answers a peer that follows this member.
+    pub(crate) async fn inform(&self, Follow { at, seat, from }: Follow) -> Answer<Page> {
+        if let Start::News(cursor) = from {
+            let mut news = self.seats.lock().member_at(at)?.note_collected(seat, cursor)?.subscribe();
+            let _ = timeout(LONG_POLL, news.wait_for(|&latest| latest > cursor)).await;
+        }
+        let page = self.in_epoch(at, |member, book| {
+            let (news, next, last) = match &from {
+                Start::Unmarked(after) => {
+                    let unmarked =
+                        book.unmarked(after.as_ref().filter(|after| member.check(after).is_ok()))?;
+                    let last = unmarked.len() < self.config.tuning.page_limit;
+                    (
+                        unmarked.into_iter().map(|entry| News::Unmarked(entry.header)).collect(),
+                        Cursor::default(),
+                        last,
+                    )
+                }
+                Start::News(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
+                    (Vec::new(), book.head()?, true)
+                }
+                Start::News(cursor) => book.excerpt(*cursor, Some(seat))?,
+                Start::Log(cursor) => book.excerpt(*cursor, None)?,
+            };
+            let (followed, graves) = (book.cursor(seat)?, book::graves(book.tables)?.read);
+            Ok(Page { standing: member.standing, fenced: member.fenced, news, next, last, followed, graves })
+        });
+        self.durable(page?).await
+    }
+}
+
+impl Member {
+    /// Notes how far a peer has read, and returns the place to watch for more.
+    fn note_collected(&mut self, peer: Seat, cursor: Cursor) -> Answer<&tokio::sync::watch::Sender<Cursor>> {
+        *self.term.collected.get_mut(peer.index()).ok_or(Refusal::Invalid("no such seat".into()))? = cursor;
+        Ok(&self.term.news[peer.index()])
+    }
+}

@@ -1,0 +1,98 @@
+//! Registering with the metadata service, and then reporting to it. Its replies bring epochs and tombstones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::cluster::{Heartbeat, Orders, Register, SeatReport, Space};
+use tokio::time::sleep;
+use vault::Tables;
+
+use crate::book::{self, Result};
+use crate::seats::Member;
+use crate::server::Server;
+
+const RETRY: Duration = Duration::from_secs(1);
+
+pub(super) async fn run(server: Arc<Server>) {
+    // A failure of the disk ends this. The server is then closed, and opened again.
+    while register(&server).await.is_ok() && report(&server).await.is_ok() {
+        sleep(RETRY).await;
+    }
+}
+
+async fn register(server: &Arc<Server>) -> Result<()> {
+    let config = &server.config;
+    loop {
+        let (address, domain) = (config.address.clone(), config.domain.clone());
+        let register =
+            Register { server: config.server, boot: server.boot, address, domain, space: space(server) };
+        match config.meta.with_deadline(None).call(register).await {
+            Ok(groups) => return server.vault.durable(server.take_seats(groups)?).await,
+            Err(error) => tracing::warn!("cannot register: {error}"),
+        }
+        sleep(RETRY).await;
+    }
+}
+
+/// Returns when the service no longer knows this run. The service holds each reply until it has orders or
+/// wants another report, so it sets the pace.
+async fn report(server: &Arc<Server>) -> Result<()> {
+    loop {
+        match server.config.meta.call(heartbeat(server)?).await {
+            Ok(Some(orders)) => obey(server, orders).await?,
+            Ok(None) => return Ok(()),
+            Err(error) => {
+                tracing::debug!("no heartbeat: {error}");
+                sleep(RETRY).await;
+            }
+        }
+    }
+}
+
+async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
+    orders.groups.drain(..).for_each(|group| drop(server.learn(group)));
+    server.vault.room().await;
+    let seats = server.seats.lock();
+    book::bury(&mut server.vault.lock(), &seats.tenures().collect::<Vec<_>>(), &orders)?;
+    if !orders.graves.is_empty() {
+        server.garbage.notify_one();
+    }
+    Ok(())
+}
+
+fn heartbeat(server: &Server) -> Result<Heartbeat> {
+    let (space, traffic) = (space(server), *server.traffic.lock());
+    let seats = server.seats.lock();
+    let tables = server.vault.lock();
+    Ok(Heartbeat {
+        server: server.config.server,
+        boot: server.boot,
+        space,
+        seats: seats.members().map(|member| seat_report(&tables, member)).collect::<Result<_>>()?,
+        former_seats: seats.former_seats(),
+        graves: book::graves(&tables)?.read,
+        freeing: book::has_garbage(&tables),
+        traffic,
+    })
+}
+
+fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
+    let (ledger, term) = (book::ledger(tables, member.tenure)?, &member.term);
+    let peers = member.group.code.seats().filter(|&seat| seat != member.tenure.seat);
+    Ok(SeatReport {
+        at: member.group.at(),
+        standing: member.standing,
+        fenced: member.fenced,
+        wanted: ledger.wanted,
+        wanted_bytes: ledger.wanted_bytes,
+        undecided: member.undecided,
+        uninformed: peers
+            .filter(|seat| term.collected[seat.index()] < *term.news[seat.index()].borrow())
+            .collect(),
+    })
+}
+
+fn space(server: &Server) -> Space {
+    let vault::Usage { used, free, total } = server.vault.space();
+    Space { used, free, total }
+}

@@ -1,0 +1,87 @@
+//! What a server does unasked. Each chore keeps its progress in the book, and so resumes after a restart.
+
+mod compact;
+mod decide;
+mod follow;
+mod free;
+mod heal;
+mod heartbeat;
+mod scrub;
+mod settle;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use client::Miss;
+use host::Task;
+use protocol::store::{Answer, Refusal, Request};
+use protocol::wire::Call;
+use protocol::{Group, Seat};
+
+pub(crate) use settle::Decisions;
+
+use crate::book::{Book, Result};
+use crate::seats::{Bells, Member};
+use crate::server::Server;
+
+/// The chores that last as long as the server.
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 4] {
+    let host = &server.host;
+    [
+        host.spawn(heartbeat::run(server.clone())),
+        host.spawn(free::run(server.clone())),
+        host.spawn(compact::run(server.clone())),
+        host.spawn(scrub::run(server.clone())),
+    ]
+}
+
+/// The chores of one seat in one epoch.
+pub(crate) fn start_for_seat(post: &Post) -> [Task; 3] {
+    let host = &post.server.host;
+    [
+        host.spawn(follow::run(post.clone())),
+        host.spawn(heal::run(post.clone())),
+        host.spawn(decide::run(post.clone())),
+    ]
+}
+
+/// A seat in one epoch, as its chores see it. They end when the epoch does.
+#[derive(Clone)]
+pub(crate) struct Post {
+    pub(crate) server: Arc<Server>,
+    pub(crate) group: Arc<Group>,
+    pub(crate) seat: Seat,
+    pub(crate) bells: Arc<Bells>,
+}
+
+impl Post {
+    /// One step in this epoch, whose result is for this server's own use.
+    pub(crate) fn step<T>(&self, act: impl FnOnce(&mut Member, &mut Book) -> Result<T>) -> Answer<T> {
+        self.server.in_epoch(self.group.at(), act).map(|seen| seen.value)
+    }
+
+    /// Changes what the member keeps in memory, unless the epoch is over.
+    pub(crate) fn update(&self, change: impl FnOnce(&mut Member)) {
+        if let Ok(member) = self.server.seats.lock().member_at(self.group.at()) {
+            change(member);
+        }
+    }
+
+    /// The other members' seats.
+    pub(crate) fn others(&self) -> impl Iterator<Item = Seat> {
+        self.group.code.seats().filter(|&seat| seat != self.seat)
+    }
+
+    /// Asks a member. If it knows a later epoch, this server enters it.
+    pub(crate) async fn ask<C>(&self, seat: Seat, call: C, bulk: Bytes) -> Option<(C::Reply, Bytes)>
+    where
+        C: Call<Request = Request> + Clone,
+    {
+        match self.server.peers.ask(&self.group, seat, call, bulk).await {
+            Ok(reply) => return Some(reply),
+            Err(Miss::Refused(Refusal::Ahead(group))) => drop(self.server.learn(*group)),
+            Err(miss) => tracing::trace!(group = %self.group.id, %seat, %miss),
+        }
+        None
+    }
+}

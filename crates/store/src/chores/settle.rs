@@ -1,0 +1,132 @@
+//! The settler, which fills in or drops the unmarked records of earlier epochs.
+//!
+//! It decides each record once, and members obey it only in its own epoch. So no record is ever being
+//! dropped in one place while it is counted complete in another.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use protocol::quorum::Verdict;
+use protocol::store::{Answer, Discard, Fill, Rebuild, Refusal, Settle};
+use protocol::{At, Header, Seat, Seats, Version};
+use tokio::time::{Duration, timeout};
+
+use super::Post;
+use super::decide::{Finding, ask_for_epoch, count_holders};
+use crate::server::Server;
+
+/// A settler that has decided this many records asks for a new epoch, in which it can forget them.
+const MAX_DECISIONS: usize = 65_536;
+/// How many records are filled in at a time.
+const FILLS: usize = 16;
+/// How long a member has to obey.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Decision {
+    Fill,
+    Drop,
+}
+
+/// What the settler has decided in this epoch.
+#[derive(Default)]
+pub(crate) struct Decisions(BTreeMap<Version, Decision>);
+
+impl Server {
+    pub(crate) async fn settle(self: Arc<Self>, Settle { at, mut headers }: Settle) -> Answer<()> {
+        let (post, decided) = {
+            let mut seats = self.seats.lock();
+            let member = seats.member_at(at)?;
+            headers.retain(|header| header.epoch < at.epoch && member.check(header).is_ok());
+            let (group, bells) = (member.group.clone(), member.term.bells.clone());
+            (
+                Post { server: self.clone(), group, seat: member.tenure.seat, bells },
+                member.term.decisions.0.len(),
+            )
+        };
+        if post.seat != post.group.settler {
+            return Err(Refusal::Invalid("another member is the settler".into()));
+        }
+        if decided >= MAX_DECISIONS {
+            ask_for_epoch(&post, Seats::default(), false).await;
+            return Err(Refusal::NotReady);
+        }
+        let (heard, open) = count_holders(&post, headers).await;
+        let (mut to_fill, mut to_drop) = (Vec::new(), Vec::new());
+        for finding in open {
+            match decide(&post, &finding)? {
+                Some(Decision::Fill) => to_fill.push(finding),
+                Some(Decision::Drop) => to_drop.push(finding.header),
+                None => {}
+            }
+        }
+        if !to_drop.is_empty() {
+            let discard = Discard { at, headers: to_drop };
+            join_all(
+                heard.iter().map(|seat| timeout(PATIENCE, post.ask(seat, discard.clone(), Bytes::new()))),
+            )
+            .await;
+        }
+        stream::iter(&to_fill).for_each_concurrent(FILLS, |finding| fill_in(&post, finding, heard)).await;
+        count_holders(&post, to_fill.into_iter().map(|finding| finding.header).collect()).await;
+        Ok(())
+    }
+
+    /// The other side: stores a fragment for the settler.
+    pub(crate) async fn fill(&self, Fill { at, header }: Fill, fragment: Bytes) -> Answer<()> {
+        self.check_fragment(at, &header, &fragment)?;
+        self.vault.room().await;
+        self.answer(self.on_file(at, header.file, |_, book| book.store(&header, fragment).map(|_| Ok(()))))
+            .await
+    }
+
+    /// The other side: drops records for the settler.
+    pub(crate) async fn discard(&self, Discard { at, headers }: Discard) -> Answer<()> {
+        let dropped = self.in_epoch(at, |member, book| {
+            headers
+                .iter()
+                .filter(|header| member.check(header).is_ok())
+                .try_for_each(|header| book.discard(header))
+        });
+        self.durable(dropped?).await
+    }
+}
+
+/// An absent record is dropped even if it could be filled in, since readers have been passing over it.
+fn decide(post: &Post, Finding { header, evidence, verdict }: &Finding) -> Answer<Option<Decision>> {
+    let is_source =
+        |&seat: &Seat| evidence.holders.contains(seat) || !post.group.member(seat).formers.is_empty();
+    let sources = post.group.code.seats().filter(is_source).count();
+    let fitting = match verdict {
+        None => return Ok(None),
+        Some(Verdict::Absent) => Some(Decision::Drop),
+        Some(_) => (sources >= post.group.code.k()).then_some(Decision::Fill),
+    };
+    post.step(|member, _| {
+        let decisions = &mut member.term.decisions.0;
+        let decision = decisions.get(&header.version).copied().or(fitting);
+        decisions.extend(decision.map(|decision| (header.version, decision)));
+        match decision {
+            Some(Decision::Fill) => tracing::debug!(rare = "settled by filling in", ?header),
+            Some(Decision::Drop) => tracing::debug!(rare = "settled by dropping", ?header),
+            None => {}
+        }
+        Ok(decision)
+    })
+}
+
+async fn fill_in(post: &Post, finding: &Finding, heard: Seats) {
+    for seat in heard.iter().filter(|&seat| !finding.evidence.holders.contains(seat)) {
+        send_fragment(post, post.group.at(), &finding.header, seat).await;
+    }
+}
+
+async fn send_fragment(post: &Post, at: At, header: &Header, seat: Seat) {
+    if let Ok(fragment) = post.server.decode(&Rebuild { group: at.group, header: header.clone(), seat }).await
+    {
+        let _ = timeout(PATIENCE, post.ask(seat, Fill { at, header: header.clone() }, fragment)).await;
+    }
+}

@@ -1,0 +1,142 @@
+//! The storage server.
+//!
+//! It has a seat in each of several groups, and keeps a `book` for each: the records and facts that it
+//! knows. `serve` answers requests from those books, and `seats` says which epoch each is in. Everything
+//! else is one of the `chores`, by which the members of a group keep one another whole.
+//!
+//! A request checks the epoch and changes the book under one lock, and is answered only when all that it
+//! saw or did is on disk.
+
+mod book;
+mod chores;
+mod fragments;
+mod pace;
+mod seats;
+mod serve;
+mod server;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::MetaLink;
+use host::{Host, Task};
+use protocol::ServerId;
+use protocol::cluster::Traffic;
+use transport::{ClusterKey, Handler};
+pub use vault::Error;
+use vault::Vault;
+
+use server::Server;
+
+/// Who a storage server is, and where.
+#[derive(Clone)]
+pub struct Config {
+    /// The directory of its records.
+    pub dir: PathBuf,
+    /// Its name.
+    pub server: ServerId,
+    /// Where others reach it.
+    pub address: String,
+    /// Its failure domain, if it shares one.
+    pub domain: Option<String>,
+    /// The cluster key.
+    pub key: ClusterKey,
+    /// The metadata service.
+    pub meta: MetaLink,
+    /// How it behaves.
+    pub tuning: Tuning,
+}
+
+/// Sizes and times. The defaults suit a real cluster.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Those of its disk.
+    pub vault: vault::Options,
+    /// How long a record may stay incomplete, with no reader waiting, before its writer is fenced.
+    pub settle_after: Duration,
+    /// How long a wasteful chunk must be left alone before it is compacted.
+    pub compact_after: Duration,
+    /// A chunk that wastes fewer bytes than this, over its whole group, is not worth compacting.
+    pub compact_slack: u64,
+    /// The most records of about one size in the answer to one lookup.
+    pub lookup_limit: usize,
+    /// The most entries in one page of the header log.
+    pub page_limit: usize,
+    /// Bytes a second that the scrubber reads.
+    pub scrub_rate: u64,
+    /// Before each pass the scrubber rests for this long, and for as long as the last pass took.
+    pub scrub_rest: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            vault: vault::Options::default(),
+            settle_after: Duration::from_secs(15),
+            compact_after: Duration::from_secs(5),
+            compact_slack: 256 << 10,
+            lookup_limit: 2048,
+            page_limit: 1024,
+            scrub_rate: 8 << 20,
+            scrub_rest: Duration::from_secs(30),
+        }
+    }
+}
+
+/// A running storage server. Dropping it without [`Store::close`] is like a crash.
+pub struct Store {
+    server: Arc<Server>,
+    _chores: [Task; 4],
+}
+
+impl Store {
+    /// Opens the records, and starts to register. If they are corrupt it erases them, and rejoins blank.
+    pub async fn open(host: &Host, config: Config) -> Result<Self, Error> {
+        let open = || Vault::open(host, &config.dir, config.tuning.vault.clone());
+        let vault = match open().await {
+            Err(Error::Corrupt(damage)) => {
+                tracing::error!(
+                    rare = "corrupt index",
+                    damage,
+                    "erasing the records, to be rebuilt by peers"
+                );
+                Vault::wipe(host, &config.dir).await?;
+                open().await?
+            }
+            opened => opened?,
+        };
+        let server = Arc::new(Server::new(host, config, vault)?);
+        Ok(Self { _chores: chores::start_for_server(&server), server })
+    }
+
+    /// Answers the requests of clients and peers.
+    pub fn handler(&self) -> Arc<dyn Handler> {
+        self.server.clone()
+    }
+
+    /// What it has done since it started.
+    pub fn traffic(&self) -> Traffic {
+        *self.server.traffic.lock()
+    }
+
+    /// Resolves when its disk fails or is found corrupt. It must then be closed, and opened again.
+    pub async fn failed(&self) -> Error {
+        self.server.vault.failed().await
+    }
+
+    /// Stops, and releases the directory.
+    pub async fn close(self) {
+        let vault = self.server.vault.clone();
+        drop(self);
+        if let Err(error) = vault.close().await {
+            tracing::debug!(%error, "the records were not closed cleanly");
+        }
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.server.seats.lock().stop();
+    }
+}

@@ -1,0 +1,245 @@
+//! Which groups this server is in, in which epochs, and how far its word counts in each.
+//!
+//! Epochs are not kept on disk. A server that starts is in none until the service gives it new ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use host::Task;
+use protocol::quorum::Standing;
+use protocol::store::{Answer, Cursor, Refusal};
+use protocol::{At, Epoch, Group, GroupId, Header, Seat};
+use tokio::sync::{Notify, watch};
+use vault::Tables;
+
+use crate::book::{self, Effects, Result, Tenure, Trust};
+use crate::chores::{self, Decisions, Post};
+use crate::server::{Server, refusal};
+
+pub(crate) struct Seats {
+    phase: Phase,
+    /// The latest epoch heard of each group, so that those who are behind can be told.
+    groups: BTreeMap<GroupId, Arc<Group>>,
+    /// The books on disk: those of the members, and those kept as a former.
+    tenures: BTreeMap<GroupId, Tenure>,
+    members: BTreeMap<GroupId, Member>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Unregistered,
+    Registered,
+    Stopped,
+}
+
+/// This server in one of its seats.
+pub(crate) struct Member {
+    pub(crate) tenure: Tenure,
+    pub(crate) group: Arc<Group>,
+    pub(crate) standing: Standing,
+    /// A replacement acknowledges no write while the server that it replaced could still serve a read.
+    pub(crate) fenced: bool,
+    /// The first epoch of this run, and where the log then ended. No peer can have read anything between.
+    pub(crate) started: (Epoch, Cursor),
+    /// Unmarked records that were inherited or abandoned, at the last count.
+    pub(crate) undecided: u64,
+    pub(crate) term: Term,
+}
+
+/// What a member forgets when its epoch ends.
+pub(crate) struct Term {
+    /// The peers from which a joiner has inherited everything.
+    pub(crate) witnesses: BTreeMap<Seat, Standing>,
+    /// The peers that have entered this epoch and are not fenced.
+    pub(crate) unfenced: protocol::Seats,
+    /// The peers that did not answer when they were last followed.
+    pub(crate) silent: protocol::Seats,
+    /// By seat: the last entry of the log that the peer may lack.
+    pub(crate) news: Vec<watch::Sender<Cursor>>,
+    /// By seat: how far the peer has read.
+    pub(crate) collected: Vec<Cursor>,
+    /// Records that readers wait for.
+    pub(crate) demanded: Vec<Header>,
+    pub(crate) decisions: Decisions,
+    pub(crate) bells: Arc<Bells>,
+    _chores: [Task; 3],
+}
+
+/// Wakes a seat's chores.
+#[derive(Default)]
+pub(crate) struct Bells {
+    pub(crate) wanted: Notify,
+    pub(crate) unmarked: Notify,
+    pub(crate) demanded: Notify,
+}
+
+impl Seats {
+    pub(crate) fn load(tables: &Tables) -> Result<Self> {
+        let tenures = book::tenures(tables)?.into_iter().map(|tenure| (tenure.group, tenure)).collect();
+        Ok(Self { phase: Phase::Unregistered, groups: BTreeMap::new(), tenures, members: BTreeMap::new() })
+    }
+
+    /// Ends the members' chores, and refuses all that comes.
+    pub(crate) fn stop(&mut self) {
+        self.phase = Phase::Stopped;
+        self.members.clear();
+    }
+
+    pub(crate) fn member(&mut self, group: GroupId) -> Option<&mut Member> {
+        self.members.get_mut(&group)
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values()
+    }
+
+    pub(crate) fn tenure(&self, group: GroupId) -> Option<Tenure> {
+        self.tenures.get(&group).copied()
+    }
+
+    pub(crate) fn tenures(&self) -> impl Iterator<Item = Tenure> {
+        self.tenures.values().copied()
+    }
+
+    /// The groups whose books it keeps only as a source for others.
+    pub(crate) fn former_seats(&self) -> Vec<At> {
+        let left = self.tenures.keys().filter(|group| !self.members.contains_key(group));
+        left.filter_map(|group| self.groups.get(group)).map(|group| group.at()).collect()
+    }
+
+    /// The member, if it is in exactly that epoch.
+    pub(crate) fn member_at(&mut self, at: At) -> Answer<&mut Member> {
+        self.check_epoch(at)?;
+        self.member(at.group).ok_or(Refusal::NotReady)
+    }
+
+    fn check_epoch(&self, at: At) -> Answer<()> {
+        match self.groups.get(&at.group) {
+            _ if self.phase != Phase::Registered => Err(Refusal::NotReady),
+            Some(group) if group.epoch == at.epoch => Ok(()),
+            Some(group) if group.epoch > at.epoch => Err(Refusal::Ahead(Box::new((**group).clone()))),
+            _ => Err(Refusal::Behind),
+        }
+    }
+}
+
+impl Member {
+    /// Tells the chores and the peers what a step has given them to do.
+    pub(crate) fn wake(&self, effects: &Effects) {
+        if effects.wanted {
+            self.term.bells.wanted.notify_one();
+        }
+        if effects.unmarked {
+            self.term.bells.unmarked.notify_one();
+        }
+        for (seat, news) in self.group.code.seats().zip(&self.term.news) {
+            if effects.news_for.contains(seat) {
+                news.send_replace(effects.head);
+            }
+        }
+    }
+
+    pub(crate) fn trust(&self) -> Trust {
+        Trust { blank: self.standing == Standing::Blank, fenced: self.fenced }
+    }
+}
+
+impl Server {
+    /// Takes up the seats that the service answered a registration with, and gives up all others.
+    pub(crate) fn take_seats(self: &Arc<Self>, groups: Vec<Group>) -> Result<vault::Lsn> {
+        let (mut seats, mut tables) = (self.seats.lock(), self.vault.lock());
+        if seats.phase == Phase::Unregistered {
+            seats.phase = Phase::Registered;
+            let lost: Vec<_> =
+                seats.tenures().filter(|it| groups.iter().all(|group| group.id != it.group)).collect();
+            lost.into_iter().for_each(|tenure| self.give_up(&mut seats, &mut tables, tenure.group));
+        }
+        for group in groups {
+            self.enter(&mut seats, &mut tables, group)?;
+        }
+        book::note_registered(&mut tables);
+        Ok(tables.lsn())
+    }
+
+    /// Enters a group's epoch. If the server is in a later one, it says so.
+    pub(crate) fn learn(self: &Arc<Self>, group: Group) -> Answer<()> {
+        let mut seats = self.seats.lock();
+        match seats.check_epoch(group.at()) {
+            Err(Refusal::Behind) => self.enter(&mut seats, &mut self.vault.lock(), group).map_err(refusal),
+            known => known,
+        }
+    }
+
+    fn enter(self: &Arc<Self>, seats: &mut Seats, tables: &mut Tables, group: Group) -> Result<()> {
+        if seats.check_epoch(group.at()) != Err(Refusal::Behind) || !group.is_well_formed() {
+            return Ok(());
+        }
+        tracing::debug!(group = %group.id, epoch = %group.epoch, "entering an epoch");
+        self.peers.learn(group.clone());
+        let group = Arc::new(group);
+        seats.groups.insert(group.id, group.clone());
+        let before = seats.members.remove(&group.id);
+        match group.seat_of(self.config.server) {
+            Some(seat) if group.member(seat).boot == self.boot => {
+                let tenure = Tenure { group: group.id, since: group.member(seat).since, seat };
+                if seats.tenure(group.id) != Some(tenure) {
+                    self.give_up(seats, tables, group.id);
+                }
+                seats.tenures.insert(group.id, tenure);
+                let term = self.begin_term(&group, seat, book::head(tables, tenure)?);
+                let member = match before.filter(|before| before.tenure == tenure) {
+                    Some(before) => Member { group, term, ..before },
+                    None => join(tables, tenure, group, term)?,
+                };
+                seats.members.insert(tenure.group, member);
+            }
+            // The seat is another run's. The next heartbeat will be told to register again.
+            Some(_) => {}
+            None if group.has_former(self.config.server) => {}
+            None => self.give_up(seats, tables, group.id),
+        }
+        Ok(())
+    }
+
+    fn begin_term(self: &Arc<Self>, group: &Arc<Group>, seat: Seat, head: Cursor) -> Term {
+        let post = Post { server: self.clone(), group: group.clone(), seat, bells: Arc::default() };
+        Term {
+            witnesses: BTreeMap::new(),
+            unfenced: protocol::Seats::default(),
+            silent: protocol::Seats::default(),
+            news: group.code.seats().map(|_| watch::Sender::new(head)).collect(),
+            collected: vec![Cursor::default(); group.code.n()],
+            demanded: Vec::new(),
+            decisions: Decisions::default(),
+            _chores: chores::start_for_seat(&post),
+            bells: post.bells,
+        }
+    }
+
+    /// Frees the book that it has for a group, if any.
+    fn give_up(&self, seats: &mut Seats, tables: &mut Tables, group: GroupId) {
+        if let Some(tenure) = seats.tenures.remove(&group) {
+            tracing::debug!(rare = "seat given up", %group);
+            book::close(tables, tenure);
+            self.garbage.notify_one();
+        }
+    }
+}
+
+/// Takes a seat for the first time in this run. Only in a group that was born during this run can the
+/// server know that it has missed nothing.
+fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> Result<Member> {
+    let joined = group.member(tenure.seat).joined;
+    let newborn = joined == Epoch::FIRST;
+    let replacement = tenure.since > Epoch::FIRST;
+    let wiped = !newborn && !book::has_registered(tables)?;
+    let trust = book::open(tables, tenure, Trust { blank: replacement || wiped, fenced: replacement })?;
+    let standing = match (newborn, trust.blank) {
+        (_, true) => Standing::Blank,
+        (false, false) => Standing::Joining,
+        (true, false) => Standing::CaughtUp,
+    };
+    tracing::debug!(group = %group.id, seat = %tenure.seat, ?standing, trust.fenced, "joining");
+    let started = (joined, book::head(tables, tenure)?);
+    Ok(Member { tenure, group, standing, fenced: trust.fenced, started, undecided: 0, term })
+}

@@ -1,0 +1,239 @@
+//! Answers requests. Each is checked, takes one step in a book, and waits for the disk.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all, ready};
+use futures::{FutureExt, StreamExt, stream};
+use layout::{MAX_CHUNK, MAX_FILE_SIZE};
+use protocol::quorum::Standing;
+use protocol::store::{
+    Ack, Announce, Answer, Extent, Fetch, Found, Learn, Lookup, Marks, Measure, Poll, Polled, Priority,
+    Refusal, Request, Write,
+};
+use protocol::{At, FileId, Header, Mark, wire};
+use serde::Serialize;
+use tokio::time::Instant;
+use transport::{Caller, Handler, Message};
+
+use crate::book::{self, Blocks, Book};
+use crate::seats::Member;
+use crate::server::{Seen, Server};
+
+/// How many fragments one lookup reads at a time.
+const READS: usize = 16;
+
+impl Handler for Server {
+    fn handle(self: Arc<Self>, caller: &Arc<Caller>, message: Message) -> BoxFuture<'static, Message> {
+        match wire::decode(&message.head) {
+            _ if caller.claim.is_some() => ready(refuse(Refusal::Denied)).boxed(),
+            Ok(request) => self.dispatch(caller.clone(), request, message.into_bulk()),
+            Err(malformed) => ready(refuse(Refusal::Invalid(malformed.to_string()))).boxed(),
+        }
+    }
+}
+
+fn reply<T: Serialize>(answer: Answer<T>) -> Message {
+    Message::new(wire::encode(&answer))
+}
+
+fn refuse(refusal: Refusal) -> Message {
+    reply::<()>(Err(refusal))
+}
+
+fn reply_with_bulk<T: Serialize>(answer: Answer<(T, Vec<Bytes>)>) -> Message {
+    answer.map_or_else(refuse, |(value, bulk)| Message { bulk, ..reply(Ok(value)) })
+}
+
+impl Server {
+    fn dispatch(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        request: Request,
+        bulk: Bytes,
+    ) -> BoxFuture<'static, Message> {
+        match request {
+            Request::Write(call) => async move { reply(self.write(call, bulk).await) }.boxed(),
+            Request::Marks(Marks(marks)) => async move { reply(self.mark(&marks).await) }.boxed(),
+            Request::Lookup(call) => {
+                async move { reply_with_bulk(self.look_up(&caller, call).await) }.boxed()
+            }
+            Request::Fetch(call) => async move { reply_with_bulk(self.fetch(&caller, call).await) }.boxed(),
+            Request::Measure(call) => async move { reply(Ok(self.measure(call).await)) }.boxed(),
+            Request::Announce(call) => async move { reply(Ok(self.announce(call).await)) }.boxed(),
+            // At once, so that the requests behind it find the member in the new epoch.
+            Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),
+            Request::Decide(call) => ready(reply(self.demand(call))).boxed(),
+            Request::Follow(call) => async move { reply(self.inform(call).await) }.boxed(),
+            Request::Poll(call) => async move { reply(self.vote(call).await) }.boxed(),
+            Request::Rebuild(call) => {
+                async move { reply_with_bulk(self.rebuild(&caller, call).await) }.boxed()
+            }
+            Request::Settle(call) => async move { reply(self.settle(call).await) }.boxed(),
+            Request::Fill(call) => async move { reply(self.fill(call, bulk).await) }.boxed(),
+            Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
+        }
+    }
+
+    async fn write(&self, write: Write, fragment: Bytes) -> Answer<Ack> {
+        let (began, bytes) = (Instant::now(), fragment.len());
+        self.queue(write.priority, bytes).await;
+        self.mark(&write.marks).await?;
+        let at = At { group: write.group, epoch: write.header.epoch };
+        self.check_fragment(at, &write.header, &fragment)?;
+        let stored = self.on_file(at, write.header.file, |member, book| {
+            if member.fenced {
+                return Ok(Err(Refusal::NotReady));
+            }
+            let (highest, floor) = book.store(&write.header, fragment)?;
+            Ok(Ok(Ack { standing: member.standing, highest, floor }))
+        });
+        let ack = self.answer(stored).await?;
+        if write.priority == Priority::Client {
+            let mut traffic = self.traffic.lock();
+            traffic.writes += 1;
+            traffic.written_bytes += bytes as u64;
+            traffic.write_micros += began.elapsed().as_micros() as u64;
+        }
+        Ok(ack)
+    }
+
+    /// Marks hold in any epoch, and nobody waits for them to reach the disk.
+    async fn mark(&self, marks: &[Mark]) -> Answer<()> {
+        self.vault.room().await;
+        for Mark { group, header, holders } in marks {
+            let _not_our_group = self.in_group(*group, |member, book| {
+                let is_live = member.check(header).is_ok() && !book::is_buried(book.tables, header.file)?;
+                if is_live { book.mark(header, *holders) } else { Ok(()) }
+            });
+        }
+        Ok(())
+    }
+
+    async fn look_up(&self, caller: &Caller, lookup: Lookup) -> Answer<(Found, Vec<Bytes>)> {
+        if lookup.range.is_empty() || lookup.range.end > MAX_CHUNK || lookup.chunk > MAX_FILE_SIZE {
+            return Err(Refusal::Invalid("no chunk has that range".into()));
+        }
+        let began = Instant::now();
+        let seen = self.on_file(lookup.at, lookup.file, |member, book| {
+            Ok(book
+                .look_up(&lookup, member.standing)?
+                .map(|found| (member.tenure, found))
+                .ok_or(Refusal::Overtaken))
+        });
+        let (tenure, (mut found, wanted)) = self.answer(seen).await?;
+        let bytes = wanted.iter().map(|blocks| blocks.bytes).sum();
+        self.queue(if lookup.floor.is_some() { Priority::Background } else { Priority::Client }, bytes).await;
+        let room = caller.reserve(bytes).await;
+
+        let records = &found.records;
+        let reads = stream::iter(wanted).map(|Blocks { index, fragment, blocks, .. }| async move {
+            let sealed = self.read_blocks(tenure, &records[index].header, fragment, blocks.clone()).await?;
+            Some(((index as u32, blocks), sealed))
+        });
+        let (sent, mut bulk): (_, Vec<Bytes>) = reads.buffered(READS).filter_map(ready).unzip().await;
+        found.sent = sent;
+        let last = bulk.pop().map(|last| room.attach(last));
+        bulk.extend(last);
+        if lookup.floor.is_none() {
+            self.count_read(bytes, began);
+        }
+        Ok((found, bulk))
+    }
+
+    async fn fetch(&self, caller: &Caller, fetch: Fetch) -> Answer<((), Vec<Bytes>)> {
+        let began = Instant::now();
+        let tenure = self.seats.lock().tenure(fetch.group).filter(|tenure| tenure.seat == fetch.seat);
+        let tenure = tenure.ok_or(Refusal::Missing)?;
+        // This also shows that the header is one that was checked.
+        let entry = book::entry(&self.vault.lock(), tenure, &fetch.header).ok().flatten();
+        let fragment = entry.and_then(|entry| entry.fragment).ok_or(Refusal::Missing)?;
+        let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
+        self.queue(fetch.priority, bytes).await;
+        let room = caller.reserve(bytes).await;
+        let sealed =
+            self.read_blocks(tenure, &fetch.header, fragment, fetch.blocks).await.ok_or(Refusal::Missing)?;
+        if fetch.priority == Priority::Client {
+            self.count_read(bytes, began);
+        }
+        Ok(((), vec![room.attach(sealed)]))
+    }
+
+    async fn measure(&self, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
+        let extent = |at| self.on_file(at, file, |member, book| book.extent(file, member.standing).map(Ok));
+        join_all(groups.into_iter().map(|at| self.answer(extent(at)))).await
+    }
+
+    async fn announce(&self, Announce(facts): Announce) -> Vec<Answer<Standing>> {
+        self.vault.room().await;
+        let note = |(at, file, fact)| {
+            self.in_epoch(at, |member, book| {
+                if member.fenced {
+                    return Ok(Err(Refusal::NotReady));
+                }
+                book.hear(&protocol::store::News::Fact(file, fact), false).map(|()| Ok(member.standing))
+            })
+        };
+        join_all(facts.into_iter().map(|fact| self.answer(note(fact)))).await
+    }
+
+    async fn vote(&self, Poll { at, headers }: Poll) -> Answer<Polled> {
+        let polled = self.in_epoch(at, |member, book| {
+            if let Err(refusal) = headers.iter().try_for_each(|header| member.check(header)) {
+                return Ok(Err(refusal));
+            }
+            let votes = headers.iter().map(|header| book.vote(header)).collect::<book::Result<_>>()?;
+            Ok(Ok(Polled { standing: member.standing, votes }))
+        });
+        self.answer(polled).await
+    }
+
+    /// A step on a file that has not been deleted.
+    pub(crate) fn on_file<T>(
+        &self,
+        at: At,
+        file: FileId,
+        act: impl FnOnce(&mut Member, &mut Book) -> book::Result<Answer<T>>,
+    ) -> Answer<Seen<Answer<T>>> {
+        self.in_epoch(at, |member, book| {
+            if book::is_buried(book.tables, file)? { Ok(Err(Refusal::Deleted)) } else { act(member, book) }
+        })
+    }
+
+    /// The result of a step that may itself refuse, once it is on disk.
+    pub(crate) async fn answer<T>(&self, step: Answer<Seen<Answer<T>>>) -> Answer<T> {
+        self.durable(step?).await?
+    }
+
+    /// Checks that `fragment` is this server's fragment of the record. No lock is held while it is summed.
+    pub(crate) fn check_fragment(&self, at: At, header: &Header, fragment: &[u8]) -> Answer<()> {
+        let seat = self
+            .seats
+            .lock()
+            .member_at(at)
+            .and_then(|member| member.check(header).map(|()| member.tenure.seat))?;
+        header.stripe.verify(seat, header.stripe.all_blocks(seat), fragment).map_err(|_| Refusal::Damaged)
+    }
+
+    async fn queue(&self, priority: Priority, bytes: usize) {
+        match priority {
+            Priority::Client => self.pace.note(bytes),
+            Priority::Background => self.pace.admit(bytes).await,
+        }
+    }
+
+    fn count_read(&self, bytes: usize, began: Instant) {
+        let mut traffic = self.traffic.lock();
+        traffic.reads += 1;
+        traffic.read_bytes += bytes as u64;
+        traffic.read_micros += began.elapsed().as_micros() as u64;
+    }
+}
+
+impl Member {
+    /// Refuses a header that no writer in this group could have made.
+    pub(crate) fn check(&self, header: &Header) -> Answer<()> {
+        let fits = header.stripe.code == self.group.code && header.stripe.check().is_ok();
+        if fits { Ok(()) } else { Err(Refusal::Invalid("the record does not fit its group".into())) }
+    }
+}

@@ -1,0 +1,120 @@
+//! The state that requests and chores share, and the one way to reach a seat's book.
+
+use client::Servers;
+use host::Host;
+use parking_lot::Mutex;
+use protocol::cluster::Traffic;
+use protocol::store::{Answer, Priority, Refusal};
+use protocol::{At, Boot, GroupId};
+use tokio::sync::{Notify, Semaphore};
+use vault::{Lsn, Vault};
+
+use crate::Config;
+use crate::book::{Book, Result};
+use crate::pace::Pace;
+use crate::seats::{Member, Seats};
+
+/// How many reads the disk is given at a time.
+const DISK_READS: usize = 32;
+/// The bytes of fragments that may be gathered at a time to decode for peers.
+pub(crate) const DECODING: usize = 24 << 20;
+
+pub(crate) struct Server {
+    pub(crate) host: Host,
+    pub(crate) config: Config,
+    pub(crate) boot: Boot,
+    /// Locked before the vault.
+    pub(crate) seats: Mutex<Seats>,
+    pub(crate) vault: Vault,
+    /// The other servers, for background traffic.
+    pub(crate) peers: Servers,
+    pub(crate) pace: Pace,
+    pub(crate) traffic: Mutex<Traffic>,
+    pub(crate) disk_reads: Semaphore,
+    pub(crate) decoding: Semaphore,
+    /// Wakes the chore that frees what was deleted or cut.
+    pub(crate) garbage: Notify,
+    /// Wakes the chore that compacts.
+    pub(crate) untidy: Notify,
+}
+
+impl Server {
+    pub(crate) fn new(host: &Host, config: Config, vault: Vault) -> Result<Self> {
+        let options = client::Options { priority: Priority::Background, ..Default::default() };
+        let seats = Seats::load(&vault.lock())?;
+        Ok(Self {
+            host: host.clone(),
+            boot: Boot(host.random()),
+            seats: Mutex::new(seats),
+            vault,
+            peers: Servers::new(host, config.key.clone().into(), options),
+            pace: Pace::new(),
+            traffic: Mutex::default(),
+            disk_reads: Semaphore::new(DISK_READS),
+            decoding: Semaphore::new(DECODING),
+            garbage: Notify::new(),
+            untidy: Notify::new(),
+            config,
+        })
+    }
+
+    /// Checks the epoch and acts on the book in one step. Nobody may be told the result before it is
+    /// [`Self::durable`].
+    pub(crate) fn in_epoch<T>(
+        &self,
+        at: At,
+        act: impl FnOnce(&mut Member, &mut Book) -> Result<T>,
+    ) -> Answer<Seen<T>> {
+        let mut seats = self.seats.lock();
+        self.act(seats.member_at(at)?, act)
+    }
+
+    /// Like [`Self::in_epoch`], for what holds in any epoch.
+    pub(crate) fn in_group<T>(
+        &self,
+        group: GroupId,
+        act: impl FnOnce(&mut Member, &mut Book) -> Result<T>,
+    ) -> Answer<Seen<T>> {
+        let mut seats = self.seats.lock();
+        self.act(seats.member(group).ok_or(Refusal::NotReady)?, act)
+    }
+
+    /// Waits until all that a step saw or did is on disk.
+    pub(crate) async fn durable<T>(&self, seen: Seen<T>) -> Answer<T> {
+        self.vault.durable(seen.lsn).await.map_err(refusal)?;
+        Ok(seen.value)
+    }
+
+    fn act<T>(
+        &self,
+        member: &mut Member,
+        act: impl FnOnce(&mut Member, &mut Book) -> Result<T>,
+    ) -> Answer<Seen<T>> {
+        let mut tables = self.vault.lock();
+        let mut book = Book::new(&mut tables, member.tenure, member.group.epoch, &self.config.tuning);
+        let value = act(member, &mut book);
+        let effects = book.effects;
+        member.wake(&effects);
+        if effects.garbage {
+            self.garbage.notify_one();
+        }
+        if effects.untidy {
+            self.untidy.notify_one();
+        }
+        Ok(Seen { value: value.map_err(refusal)?, lsn: tables.lsn() })
+    }
+}
+
+/// The result of a step, which may rest on changes that are not yet on disk.
+pub(crate) struct Seen<T> {
+    pub(crate) value: T,
+    lsn: Lsn,
+}
+
+/// Any failure but a full disk stops the vault, and with it the server, which will rejoin.
+pub(crate) fn refusal(error: vault::Error) -> Refusal {
+    match error {
+        vault::Error::Full => Refusal::Full,
+        _ => Refusal::NotReady,
+    }
+}
