@@ -1,0 +1,149 @@
+//! Reading and changing attributes, and keeping the kernel's own idea of a file's size from doing harm.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use client::namespace::{Attributes, Changes, Kind, SetTime};
+use fuser::{Errno, FileHandle, INodeNo, SetAttr, TimeOrNow};
+use parking_lot::Mutex;
+use protocol::FileId;
+
+use crate::files::OpenFile;
+use crate::lanes::file_of;
+use crate::trails::{Caller, Step};
+use crate::volume::{Failure, Result, Volume};
+
+/// A request for attributes that comes this soon after their lookup is part of the same system call.
+const SAME_CALL: Duration = Duration::from_millis(10);
+
+/// The most files that are remembered as having set-id bits.
+const MAX_SET_ID_FILES: usize = 1 << 20;
+
+impl Volume {
+    /// `handle` is given only for a seek to the end.
+    pub(crate) async fn attributes(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        handle: Option<FileHandle>,
+    ) -> Result<Attributes> {
+        if let Some(attributes) = self.just_found(caller, node) {
+            return Ok(attributes);
+        }
+        let attributes = self.client.stat(file_of(node)).await.map_err(Failure::of_inode)?;
+        self.set_id.observe(&attributes);
+        if let Some(handle) = handle {
+            self.insist_on_size(&*self.files.get(handle)?, attributes.size).await?;
+        }
+        if let Some((probe @ Step::Probed, _)) = caller.previous {
+            // The kernel reads a set-id file's mode between its probe and its truncate.
+            self.trails.leave(caller, probe);
+        }
+        Ok(attributes)
+    }
+
+    /// The kernel follows each lookup by asking for what it was just told. That needs no second trip to the
+    /// cluster, unless the node is open, for then this might be an `fstat`.
+    fn just_found(&self, caller: &Caller, node: INodeNo) -> Option<Attributes> {
+        let (Step::Found(attributes), at) = caller.previous? else { return None };
+        let is_echo = attributes.id == file_of(node) && at.elapsed() < SAME_CALL && !self.lanes.is_open(node);
+        is_echo.then_some(attributes)
+    }
+
+    /// A seek to the end uses the kernel's cached size, and the kernel drops our reply if it has meanwhile
+    /// taken another, which may have been measured earlier. It never drops a store to its page cache, and
+    /// storing the last byte raises the size. That byte could overwrite a shared mapping's, though.
+    async fn insist_on_size(&self, file: &OpenFile, size: u64) -> Result<()> {
+        let (Some(last), Some(kernel), false) =
+            (size.checked_sub(1), self.kernel.get().cloned(), self.options.shared_maps)
+        else {
+            return Ok(());
+        };
+        let (node, byte) = (file.node(), file.handle.read(last, 1).await?);
+        // The store waits for the page, which may be waiting for a read of ours.
+        let stored = tokio::task::spawn_blocking(move || kernel.store(node, last, &byte)).await;
+        if let Ok(Err(error)) = stored {
+            tracing::warn!("cannot tell the kernel a file's size: {error}");
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn set_attributes(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        wanted: SetAttr,
+        handle: Option<FileHandle>,
+    ) -> Result<Attributes> {
+        if let (Some(_), Some(handle)) = (wanted.size, handle)
+            && is_rollback(caller, &*self.files.get(handle)?)
+        {
+            tracing::warn!("refused to let the kernel truncate a file to undo a failed write");
+            return Err(Errno::EIO.into());
+        }
+        let changed = self.client.set_attributes(file_of(node), changes(wanted)).await;
+        changed.map_err(Failure::of_inode).inspect(|attributes| self.set_id.observe(attributes))
+    }
+
+    /// Clears a file's set-id bits, as a write by an ordinary user must.
+    pub(crate) async fn drop_privileges(&self, file: FileId) -> Result<()> {
+        let mut attributes = self.client.describe(file).await?;
+        if privileges(attributes.mode) != 0 {
+            let mode = Some(attributes.mode & !privileges(attributes.mode));
+            attributes = self.client.set_attributes(file, Changes { mode, ..Changes::default() }).await?;
+        }
+        self.set_id.observe(&attributes);
+        Ok(())
+    }
+}
+
+/// When an asynchronous write past the kernel's cached size fails, the kernel truncates the file to that
+/// size, which would cut off what others have written. The request looks just like an `ftruncate`, except
+/// that no probe comes before it.
+fn is_rollback(caller: &Caller, file: &OpenFile) -> bool {
+    match caller.thread {
+        Some(_) => !matches!(caller.previous, Some((Step::Probed, _))),
+        None => file.has_failed_write(),
+    }
+}
+
+fn changes(wanted: SetAttr) -> Changes {
+    let time = |time| match time {
+        TimeOrNow::Now => SetTime::Now,
+        TimeOrNow::SpecificTime(time) => SetTime::At(time.into()),
+    };
+    Changes {
+        mode: wanted.mode.map(|mode| mode.bits()),
+        uid: wanted.uid,
+        gid: wanted.gid,
+        size: wanted.size,
+        atime: wanted.atime.map(time),
+        mtime: wanted.mtime.map(time),
+    }
+}
+
+/// The bits of a mode that lend privileges to a program.
+fn privileges(mode: u16) -> u16 {
+    let group_may_run = mode & 0o010 != 0;
+    mode & if group_may_run { 0o6000 } else { 0o4000 }
+}
+
+/// The files last seen with set-id bits, so that writes to all others need not ask.
+#[derive(Default)]
+pub(crate) struct SetIdFiles(Mutex<HashSet<FileId>>);
+
+impl SetIdFiles {
+    pub(crate) fn observe(&self, attributes: &Attributes) {
+        let mut files = self.0.lock();
+        if attributes.kind != Kind::File || privileges(attributes.mode) == 0 {
+            files.remove(&attributes.id);
+        } else if files.len() < MAX_SET_ID_FILES {
+            files.insert(attributes.id);
+        }
+    }
+
+    pub(crate) fn may_include(&self, file: FileId) -> bool {
+        let files = self.0.lock();
+        files.len() == MAX_SET_ID_FILES || files.contains(&file)
+    }
+}

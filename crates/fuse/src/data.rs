@@ -1,0 +1,102 @@
+//! Reads and writes. None of them asks the metadata service, except to append or to clear a set-id bit.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::budget::Loan;
+use crate::files::{OpenFile, has};
+use crate::page_limit::max_request;
+use crate::volume::{Result, Volume};
+
+/// A write whose bytes are still in the buffer of the thread that read it from the kernel.
+pub(crate) struct Write<'a> {
+    pub file: Arc<OpenFile>,
+    pub offset: u64,
+    pub bytes: &'a [u8],
+    pub write_flags: WriteFlags,
+    pub open_flags: OpenFlags,
+}
+
+impl Write<'_> {
+    /// The memory that it will hold until it is answered.
+    pub(crate) fn cost(&self) -> usize {
+        let copied = if self.appends() { self.bytes.len() } else { 0 };
+        copied + encoded_size(&self.file, self.bytes.len())
+    }
+
+    fn appends(&self) -> bool {
+        has(self.open_flags, libc::O_APPEND) && !self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+    }
+}
+
+impl Volume {
+    /// Takes the bytes out of their buffer, by encoding them if it can, and returns the rest of the work.
+    pub(crate) fn start_write(self: &Arc<Self>, write: &Write) -> BoxFuture<'static, Result<()>> {
+        let handle = &write.file.handle;
+        let drops_privileges = write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
+            && self.set_id.may_include(handle.id());
+        if !write.appends() && !drops_privileges {
+            return handle.write(write.offset, write.bytes).map(|outcome| Ok(outcome?)).boxed();
+        }
+
+        let (volume, handle, bytes) = (self.clone(), handle.clone(), write.bytes.to_vec());
+        // The kernel's offset for an append comes from its cached size, and is ignored.
+        let offset = (!write.appends()).then_some(write.offset);
+        Box::pin(async move {
+            if drops_privileges {
+                volume.drop_privileges(handle.id()).await?;
+            }
+            match offset {
+                Some(offset) => Ok(handle.write(offset, &bytes).await?),
+                None => Ok(handle.append(&bytes).await.map(drop)?),
+            }
+        })
+    }
+
+    /// The result keeps its share of the budget until it is dropped.
+    pub(crate) async fn read(&self, file: FileHandle, offset: u64, length: usize) -> Result<Loaned> {
+        let file = self.files.get(file)?;
+        let loan = self.reads.borrow(2 * length).await;
+        Ok(Loaned { bytes: file.handle.read(offset, length).await?, _loan: loan })
+    }
+
+    /// Copies the first part of a range. Left to itself, the kernel would do that in writes of 64 KiB.
+    pub(crate) async fn copy(
+        &self,
+        from: (FileHandle, u64),
+        to: (FileHandle, u64),
+        length: u64,
+    ) -> Result<u64> {
+        let target = self.files.get(to.0)?;
+        let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
+        if !read.bytes.is_empty() {
+            let _loan = self.writes.borrow(encoded_size(&target, read.bytes.len())).await;
+            target.handle.write(to.1, &read.bytes).await?;
+        }
+        Ok(read.bytes.len() as u64)
+    }
+
+    /// Records are never updated in place, so there is no space to reserve: only the size changes.
+    pub(crate) async fn allocate(&self, file: FileHandle, end: u64, mode: FallocateFlags) -> Result<()> {
+        match mode {
+            FallocateFlags::FALLOC_FL_KEEP_SIZE => Ok(()),
+            _ if mode.is_empty() => Ok(self.files.get(file)?.handle.extend(end).await?),
+            _ => Err(Errno::EOPNOTSUPP.into()),
+        }
+    }
+}
+
+/// Bytes that count against a budget.
+pub(crate) struct Loaned {
+    pub bytes: Bytes,
+    _loan: Loan,
+}
+
+fn encoded_size(file: &OpenFile, length: usize) -> usize {
+    let code = file.handle.layout().code;
+    length * code.n() / code.k()
+}

@@ -1,0 +1,120 @@
+//! Opening and closing files.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use client::Handle;
+use client::namespace::{Attributes, OpenOptions, Permissions};
+use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags};
+use parking_lot::RwLock;
+
+use crate::lanes::{Place, file_of};
+use crate::names::Found;
+use crate::trails::Caller;
+use crate::volume::{Failure, Result, Volume};
+
+/// One open file description.
+pub(crate) struct OpenFile {
+    pub handle: Handle,
+    place: Place,
+    failed_write: AtomicBool,
+}
+
+impl OpenFile {
+    pub(crate) fn node(&self) -> INodeNo {
+        self.place.node()
+    }
+
+    pub(crate) fn note_failed_write(&self) {
+        self.failed_write.store(true, Ordering::Release);
+    }
+
+    pub(crate) fn has_failed_write(&self) -> bool {
+        self.failed_write.load(Ordering::Acquire)
+    }
+}
+
+/// The open files, by the numbers that the kernel knows them by.
+#[derive(Default)]
+pub(crate) struct OpenFiles {
+    files: RwLock<HashMap<FileHandle, Arc<OpenFile>>>,
+    opened: AtomicU64,
+}
+
+impl OpenFiles {
+    fn insert(&self, handle: Handle, place: Place) -> FileHandle {
+        let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
+        let file = OpenFile { handle, place, failed_write: AtomicBool::new(false) };
+        self.files.write().insert(number, Arc::new(file));
+        number
+    }
+
+    pub(crate) fn get(&self, number: FileHandle) -> Result<Arc<OpenFile>> {
+        self.files.read().get(&number).cloned().ok_or(Errno::EBADF.into())
+    }
+
+    /// Closes a file, which releases the locks that were taken through it.
+    pub(crate) fn close(&self, number: FileHandle) {
+        let closed = self.files.write().remove(&number);
+        drop(closed);
+    }
+}
+
+impl Volume {
+    pub(crate) async fn open(&self, caller: &Caller, node: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
+        let place = self.lanes.enter(node, caller.thread, self.wants_own_lane(flags))?;
+        let file = file_of(node);
+        let opened = if has(flags, libc::O_TRUNC) {
+            if caller.uid != 0 && self.set_id.may_include(file) {
+                self.drop_privileges(file).await?;
+            }
+            self.client.open_truncated(file).await
+        } else {
+            self.client.open(file).await
+        };
+        Ok(self.files.insert(opened.map_err(Failure::of_inode)?, place))
+    }
+
+    /// The kernel believes that the name is free, but another node may have just taken it. Unless that file
+    /// is plainly the caller's to open, `ESTALE` has the kernel look again, and check permissions itself.
+    pub(crate) async fn create(
+        &self,
+        caller: &Caller,
+        (parent, name): (INodeNo, &[u8]),
+        permissions: Permissions,
+        flags: OpenFlags,
+    ) -> Result<(Found, FileHandle)> {
+        let options = OpenOptions { exclusive: has(flags, libc::O_EXCL), ..OpenOptions::default() };
+        let created = self.client.create(file_of(parent), name, permissions, options).await;
+        let created = created.map_err(|error| match error.into() {
+            Failure(Errno::EEXIST) if !options.exclusive => Failure(Errno::ESTALE),
+            failure => failure,
+        })?;
+        let mut attributes = created.attributes;
+        if created.existed && !is_plainly_allowed(caller, &attributes) {
+            return Err(Errno::ESTALE.into());
+        }
+        if created.existed && has(flags, libc::O_TRUNC) {
+            self.client.truncate(attributes.id, 0).await?;
+            attributes.size = 0;
+        }
+        self.set_id.observe(&attributes);
+        let place = self.lanes.enter_any(attributes.id, caller.thread, self.wants_own_lane(flags));
+        Ok((Found { node: place.node(), attributes }, self.files.insert(created.handle, place)))
+    }
+
+    /// Appends take turns in any case.
+    fn wants_own_lane(&self, flags: OpenFlags) -> bool {
+        flags.acc_mode() != OpenAccMode::O_RDONLY && !has(flags, libc::O_APPEND) && !self.options.shared_maps
+    }
+}
+
+pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {
+    flags.0 & flag != 0
+}
+
+/// Whether the caller may read and write a file, and no set-id bit is at stake.
+fn is_plainly_allowed(caller: &Caller, file: &Attributes) -> bool {
+    caller.uid == 0 || (caller.uid == file.uid && file.mode & 0o6600 == 0o600)
+}

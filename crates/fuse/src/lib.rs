@@ -1,0 +1,73 @@
+//! The FUSE mount: the kernel's door into [`client::Client`].
+//!
+//! The kernel is allowed to cache nothing. Names and attributes expire at once and file data bypasses the
+//! page cache, so a call on one mount sees every call that has returned on another.
+//!
+//! A request comes in through `requests`, and `door` hands it to a task and goes back for the next. The task
+//! calls a method of `volume::Volume`, in `names`, `attributes`, `files`, `data`, `locks` or `xattrs`, and
+//! `replies` turns the result into the kernel's terms. Three modules make up for what FUSE lacks:
+//!
+//! - `lanes` lets the ranks on one node grow a file side by side;
+//! - `trails` tells what a request is for from the one before it;
+//! - `signals` lets a waiting caller be killed.
+
+mod attributes;
+mod budget;
+mod data;
+mod door;
+mod files;
+mod lanes;
+mod locks;
+mod mount;
+mod names;
+mod page_limit;
+mod replies;
+mod requests;
+mod signals;
+pub mod striping;
+mod trails;
+mod volume;
+mod xattrs;
+
+use std::io;
+use std::path::PathBuf;
+
+pub use mount::{Mount, mount, unmount};
+
+/// How to mount.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Allows `MAP_SHARED`, on Linux 6.6 and later. The kernel writes such a mapping back in whole pages, so
+    /// two nodes that write to one page can undo each other's bytes. The mappings of a file must share one
+    /// kernel inode, so writers on this mount also take turns when they grow a file.
+    pub shared_maps: bool,
+    /// Leaves `fs.fuse.max_pages_limit` alone. Otherwise root raises it for the instant of mounting, so that
+    /// the kernel does not cut a call of 1 MiB in two.
+    pub keep_page_limit: bool,
+}
+
+/// Why a mount, or a question put to one, failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The kernel or `fusermount3` refused to mount.
+    #[error("cannot mount on {0}: {1}; it must be a directory, and a user needs /dev/fuse and fusermount3")]
+    Mount(PathBuf, io::Error),
+    /// A live FUSE file system is there.
+    #[error("{0} is already a mount; unmount it first, or choose another directory")]
+    Occupied(PathBuf),
+    /// The kernel or `fusermount3` refused to unmount.
+    #[error("cannot unmount {0}: {1}")]
+    Unmount(PathBuf, io::Error),
+    /// The path belongs to some other file system.
+    #[error("{0} is not a file or directory inside a Stripeline mount")]
+    Foreign(PathBuf),
+    /// A layout was given for a file that has one.
+    #[error("{0} exists, and a file's layout never changes; give a new name or a directory")]
+    Exists(PathBuf),
+    /// The cluster cannot make such a layout.
+    #[error("{0}: this cluster has no layout with that stripe unit and count; the mount's log says why")]
+    Impossible(PathBuf),
+    /// A call on the path failed.
+    #[error("{0}: {1}")]
+    Path(PathBuf, io::Error),
+}

@@ -1,0 +1,128 @@
+//! Mounting and unmounting.
+//!
+//! Root mounts by itself, for all users. Anyone else goes through `fusermount3`, for themselves alone.
+//! Either way the kernel checks permissions, and set-id bits and devices have no effect.
+
+use std::io;
+use std::num::NonZero;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::Client;
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use rustix::io::Errno;
+use rustix::mount::UnmountFlags;
+use tokio::sync::watch;
+
+use crate::door::Door;
+use crate::page_limit::RaisedLimit;
+use crate::volume::Volume;
+use crate::{Error, Options};
+
+/// Each reader encodes the writes that it takes, and keeps a buffer for the largest.
+const MAX_READERS: usize = 8;
+
+/// How long files that are still open are served after their mount is gone.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// A mounted file system.
+pub struct Mount {
+    directory: PathBuf,
+    unmounter: SessionUnmounter,
+    /// Closed when the kernel ends the connection.
+    serving: watch::Receiver<()>,
+}
+
+/// Mounts the cluster on `directory`, in place of any mount there whose process has died.
+///
+/// Requests run as tasks on the caller's tokio runtime, which must have worker threads.
+pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount, Error> {
+    let failed = |error| Error::Mount(directory.to_owned(), error);
+    clear_dead_mounts(directory)?;
+    if is_mount(directory).map_err(failed)? {
+        return Err(Error::Occupied(directory.to_owned()));
+    }
+
+    let volume = Arc::new(Volume::new(client, options));
+    let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
+    let mut session = Session::new(Door::new(volume.clone()), directory, &config()).map_err(failed)?;
+    drop(raised);
+    volume.kernel.get_or_init(|| session.notifier());
+
+    let unmounter = session.unmount_callable();
+    let (alive, serving) = watch::channel(());
+    let serve = move || {
+        if let Err(error) = session.run() {
+            tracing::error!("the connection to the kernel failed: {error}");
+        }
+        drop(alive);
+    };
+    std::thread::Builder::new().name("fuse".into()).spawn(serve).map_err(failed)?;
+    Ok(Mount { directory: directory.to_owned(), unmounter, serving })
+}
+
+impl Mount {
+    /// Waits until the file system has been unmounted, by anyone, and its last file closed.
+    pub async fn ended(&self) {
+        // Nothing is ever sent, so the only change is the end.
+        let _ = self.serving.clone().changed().await;
+    }
+
+    /// Unmounts, even if files are open. Calls on those fail once this process has gone.
+    pub async fn unmount(mut self) -> Result<(), Error> {
+        self.unmounter.unmount().map_err(|error| Error::Unmount(self.directory.clone(), error))?;
+        if tokio::time::timeout(LINGER, self.ended()).await.is_err() {
+            tracing::warn!("unmounted {} while it was in use", self.directory.display());
+        }
+        Ok(())
+    }
+}
+
+/// Detaches the mount on `directory`, whether its process is alive, stuck or dead.
+pub fn unmount(directory: &Path) -> Result<(), Error> {
+    let outcome = match rustix::mount::unmount(directory, UnmountFlags::DETACH) {
+        Err(Errno::PERM) => unmount_as_user(directory),
+        outcome => outcome.map_err(io::Error::from),
+    };
+    outcome.map_err(|error| Error::Unmount(directory.to_owned(), error))
+}
+
+fn unmount_as_user(directory: &Path) -> io::Result<()> {
+    let output = Command::new("fusermount3").args(["-u", "-z", "--"]).arg(directory).output()?;
+    if output.status.success() {
+        return Ok(());
+    }
+    Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned()))
+}
+
+fn clear_dead_mounts(directory: &Path) -> Result<(), Error> {
+    while let Err(Errno::NOTCONN | Errno::CONNABORTED) = rustix::fs::statfs(directory) {
+        tracing::info!("clearing a dead mount from {}", directory.display());
+        unmount(directory)?;
+    }
+    Ok(())
+}
+
+fn is_mount(directory: &Path) -> io::Result<bool> {
+    let is_fuse = rustix::fs::statfs(directory)?.f_type == libc::FUSE_SUPER_MAGIC;
+    Ok(is_fuse && directory.metadata()?.dev() != directory.join("..").metadata()?.dev())
+}
+
+fn config() -> Config {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let mut config = Config::default();
+    config.mount_options = vec![
+        MountOption::FSName("stripeline".into()),
+        MountOption::Subtype("stripeline".into()),
+        MountOption::DefaultPermissions,
+        MountOption::NoSuid,
+        MountOption::NoDev,
+        MountOption::NoAtime,
+    ];
+    config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
+    config.n_threads = Some(cores.clamp(2, MAX_READERS));
+    config
+}

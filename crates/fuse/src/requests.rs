@@ -1,0 +1,285 @@
+//! Every request that the mount takes from the kernel, and what answers it.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use client::namespace::{Cookie, Lock, LockFamily};
+use fuser::*;
+
+use crate::data::Write;
+use crate::door::Door;
+use crate::lanes::file_of;
+use crate::locks::LockRequest;
+use crate::names::{kind, permissions, rename_mode};
+use crate::page_limit::max_request;
+use crate::replies::Xattr;
+use crate::volume::Failure;
+
+/// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
+const NEEDED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_PARALLEL_DIROPS);
+
+/// The most asynchronous reads and writes that the kernel sends at once.
+const MAX_BACKGROUND: u16 = 64;
+
+/// What a directory entry with a short name takes in a reply.
+const SHORT_ENTRY: usize = 32;
+
+fn owned(name: &OsStr) -> Vec<u8> {
+    name.as_bytes().to_vec()
+}
+
+#[rustfmt::skip] // One line for each argument would bury the work under the signatures.
+impl Filesystem for Door {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let lacks = |what| io::Error::other(format!("this kernel's FUSE lacks {what:?}"));
+        config.add_capabilities(NEEDED).map_err(lacks)?;
+        if self.volume.options.shared_maps {
+            config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(lacks)?;
+        }
+        let refused = |_| io::Error::other("the limits on requests were refused");
+        config.set_max_write(max_request() as u32).map_err(refused)?;
+        config.set_max_background(MAX_BACKGROUND).map_err(|most| refused(most.into()))?;
+        Ok(())
+    }
+
+    fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
+        self.interrupts.report(request);
+        Ok(())
+    }
+
+    // Names.
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = owned(name);
+        self.answer(request, reply, async move |volume, caller| volume.lookup(&caller, parent, &name).await);
+    }
+
+    fn readdir(&self, request: &Request, node: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
+        let limit = (reply.remaining_capacity() / SHORT_ENTRY).max(1) as u32;
+        self.answer(request, reply, async move |volume, _| {
+            Ok(volume.client.readdir(file_of(node), Cookie(after), limit).await?)
+        });
+    }
+
+    fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
+        self.answer(request, reply, async move |volume, _| {
+            volume.client.readlink(file_of(node)).await.map_err(Failure::of_inode)
+        });
+    }
+
+    fn mknod(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, _: Mode,
+        device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
+    ) {
+        let (name, permissions) = (owned(name), permissions(mode, owner));
+        self.answer(request, reply, async move |volume, caller| {
+            let made = volume.client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
+            Ok(volume.found(&caller, made.await?))
+        });
+    }
+
+    fn mkdir(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
+        _: &[SecurityContext], reply: ReplyEntry,
+    ) {
+        let (name, permissions) = (owned(name), permissions(mode, owner));
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(volume.found(&caller, volume.client.mkdir(file_of(parent), &name, permissions).await?))
+        });
+    }
+
+    fn symlink(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
+        _: &[SecurityContext], reply: ReplyEntry,
+    ) {
+        let (name, target) = (owned(name), owned(target.as_os_str()));
+        let permissions = permissions(Mode::from_bits_retain(0o777), owner);
+        self.answer(request, reply, async move |volume, caller| {
+            let made = volume.client.symlink(file_of(parent), &name, &target, permissions);
+            Ok(volume.found(&caller, made.await?))
+        });
+    }
+
+    fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = owned(name);
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(volume.found(&caller, volume.client.link(file_of(node), file_of(parent), &name).await?))
+        });
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = owned(name);
+        self.answer(request, reply, async move |volume, _| {
+            Ok(volume.client.unlink(file_of(parent), &name).await?)
+        });
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = owned(name);
+        self.answer(request, reply, async move |volume, _| {
+            Ok(volume.client.rmdir(file_of(parent), &name).await?)
+        });
+    }
+
+    fn rename(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr,
+        flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
+    ) {
+        let (name, new_name) = (owned(name), owned(new_name));
+        self.answer(request, reply, async move |volume, _| {
+            let mode = rename_mode(flags)?;
+            Ok(volume.client.rename(file_of(parent), &name, file_of(new_parent), &new_name, mode).await?)
+        });
+    }
+
+    /// A change to a directory is on disk before it is answered.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.answer(request, reply, async |volume, _| Ok(volume.client.statfs().await?));
+    }
+
+    // Attributes.
+
+    fn getattr(&self, request: &Request, node: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
+        self.answer(request, reply, async move |volume, caller| volume.attributes(&caller, node, file).await);
+    }
+
+    fn setattr(
+        &self, request: &Request, node: INodeNo, wanted: SetAttr, file: Option<FileHandle>, _: bool,
+        reply: ReplyAttr,
+    ) {
+        self.answer(request, reply, async move |volume, caller| {
+            volume.set_attributes(&caller, node, wanted, file).await
+        });
+    }
+
+    fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        let name = owned(name);
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(Xattr(volume.get_xattr(&caller, node, &name).await?, room))
+        });
+    }
+
+    fn listxattr(&self, request: &Request, node: INodeNo, room: u32, reply: ReplyXattr) {
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(Xattr(volume.list_xattrs(&caller, node).await?, room))
+        });
+    }
+
+    fn setxattr(
+        &self, request: &Request, node: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
+        _: bool, reply: ReplyEmpty,
+    ) {
+        let (name, value) = (owned(name), value.to_vec());
+        self.answer(request, reply, async move |volume, caller| {
+            volume.set_xattr(&caller, node, (&name, &value), flags).await
+        });
+    }
+
+    fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = owned(name);
+        self.answer(request, reply, async move |volume, _| volume.remove_xattr(node, &name).await);
+    }
+
+    // Open files.
+
+    fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.answer(request, reply, async move |volume, caller| volume.open(&caller, node, flags).await);
+    }
+
+    fn create(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags,
+        _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
+    ) {
+        let (name, permissions) = (owned(name), permissions(mode, owner));
+        self.answer(request, reply, async move |volume, caller| {
+            volume.create(&caller, (parent, &name), permissions, flags).await
+        });
+    }
+
+    fn read(
+        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        _: Option<LockOwner>, reply: ReplyData,
+    ) {
+        self.answer(request, reply, async move |volume, _| volume.read(file, offset, length as usize).await);
+    }
+
+    fn write(
+        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, bytes: &[u8],
+        write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+    ) {
+        match self.volume.files.get(file) {
+            Ok(file) => self.answer_write(request, reply, Write { file, offset, bytes, write_flags, open_flags }),
+            Err(Failure(errno)) => reply.error(errno),
+        }
+    }
+
+    fn copy_file_range(
+        &self, request: &Request, _: INodeNo, source: FileHandle, from: u64, _: INodeNo, target: FileHandle,
+        to: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
+    ) {
+        self.answer(request, reply, async move |volume, _| {
+            volume.copy((source, from), (target, to), length).await
+        });
+    }
+
+    fn fallocate(
+        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u64,
+        mode: FallocateFlags, reply: ReplyEmpty,
+    ) {
+        let end = offset.saturating_add(length);
+        self.answer(request, reply, async move |volume, _| volume.allocate(file, end, mode).await);
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.answer(request, reply, async move |volume, _| Ok(volume.files.get(file)?.handle.sync().await?));
+    }
+
+    fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        let unlock = LockRequest::on_close(file, owner);
+        self.answer(request, reply, async move |volume, _| volume.set_lock(unlock, false).await);
+    }
+
+    fn release(
+        &self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.volume.files.close(file);
+        reply.ok();
+    }
+
+    // Locks.
+
+    fn getlk(
+        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
+        kind: LockType, reply: ReplyLock,
+    ) {
+        let lock = LockRequest { file, family: LockFamily::Range, owner, kind, range: first..=last, pid: 0 };
+        self.answer(request, reply, async move |volume, _| volume.test_lock(lock).await);
+    }
+
+    fn setlk(
+        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
+        kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
+    ) {
+        let lock = LockRequest { file, family: LockFamily::Range, owner, kind, range: first..=last, pid };
+        self.answer_lock(request, reply, lock, wait);
+    }
+
+    fn flock(
+        &self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
+        wait: bool, reply: ReplyEmpty,
+    ) {
+        let (family, range) = (LockFamily::Whole, Lock::EVERYTHING);
+        let lock = LockRequest { file, family, owner, kind, range, pid };
+        self.answer_lock(request, reply, lock, wait);
+    }
+}

@@ -1,0 +1,136 @@
+//! Reading and choosing layouts through a path inside a mount, with no cluster key.
+//!
+//! Both go through one virtual extended attribute, so the kernel checks the caller's permissions: to read the
+//! file, or to write the directory. This file holds both ends: [`get`] and [`set`] run in the asking process.
+
+use std::collections::BTreeMap;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+pub use client::namespace::Striping;
+use client::namespace::{OpenOptions, Permissions};
+use layout::{Code, GroupId};
+use protocol::{FileId, ServerId};
+use rustix::fs::{Mode, XattrFlags};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::trails::Caller;
+use crate::volume::{self, Failure, Volume};
+
+pub(crate) const LAYOUT: &str = "stripeline.layout";
+
+/// The kernel's limit on an extended attribute.
+const MAX_VALUE: usize = 64 << 10;
+
+/// How a path is striped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stripes {
+    /// A file's layout.
+    File(FileStripes),
+    /// What a directory gives to new files.
+    Directory(Striping),
+}
+
+/// A file's layout, down to its servers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileStripes {
+    /// The erasure code.
+    pub code: Code,
+    /// The stripe unit, in bytes.
+    pub unit: u32,
+    /// The chunk size, in bytes.
+    pub chunk: u32,
+    /// Each group's members, by seat.
+    pub groups: BTreeMap<GroupId, Vec<ServerId>>,
+    /// Where each server listens. There are as many as the stripe count.
+    pub servers: BTreeMap<ServerId, String>,
+}
+
+/// What is written to a directory's attribute.
+#[derive(Serialize, Deserialize)]
+enum Order {
+    Default(Striping),
+    Create { name: Vec<u8>, mode: u16, striping: Striping },
+}
+
+/// Asks the mount how a file or directory is striped.
+pub fn get(path: &Path) -> Result<Stripes, Error> {
+    let mut value = vec![0; MAX_VALUE];
+    let length = rustix::fs::getxattr(path, LAYOUT, &mut value[..]).map_err(|errno| explain(path, errno))?;
+    postcard::from_bytes(&value[..length]).map_err(|_| Error::Foreign(path.to_owned()))
+}
+
+/// Sets a directory's default, or creates an empty file with this layout.
+pub fn set(path: &Path, striping: Striping) -> Result<(), Error> {
+    let (directory, order) = match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) if !path.is_dir() => {
+            let (name, mode) = (name.as_bytes().to_vec(), 0o666 & !umask());
+            (parent.join("."), Order::Create { name, mode, striping })
+        }
+        _ => (path.to_owned(), Order::Default(striping)),
+    };
+    rustix::fs::setxattr(&directory, LAYOUT, &encode(&order), XattrFlags::empty())
+        .map_err(|errno| explain(path, errno))
+}
+
+fn umask() -> u16 {
+    let mask = rustix::process::umask(Mode::from_bits_retain(0o077));
+    rustix::process::umask(mask);
+    mask.bits() as u16
+}
+
+fn explain(path: &Path, errno: Errno) -> Error {
+    let path = path.to_owned();
+    match errno {
+        Errno::OPNOTSUPP | Errno::NODATA => Error::Foreign(path),
+        Errno::EXIST => Error::Exists(path),
+        Errno::INVAL => Error::Impossible(path),
+        _ => Error::Path(path, errno.into()),
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data can be encoded")
+}
+
+impl Volume {
+    pub(crate) async fn describe_stripes(&self, file: FileId) -> volume::Result<Vec<u8>> {
+        let stripes = match self.client.get_stripes(file).await.map_err(Failure::of_inode)? {
+            client::Stripes::Directory(striping) => Stripes::Directory(striping),
+            client::Stripes::File { layout, groups } => {
+                let members = groups.iter().flat_map(|group| &group.members);
+                let servers = members.map(|member| (member.server, member.address.clone())).collect();
+                let seated =
+                    |group: &protocol::Group| group.members.iter().map(|member| member.server).collect();
+                let groups = groups.iter().map(|group| (group.id, seated(group))).collect();
+                let layout::Layout { code, unit, chunk, .. } = layout;
+                Stripes::File(FileStripes { code, unit, chunk, groups, servers })
+            }
+        };
+        Ok(encode(&stripes))
+    }
+
+    pub(crate) async fn order_stripes(
+        &self,
+        caller: &Caller,
+        directory: FileId,
+        order: &[u8],
+    ) -> volume::Result<()> {
+        match postcard::from_bytes(order).map_err(|_| fuser::Errno::EINVAL)? {
+            Order::Default(striping) => {
+                if caller.uid != 0 && caller.uid != self.client.describe(directory).await?.uid {
+                    return Err(fuser::Errno::EPERM.into());
+                }
+                Ok(self.client.set_default_striping(directory, striping).await?)
+            }
+            Order::Create { name, mode, striping } => {
+                let permissions = Permissions { mode: mode & 0o777, uid: caller.uid, gid: caller.gid };
+                let options = OpenOptions { exclusive: true, striping, ..OpenOptions::default() };
+                Ok(self.client.create(directory, &name, permissions, options).await.map(drop)?)
+            }
+        }
+    }
+}

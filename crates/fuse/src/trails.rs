@@ -1,0 +1,67 @@
+//! What each calling thread asked last.
+//!
+//! One system call often becomes several requests, and some of them can be understood only from the one
+//! before. A step is remembered until that thread's very next request, and no longer.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use client::namespace::Attributes;
+use fuser::Request;
+use parking_lot::Mutex;
+
+/// Steps of threads that never came back are swept out at this many.
+const SWEEP_AT: usize = 65_536;
+
+/// A step this old is no part of a system call that is still running.
+const FORGOTTEN: Duration = Duration::from_secs(10);
+
+/// A thread that makes system calls on the mount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Thread(pub u32);
+
+/// A request that gives the next one its meaning.
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    /// A lookup found this. The kernel will ask for it again, to check permissions or to fill in a `stat`.
+    Found(Attributes),
+    /// The kernel asked for a file's capabilities, as it does before any truncate that a program wants.
+    Probed,
+}
+
+/// Who sent a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    /// None for the kernel itself, and for a thread outside the mount's process namespace.
+    pub thread: Option<Thread>,
+    pub uid: u32,
+    pub gid: u32,
+    /// The thread's request before this one, and when that was answered.
+    pub previous: Option<(Step, Instant)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Trails(Mutex<HashMap<Thread, (Step, Instant)>>);
+
+impl Trails {
+    /// Identifies a request's caller, and uses up its last step.
+    pub(crate) fn caller(&self, request: &Request) -> Caller {
+        let thread = (request.pid() != 0).then_some(Thread(request.pid()));
+        Caller {
+            thread,
+            uid: request.uid().unwrap_or(u32::MAX),
+            gid: request.gid().unwrap_or(u32::MAX),
+            previous: thread.and_then(|thread| self.0.lock().remove(&thread)),
+        }
+    }
+
+    /// Leaves a step for the caller's next request.
+    pub(crate) fn leave(&self, caller: &Caller, step: Step) {
+        let Some(thread) = caller.thread else { return };
+        let mut steps = self.0.lock();
+        if steps.len() >= SWEEP_AT {
+            steps.retain(|_, (_, at)| at.elapsed() < FORGOTTEN);
+        }
+        steps.insert(thread, (step, Instant::now()));
+    }
+}

@@ -1,0 +1,81 @@
+//! What one mount knows. Its methods are in the modules that are named for their duties.
+
+use std::sync::OnceLock;
+
+use client::Client;
+use fuser::{Errno, Notifier};
+
+use crate::Options;
+use crate::attributes::SetIdFiles;
+use crate::budget::Budget;
+use crate::files::OpenFiles;
+use crate::lanes::Lanes;
+use crate::trails::Trails;
+
+/// Encoded bytes of the writes that have not been answered.
+const WRITE_BUDGET: usize = 72 << 20;
+
+/// Fragments and results of the reads that have not been answered.
+const READ_BUDGET: usize = 64 << 20;
+
+pub(crate) struct Volume {
+    pub client: Client,
+    pub options: Options,
+    /// Set before the first request.
+    pub kernel: OnceLock<Notifier>,
+    pub files: OpenFiles,
+    pub lanes: Lanes,
+    pub trails: Trails,
+    pub set_id: SetIdFiles,
+    pub writes: Budget,
+    pub reads: Budget,
+}
+
+impl Volume {
+    pub(crate) fn new(client: Client, options: Options) -> Self {
+        Self {
+            client,
+            options,
+            kernel: OnceLock::new(),
+            files: OpenFiles::default(),
+            lanes: Lanes::default(),
+            trails: Trails::default(),
+            set_id: SetIdFiles::default(),
+            writes: Budget::new(WRITE_BUDGET),
+            reads: Budget::new(READ_BUDGET),
+        }
+    }
+}
+
+/// Why a request failed. An application sees only the number, so the cause is logged on the way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Failure(pub Errno);
+
+pub(crate) type Result<T> = std::result::Result<T, Failure>;
+
+impl Failure {
+    /// For a request that names an inode. If that has gone, its name may lead to another by now, and `ESTALE`
+    /// makes the kernel look again.
+    pub(crate) fn of_inode(error: client::Error) -> Self {
+        match error.into() {
+            Self(Errno::ENOENT) => Self(Errno::ESTALE),
+            failure => failure,
+        }
+    }
+}
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Self {
+        Self(errno)
+    }
+}
+
+impl From<client::Error> for Failure {
+    fn from(error: client::Error) -> Self {
+        let errno = Errno::from_i32(error.errno());
+        if [Errno::EIO, Errno::ENOSPC, Errno::EINVAL].contains(&errno) {
+            tracing::warn!("a call failed: {error}");
+        }
+        Self(errno)
+    }
+}

@@ -1,0 +1,61 @@
+//! Extended attributes.
+//!
+//! Those named `user.*` and `trusted.*` are stored. Security labels, capabilities and ACLs are not, so the
+//! kernel's many questions about them never leave this node.
+
+use client::namespace::XattrMode;
+use fuser::{Errno, INodeNo, XattrFlags};
+
+use crate::lanes::file_of;
+use crate::striping;
+use crate::trails::{Caller, Step};
+use crate::volume::{Failure, Result, Volume};
+
+impl Volume {
+    pub(crate) async fn get_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<Vec<u8>> {
+        if name == striping::LAYOUT.as_bytes() {
+            return self.describe_stripes(file_of(node)).await;
+        }
+        if name == b"security.capability" {
+            self.trails.leave(caller, Step::Probed);
+        } else if let Some((probe @ Step::Probed, _)) = caller.previous {
+            // A security module may read its label between the kernel's probe and its truncate.
+            self.trails.leave(caller, probe);
+        }
+        self.client.get_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
+    }
+
+    /// Each name ends with a zero byte.
+    pub(crate) async fn list_xattrs(&self, caller: &Caller, node: INodeNo) -> Result<Vec<u8>> {
+        let mut names = self.client.list_xattrs(file_of(node)).await.map_err(Failure::of_inode)?;
+        names.retain(|name| caller.uid == 0 || !name.starts_with(b"trusted."));
+        Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
+    }
+
+    pub(crate) async fn set_xattr(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        (name, value): (&[u8], &[u8]),
+        flags: XattrFlags,
+    ) -> Result<()> {
+        if name == striping::LAYOUT.as_bytes() {
+            return self.order_stripes(caller, file_of(node), value).await;
+        }
+        let mode = match flags {
+            XattrFlags::XATTR_CREATE => XattrMode::Create,
+            XattrFlags::XATTR_REPLACE => XattrMode::Replace,
+            _ => XattrMode::Any,
+        };
+        self.client.set_xattr(file_of(node), stored(name)?, value, mode).await.map_err(Failure::of_inode)
+    }
+
+    pub(crate) async fn remove_xattr(&self, node: INodeNo, name: &[u8]) -> Result<()> {
+        self.client.remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
+    }
+}
+
+fn stored(name: &[u8]) -> Result<&[u8]> {
+    let is_stored = name.starts_with(b"user.") || name.starts_with(b"trusted.");
+    is_stored.then_some(name).ok_or(Errno::EOPNOTSUPP.into())
+}
