@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vault::Tables;
 
-use crate::format;
+use crate::{cluster, format};
 
 /// One module's commands.
 pub trait Proposal: Into<Command> {
@@ -42,4 +42,5 @@ macro_rules! commands {
 
 commands! {
     Format(format),
+    Cluster(cluster),
 }

@@ -3,6 +3,8 @@
 //! Each module has two halves. Its commands change the replicated tables, alike on every voter. Its service
 //! runs only on the leader, for one tenure, and reaches the tables through a [`Leader`].
 
+pub mod cluster;
+
 mod command;
 mod format;
 mod leader;

@@ -52,7 +52,7 @@ pub struct Space {
 /// report, so the next heartbeat should follow the reply at once.
 ///
 /// The reply is `None` if this is not the run that registered last: it must register again.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// Who it is.
     pub server: ServerId,
@@ -203,7 +203,7 @@ pub enum Objection {
     Running,
     /// Too few of a group's other members are left to rebuild from.
     #[error(
-        "that would lose data: only {sound} other members of group {group} are up and complete, and rebuilding \
+        "that would lose data: only {sound} other members of group {group} are up and caught up, and rebuilding \
          needs {needed}; bring back the servers that are down"
     )]
     WouldLoseData {

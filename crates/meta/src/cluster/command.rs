@@ -1,0 +1,220 @@
+//! The changes to servers and groups that go through Raft.
+//!
+//! The leader decides from reports that may be stale, so each command checks again what must never break:
+//! a group's members are distinct servers in distinct domains, and none of them is also its former.
+
+use layout::{Code, GroupId, Seat};
+use protocol::cluster::Register;
+use protocol::{At, Epoch, FileId, Former, Generation, Group, Member, Seats, ServerId};
+use serde::{Deserialize, Serialize};
+use vault::{Error, Tables};
+
+use super::cuts;
+use super::tables::{self, CHARTER, Charter, Duty, GROUPS, REVISION, SERVERS, Server};
+
+/// A change to the cluster's tables.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Command {
+    /// A server has started. `settlers` are healthy members of its groups.
+    Register { request: Register, settlers: Vec<(GroupId, Seat)> },
+    /// Makes the first groups, unless there are some.
+    Found { code: Code, unit: u32, chunk: Option<u32>, groups: Vec<Vec<ServerId>> },
+    /// Makes more groups, if `first` is still the next id.
+    Grow { first: GroupId, groups: Vec<Vec<ServerId>> },
+    /// Gives groups new epochs.
+    Amend(Vec<Amendment>),
+    /// Changes what is expected of a server.
+    Assign(ServerId, Duty),
+    /// Deletes servers that are gone, unless a group still names them.
+    Forget(Vec<ServerId>),
+    /// These cuts are complete in all their files' groups.
+    Delivered(Vec<(FileId, Generation)>),
+}
+
+/// A command tells nothing: its proposer reads the tables afterwards.
+pub type Outcome = ();
+
+impl crate::Proposal for Command {
+    type Outcome = Outcome;
+}
+
+/// A group's next epoch. It has no effect unless the group is still in the epoch that it was decided in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    pub at: At,
+    pub settler: Seat,
+    /// Seats whose formers are no longer needed.
+    pub released: Seats,
+    /// Seats that change hands. The outgoing member becomes a former.
+    pub successors: Vec<(Seat, ServerId)>,
+}
+
+/// Applies a committed command.
+pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, Error> {
+    match command {
+        Command::Delivered(delivered) => return cuts::complete(tables, &delivered),
+        Command::Register { request, settlers } => register(tables, request, &settlers)?,
+        Command::Found { code, unit, chunk, groups } => {
+            let charter = Charter { code, unit, chunk, groups: 0, newest: GroupId(0) };
+            if tables.get(CHARTER, &())?.is_none() {
+                add_groups(tables, charter, &groups)?;
+            }
+        }
+        Command::Grow { first, groups } => {
+            if let Some(charter) = tables.get(CHARTER, &())?.filter(|charter| charter.groups == first.0) {
+                add_groups(tables, charter, &groups)?;
+            }
+        }
+        Command::Amend(amendments) => amendments.iter().try_for_each(|amendment| amend(tables, amendment))?,
+        Command::Assign(id, duty) => {
+            if let Some(server) = tables.get(SERVERS, &id.0)? {
+                tables.put(SERVERS, &id.0, &Server { duty, ..server });
+            }
+        }
+        Command::Forget(ids) => forget(tables, &ids)?,
+    }
+    let revision = tables::revision(tables)? + 1;
+    tables.put(REVISION, &(), &revision);
+    Ok(())
+}
+
+fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {
+    let groups = tables::all_groups(tables)?;
+    let server = admit(tables, request, &groups)?;
+    tables.put(SERVERS, &server.id.0, &server);
+
+    let mut ousted = tables::all_servers(tables)?;
+    ousted.retain(|other| other.address == server.address && other.id != server.id);
+    for other in ousted {
+        tables.put(SERVERS, &other.id.0, &Server { duty: Duty::Gone, ..other });
+    }
+
+    for before in groups {
+        let mut group = before.clone();
+        readdress(&mut group, &server);
+        if let Some(seat) = group.seat_of(server.id) {
+            let member = &mut group.members[seat.index()];
+            (member.boot, member.joined) = (server.boot, before.epoch.next());
+        }
+        if group != before {
+            let healthy = settlers.iter().find(|(id, _)| *id == group.id);
+            group.settler = healthy.map_or(group.settler, |&(_, seat)| seat);
+            group.epoch = group.epoch.next();
+            tables.put(GROUPS, &group.id.0, &group);
+        }
+    }
+    Ok(())
+}
+
+/// The server's new row. It keeps its old domain if the new one has another member of any of its groups.
+fn admit(tables: &Tables, request: Register, groups: &[Group]) -> Result<Server, Error> {
+    let Register { server: id, boot, address, domain, space } = request;
+    let mut server = Server { id, boot, address, domain, capacity: space.total, duty: Duty::Serve };
+    let Some(known) = tables.get(SERVERS, &id.0)? else { return Ok(server) };
+    if known.duty == Duty::Drain {
+        server.duty = Duty::Drain;
+    }
+    for group in groups {
+        if let Some(seat) = group.seat_of(id)
+            && !stands_apart(tables, group, seat, &server)?
+        {
+            return Ok(Server { domain: known.domain, ..server });
+        }
+    }
+    Ok(server)
+}
+
+/// Leaves `server` as the only one at its address. Requests name no server, so one process that was listed
+/// twice would be counted as two members.
+fn readdress(group: &mut Group, server: &Server) {
+    let update = |id: ServerId, address: &mut String| {
+        if id == server.id {
+            address.clone_from(&server.address);
+        } else if *address == server.address {
+            address.clear();
+        }
+    };
+    for member in &mut group.members {
+        update(member.server, &mut member.address);
+        member.formers.iter_mut().for_each(|former| update(former.server, &mut former.address));
+    }
+}
+
+fn add_groups(tables: &mut Tables, charter: Charter, lists: &[Vec<ServerId>]) -> Result<(), Error> {
+    let mut groups = Vec::new();
+    for (list, id) in lists.iter().zip(charter.groups..) {
+        let mut members = Vec::new();
+        for id in list {
+            let Some(server) = serving(tables, *id)? else { return Ok(()) };
+            members.push(seated(&server, Epoch::FIRST, Vec::new()));
+        }
+        let group =
+            Group { id: GroupId(id), epoch: Epoch::FIRST, code: charter.code, members, settler: Seat(0) };
+        groups.push(group);
+    }
+    groups.iter().for_each(|group| tables.put(GROUPS, &group.id.0, group));
+    let (newest, groups) = (GroupId(charter.groups), charter.groups + groups.len() as u32);
+    tables.put(CHARTER, &(), &Charter { groups, newest, ..charter });
+    Ok(())
+}
+
+fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
+    let current = tables.get(GROUPS, &amendment.at.group.0)?;
+    let Some(mut group) = current.filter(|group| group.at() == amendment.at) else { return Ok(()) };
+    group.epoch = group.epoch.next();
+    group.settler = amendment.settler;
+    amendment.released.iter().for_each(|seat| group.members[seat.index()].formers.clear());
+
+    for &(seat, id) in &amendment.successors {
+        let Some(server) = serving(tables, id)? else { return Ok(()) };
+        if group.seat_of(id).is_some()
+            || group.has_former(id)
+            || !stands_apart(tables, &group, seat, &server)?
+        {
+            return Ok(());
+        }
+        let Member { server: leaver, address, mut formers, .. } = group.member(seat).clone();
+        formers.push(Former { server: leaver, address });
+        group.members[seat.index()] = seated(&server, group.epoch, formers);
+    }
+    tables.put(GROUPS, &group.id.0, &group);
+    Ok(())
+}
+
+fn forget(tables: &mut Tables, ids: &[ServerId]) -> Result<(), Error> {
+    let groups = tables::all_groups(tables)?;
+    for &id in ids {
+        let named = groups.iter().any(|group| group.seat_of(id).is_some() || group.has_former(id));
+        if !named && tables.get(SERVERS, &id.0)?.is_some_and(|server| server.duty == Duty::Gone) {
+            tables.delete(SERVERS, &id.0);
+        }
+    }
+    Ok(())
+}
+
+/// Whether `server` is in another domain than the members of all the other seats.
+fn stands_apart(tables: &Tables, group: &Group, seat: Seat, server: &Server) -> Result<bool, Error> {
+    for other in group.code.seats().filter(|&other| other != seat) {
+        let partner = tables.get(SERVERS, &group.member(other).server.0)?;
+        if partner.is_some_and(|partner| partner.shares_domain(server)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn serving(tables: &Tables, id: ServerId) -> Result<Option<Server>, Error> {
+    Ok(tables.get(SERVERS, &id.0)?.filter(|server| server.duty == Duty::Serve))
+}
+
+fn seated(server: &Server, since: Epoch, formers: Vec<Former>) -> Member {
+    Member {
+        server: server.id,
+        address: server.address.clone(),
+        boot: server.boot,
+        since,
+        joined: since,
+        formers,
+    }
+}

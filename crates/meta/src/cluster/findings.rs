@@ -1,0 +1,140 @@
+//! "Why was my checkpoint slow?" Sentences that name the server or client, and say what happens next.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use protocol::ServerId;
+use protocol::status::{Rates, ServerState, ServerStatus, Status};
+
+use super::pulse::Pulse;
+use super::status::Chronicle;
+use super::survey::Survey;
+
+/// A server is slow if its writes take this many times the median, and at least [`NOTICEABLE_MICROS`].
+const LATENCY_FACTOR: u64 = 4;
+const NOTICEABLE_MICROS: u64 = 50_000;
+
+/// Or if it is being skipped, and takes in less than a third as much for each seat as the median server,
+/// which takes in at least [`BUSY_BYTES`]. A slow link shows only in this way.
+const THROUGHPUT_FACTOR: u64 = 3;
+const BUSY_BYTES: u64 = 100 << 10;
+
+/// The most sentences of one kind.
+const MOST_NAMED: usize = 8;
+
+/// How a server falls short of its peers.
+#[derive(Clone, Copy, Debug)]
+pub enum Slowness {
+    Latency { micros: u64, median: u64 },
+    Throughput { percent: u64 },
+}
+
+impl fmt::Display for Slowness {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Latency { micros, median } => {
+                write!(
+                    out,
+                    "a write takes {} ms there, and {} ms elsewhere; check its disk",
+                    micros / 1000,
+                    median / 1000
+                )
+            }
+            Self::Throughput { percent } => {
+                write!(out, "it takes in {percent}% of what others do; check its network")
+            }
+        }
+    }
+}
+
+/// The servers that are far behind their peers now.
+pub fn slow_servers(survey: &Survey) -> BTreeMap<ServerId, Slowness> {
+    let seated = |&id: &ServerId| survey.live(id).filter(|pulse| !pulse.report.seats.is_empty());
+    let pulses: Vec<&Pulse> = survey.roster.servers.keys().filter_map(seated).collect();
+    let intake = |pulse: &Pulse| pulse.rates.write_bytes / pulse.report.seats.len() as u64;
+    let writing = pulses.iter().filter(|pulse| pulse.rates.writes > 0);
+    let usual_micros = median(writing.map(|pulse| pulse.rates.write_micros).collect());
+    let usual_intake = median(pulses.iter().map(|pulse| intake(pulse)).collect());
+
+    let slowness = |pulse: &Pulse| {
+        let Rates { write_micros: micros, .. } = pulse.rates;
+        let starved = usual_intake >= BUSY_BYTES && intake(pulse) < usual_intake / THROUGHPUT_FACTOR;
+        if micros >= NOTICEABLE_MICROS && micros / LATENCY_FACTOR >= usual_micros {
+            Some(Slowness::Latency { micros, median: usual_micros })
+        } else {
+            let percent = intake(pulse).saturating_mul(100) / usual_intake.max(1);
+            (starved && pulse.debt() > 0).then_some(Slowness::Throughput { percent })
+        }
+    };
+    pulses.iter().filter_map(|pulse| Some((pulse.report.server, slowness(pulse)?))).collect()
+}
+
+/// What an administrator should know, worst first.
+pub fn of(status: &Status, survey: &Survey, chronicle: &Chronicle) -> Vec<String> {
+    let mut findings = Vec::new();
+    if status.unavailable_groups > 0 {
+        let (count, groups) = (status.unavailable_groups, status.groups);
+        findings.push(format!(
+            "{count} of {groups} groups have too few members up: calls wait until servers return"
+        ));
+    }
+    let slow_now = slow_servers(survey);
+    let remarks: [&dyn Fn(&ServerStatus) -> Option<String>; 5] = [
+        &|server| down(server, survey),
+        &|server| survey.live(server.id).filter(|pulse| pulse.is_failing()).map(|_| FAILING.to_owned()),
+        &|server| {
+            let full = server.full && survey.is_up(server.id);
+            full.then(|| format!("is {}% full; delete files or add servers", server.space.percent_full()))
+        },
+        &|server| match (slow_now.get(&server.id), chronicle.slow.get(&server.id)) {
+            (Some(how), _) => Some(format!("is slow: {how}")),
+            (None, Some((when, how))) => {
+                Some(format!("was slow {} s ago: {how}", (survey.now - *when).as_secs()))
+            }
+            (None, None) => None,
+        },
+        &|server| (server.state == ServerState::Draining).then(|| "is being drained".to_owned()),
+    ];
+    for remark in remarks {
+        let named = |server: &ServerStatus| {
+            Some(format!("server {} ({}) {}", server.id, server.address, remark(server)?))
+        };
+        let mut sentences = status.servers.iter().filter_map(named);
+        findings.extend(sentences.by_ref().take(MOST_NAMED));
+        findings.extend(
+            Some(sentences.count()).filter(|&more| more > 0).map(|more| format!("and {more} more likewise")),
+        );
+    }
+    findings.extend(catching_up(status));
+    findings
+}
+
+const FAILING: &str =
+    "is failing: it keeps restarting, falling behind or finding damage, so its data is moved off";
+
+fn down(server: &ServerStatus, survey: &Survey) -> Option<String> {
+    let (silence, grace) = (survey.silence(server.id), survey.tuning.grace);
+    let outlook = match grace.checked_sub(silence) {
+        Some(left) if !survey.is_gone(server.id) => {
+            format!("it will be replaced within {} s", left.as_secs() + 1)
+        }
+        _ => "it is replaced once its groups have enough members up, and a spare failure domain".to_owned(),
+    };
+    (server.state == ServerState::Down)
+        .then(|| format!("has not answered for {} s; {outlook}", silence.as_secs()))
+}
+
+fn catching_up(status: &Status) -> Option<String> {
+    let behind = |server: &&ServerStatus| matches!(server.state, ServerState::Joining | ServerState::Healing);
+    let behind: Vec<&ServerStatus> = status.servers.iter().filter(behind).collect();
+    match behind[..] {
+        [] => None,
+        [server] => Some(format!("server {} ({}) is catching up", server.id, server.address)),
+        _ => Some(format!("{} servers are catching up", behind.len())),
+    }
+}
+
+fn median(mut values: Vec<u64>) -> u64 {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
+}

@@ -1,0 +1,173 @@
+//! Registration, heartbeats and roll calls.
+//!
+//! A heartbeat's reply is held, so the leader always has a way to reach each server at once: with a new
+//! epoch, or to ask for a fresh report. None of this touches Raft, except to register.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::cluster::{Heartbeat, Orders, Register, SeatReport};
+use protocol::meta::RequestId;
+use protocol::quorum::Standing;
+use protocol::{At, Group, Seats, ServerId};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::pulse::Pulse;
+use super::roster::Roster;
+use super::survey::Survey;
+use super::tables::Duty;
+use super::{Command, Service, Tuning, graves};
+use crate::Deposed;
+
+/// The longest that a heartbeat's reply is held.
+pub const HOLD: Duration = Duration::from_secs(1);
+
+/// How long a roll call waits for a server that seemed to be up.
+const ROLL_CALL_WAIT: Duration = Duration::from_millis(1500);
+
+/// What the leader has heard from each server, and said to it.
+#[derive(Default)]
+pub struct Attendance {
+    pub pulses: BTreeMap<ServerId, Pulse>,
+    exchanges: BTreeMap<ServerId, Exchange>,
+    /// Counts roll calls.
+    roll: u64,
+}
+
+#[derive(Default)]
+struct Exchange {
+    /// The latest roll call when the server was last replied to.
+    called: u64,
+    /// The latest roll call that came before its report was made.
+    answered: u64,
+    /// The epochs in the last reply. The same news is not rushed out twice, which would spin.
+    told: Vec<At>,
+}
+
+impl Attendance {
+    /// Takes in a report, and says whether it may let a group's next step begin.
+    pub fn hear(&mut self, report: Arc<Heartbeat>, now: Instant, tuning: &Tuning) -> bool {
+        let exchange = self.exchanges.entry(report.server).or_default();
+        exchange.answered = exchange.called;
+        let pulse = self.pulses.entry(report.server).or_insert_with(|| Pulse::new(report.clone(), now));
+        let gist = |seat: &SeatReport| (seat.at, seat.is_healed());
+        let news = pulse.starting || !pulse.report.seats.iter().map(gist).eq(report.seats.iter().map(gist));
+        pulse.update(report, now, tuning);
+        news
+    }
+
+    /// Forgets the servers that the roster has forgotten.
+    pub fn prune(&mut self, roster: &Roster) {
+        self.pulses.retain(|id, pulse| pulse.starting || roster.servers.contains_key(id));
+        self.exchanges.retain(|id, _| roster.servers.contains_key(id));
+    }
+
+    fn has_answered(&self, server: ServerId, roll: u64) -> bool {
+        self.exchanges.get(&server).is_some_and(|exchange| exchange.answered >= roll)
+    }
+
+    /// Says whether to reply now with these groups, and if so notes that it is done.
+    fn may_reply(&mut self, server: ServerId, groups: &[Group], overdue: bool) -> bool {
+        let exchange = self.exchanges.entry(server).or_default();
+        let news = groups.iter().any(|group| !exchange.told.contains(&group.at()));
+        let reply = overdue || news || exchange.answered < self.roll;
+        if reply {
+            (exchange.called, exchange.told) = (self.roll, groups.iter().map(Group::at).collect());
+        }
+        reply
+    }
+}
+
+impl Service {
+    pub(super) async fn register(&self, id: RequestId, request: Register) -> Result<Vec<Group>, Deposed> {
+        let Register { server, boot, space, .. } = request;
+        tracing::info!(%server, address = request.address, "a storage server registers");
+        {
+            let mut attendance = self.attendance.lock();
+            let report = Arc::new(Heartbeat { server, boot, space, ..Heartbeat::default() });
+            attendance.hear(report, Instant::now(), &self.tuning);
+            attendance.pulses.entry(server).and_modify(|pulse| pulse.starting = true);
+        }
+        let survey = self.survey()?;
+        let settler =
+            |group: &Group| (group.id, survey.settler(group, Seats::from_iter(group.seat_of(server))));
+        let settlers = survey.roster.groups_of(server).map(settler).collect();
+        self.propose(Some(id), Command::Register { request, settlers }).await?;
+
+        let roster = self.roster()?;
+        Ok(roster.groups_of(server).chain(roster.former_groups_of(server)).cloned().collect())
+    }
+
+    pub(super) async fn heartbeat(&self, report: Heartbeat) -> Result<Option<Orders>, Deposed> {
+        let (report, deadline) = (Arc::new(report), Instant::now() + HOLD);
+        let mut summons = self.summons.subscribe();
+        if !is_current(&*self.roster()?, &report) {
+            // Only a leader may send a server off to register again.
+            self.leader.confirm().await?;
+            return Ok(None);
+        }
+        if self.attendance.lock().hear(report.clone(), Instant::now(), &self.tuning) {
+            self.steward_bell.notify_one();
+        }
+        self.reports.send_replace(());
+
+        // Graves wait for the end of the hold, or every unlink would wake every server. But a joiner needs them.
+        let joining = report.seats.iter().any(|seat| seat.standing != Standing::CaughtUp);
+        let behind = self.leader.peek(graves::latest)?.0.saturating_sub(report.graves.0);
+        let mut overdue = behind > if joining { 0 } else { graves::PAGE as u64 };
+        loop {
+            let groups = news_for(&*self.roster()?, &report);
+            if self.attendance.lock().may_reply(report.server, &groups, overdue) {
+                return Ok(Some(Orders {
+                    groups,
+                    ..self.leader.peek(|tables| graves::after(tables, report.graves))?
+                }));
+            }
+            tokio::select! { biased;
+                () = sleep_until(deadline) => overdue = true,
+                _ = summons.changed() => {}
+            }
+        }
+    }
+
+    /// A survey in which every server that is up has reported since this was called.
+    pub(super) async fn call_the_roll(&self) -> Result<Survey, Deposed> {
+        let mut reports = self.reports.subscribe();
+        let survey = self.survey()?;
+        let expected = |&id: &ServerId| !survey.is_gone(id) && !survey.is_overdue(id, Duration::ZERO);
+        let mut absent: Vec<ServerId> = survey.roster.servers.keys().copied().filter(expected).collect();
+        let roll = {
+            let mut attendance = self.attendance.lock();
+            attendance.roll += 1;
+            attendance.roll
+        };
+        self.summons.send_replace(());
+
+        let answers = async {
+            while !absent.is_empty() && reports.changed().await.is_ok() {
+                let attendance = self.attendance.lock();
+                absent.retain(|&server| !attendance.has_answered(server, roll));
+            }
+        };
+        _ = timeout(ROLL_CALL_WAIT, answers).await;
+        Ok(Survey { absent, ..self.survey()? })
+    }
+}
+
+fn is_current(roster: &Roster, report: &Heartbeat) -> bool {
+    roster
+        .servers
+        .get(&report.server)
+        .is_some_and(|known| known.boot == report.boot && known.duty != Duty::Gone)
+}
+
+/// The groups that a server reports in an old epoch, and those that it has yet to hear that it is in.
+fn news_for(roster: &Roster, report: &Heartbeat) -> Vec<Group> {
+    let reported = report.seats.iter().map(|seat| seat.at).chain(report.former_seats.iter().copied());
+    let known: BTreeMap<_, _> = reported.map(|at| (at.group, at.epoch)).collect();
+    let outdated =
+        known.iter().filter_map(|(&id, &epoch)| roster.group(id).filter(|group| group.epoch > epoch));
+    let unheard_of = roster.groups_of(report.server).filter(|group| !known.contains_key(&group.id));
+    outdated.chain(unheard_of).cloned().collect()
+}

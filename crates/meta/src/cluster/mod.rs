@@ -1,0 +1,71 @@
+//! Servers and groups: who holds what, who is alive, and what to do about it.
+//!
+//! ```text
+//!  replicated   tables <-- command (servers, groups), cuts, graves          layouts reads them
+//!                  |
+//!  the leader's  roster + pulses (from heartbeats) = survey --> steward --> commands
+//!  memory                                               `-----> status, retire
+//! ```
+//!
+//! Invariants:
+//! - Every change to a group has a new epoch, and names the epoch that it was decided in. So a decision
+//!   that was made on stale reports changes nothing.
+//! - Who is alive is never replicated. An idle cluster proposes nothing, and a new leader starts every
+//!   server's grace afresh.
+
+mod command;
+mod cuts;
+mod delivery;
+mod findings;
+mod graves;
+mod heartbeats;
+mod layouts;
+mod placement;
+mod pulse;
+mod retire;
+mod roster;
+mod service;
+mod status;
+mod steward;
+mod survey;
+mod tables;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+pub use command::{Command, Outcome, apply};
+pub use cuts::{generation, truncate};
+pub use graves::bury;
+pub use layouts::{BadLayout, choose_layout};
+pub use service::{Capacity, Service};
+pub use tables::groups;
+
+/// Settings that take effect while this node leads.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How long a server may be silent before others take its seats.
+    pub grace: Duration,
+    /// The stripe unit of a file that asks for no other. Fixed when the cluster is formatted.
+    pub unit: u32,
+    /// The size of a chunk, if not the usual; rounded down to whole rows of units. Fixed likewise.
+    pub chunk: Option<u32>,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { grace: Duration::from_secs(60), unit: layout::DEFAULT_UNIT, chunk: None }
+    }
+}
+
+impl Tuning {
+    /// How long a server may be silent and still count as up.
+    fn patience(&self) -> Duration {
+        (self.grace / 2).clamp(heartbeats::HOLD * 2, heartbeats::HOLD * 5)
+    }
+
+    /// The grace, where waiting for a server costs more than rebuilding it.
+    fn short_grace(&self) -> Duration {
+        (self.grace / 6).max(self.patience())
+    }
+}

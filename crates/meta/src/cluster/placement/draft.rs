@@ -1,0 +1,285 @@
+//! A seating plan that is being worked on. Sites, domains and groups are indexes here.
+//!
+//! Every change keeps a group's members in distinct domains, so each step is itself a valid plan.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use layout::Seat;
+use protocol::ServerId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Appetite, Move, Seating, Site, quota};
+
+/// How many exchanges [`Draft::mingle`] considers for each seat.
+const EXCHANGES_PER_SEAT: usize = 40;
+
+pub struct Draft<'a> {
+    sites: &'a [Site],
+    domains: Vec<usize>,
+    weights: Vec<u64>,
+    loads: Vec<usize>,
+    /// How many groups each pair of sites shares.
+    shared: Vec<Vec<u16>>,
+    groups: Vec<Bench>,
+}
+
+/// One group's seats.
+#[derive(Default)]
+struct Bench {
+    members: Vec<usize>,
+    formers: Vec<usize>,
+    /// A bit for each seat that must not change hands.
+    pinned: u64,
+    newest: bool,
+    /// The moves that are under way or planned. A group makes them one at a time.
+    moves: usize,
+}
+
+/// A site takes a seat.
+#[derive(Clone, Copy)]
+struct Step {
+    group: usize,
+    seat: Seat,
+    site: usize,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(sites: &'a [Site], groups: &[Seating]) -> Self {
+        let by_id: BTreeMap<_, _> = sites.iter().enumerate().map(|(index, site)| (site.id, index)).collect();
+        let by_domain: BTreeMap<_, _> =
+            sites.iter().enumerate().map(|(index, site)| (&site.domain, index)).collect();
+        let indexes =
+            |ids: &[ServerId]| ids.iter().filter_map(|id| by_id.get(id).copied()).collect::<Vec<_>>();
+        let mut draft = Self {
+            sites,
+            domains: sites.iter().map(|site| by_domain[&site.domain]).collect(),
+            weights: quota::weights(sites),
+            loads: vec![0; sites.len()],
+            shared: vec![vec![0; sites.len()]; sites.len()],
+            groups: Vec::new(),
+        };
+        for (group, seating) in groups.iter().enumerate() {
+            let (formers, newest) = (indexes(&seating.formers), seating.newest);
+            draft.groups.push(Bench { moves: formers.len(), formers, newest, ..Bench::default() });
+            indexes(&seating.members).into_iter().for_each(|site| draft.add_member(group, site));
+        }
+        draft
+    }
+
+    pub fn group_count(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn member(&self, group: usize, seat: Seat) -> ServerId {
+        self.sites[self.holder(group, seat)].id
+    }
+
+    pub fn members(&self, group: usize) -> Vec<ServerId> {
+        self.groups[group].members.iter().map(|&site| self.sites[site].id).collect()
+    }
+
+    pub fn domain(&self, site: usize) -> usize {
+        self.domains[site]
+    }
+
+    pub fn appetite(&self, site: usize) -> Appetite {
+        self.sites[site].appetite
+    }
+
+    pub fn load(&self, site: usize) -> usize {
+        self.loads[site]
+    }
+
+    pub fn loads(&self) -> Vec<usize> {
+        self.loads.clone()
+    }
+
+    /// How heavily one more seat would weigh on a site.
+    pub fn burden(&self, site: usize) -> u64 {
+        self.burden_of(site, self.loads[site] + 1)
+    }
+
+    /// How heavily this many seats weigh on a site.
+    pub fn burden_of(&self, site: usize, seats: usize) -> u64 {
+        ((seats as u64) << 20) / self.weights[site]
+    }
+
+    /// How many groups a site already shares with the members of the other seats.
+    pub fn overlap(&self, group: usize, seat: Seat, site: usize) -> usize {
+        let others = self.seats(group).filter(|&other| other != seat);
+        others.map(|other| usize::from(self.shared[site][self.holder(group, other)])).sum()
+    }
+
+    /// The sites that could take a seat.
+    pub fn takers(&self, group: usize, seat: Seat) -> impl Iterator<Item = usize> {
+        let willing = |site| matches!(self.appetite(site), Appetite::Share | Appetite::Sated);
+        (0..self.sites.len()).filter(move |&site| willing(site) && self.can_take(group, seat, site))
+    }
+
+    /// From now on only these of the existing seats may change hands.
+    pub fn pin_all_but(&mut self, seats: &[(usize, Seat)]) {
+        self.groups.iter_mut().for_each(|bench| bench.pinned = u64::MAX);
+        seats.iter().for_each(|&(group, seat)| self.groups[group].pinned &= !(1 << seat.0));
+    }
+
+    pub fn assign(&mut self, group: usize, seat: Seat, site: usize) {
+        let leaver = std::mem::replace(&mut self.groups[group].members[usize::from(seat.0)], site);
+        self.loads[leaver] -= 1;
+        self.loads[site] += 1;
+        for &partner in self.groups[group].members.iter().filter(|&&partner| partner != site) {
+            self.shared[leaver][partner] -= 1;
+            self.shared[partner][leaver] -= 1;
+            self.shared[site][partner] += 1;
+            self.shared[partner][site] += 1;
+        }
+    }
+
+    /// Makes a group of the sites that are furthest below their quotas, and least acquainted.
+    pub fn add_group(&mut self, width: usize, quotas: &[usize]) -> Option<()> {
+        let group = self.groups.len();
+        self.groups.push(Bench::default());
+        let mut overlaps: Vec<_> =
+            self.sites.iter().map(|site| (site.appetite == Appetite::Share).then_some(0)).collect();
+        for _ in 0..width {
+            let open = overlaps.iter().enumerate().filter_map(|(site, overlap)| Some((site, (*overlap)?)));
+            let (chosen, _) = open.min_by_key(|&(site, overlap)| (self.surplus(site, quotas), overlap))?;
+            self.add_member(group, chosen);
+            for (site, overlap) in overlaps.iter_mut().enumerate() {
+                let apart = self.domains[site] != self.domains[chosen];
+                *overlap = overlap.filter(|_| apart).map(|sum| sum + usize::from(self.shared[chosen][site]));
+            }
+        }
+        Some(())
+    }
+
+    /// Passes seats from sites above their quotas to sites below, until no more can be passed.
+    pub fn level(&mut self, quotas: &[usize]) -> Vec<Move> {
+        let mut moves = Vec::new();
+        let mut short: VecDeque<usize> = (0..self.sites.len()).collect();
+        while let Some(site) = short.pop_front() {
+            if self.surplus(site, quotas) >= 0 || self.appetite(site) != Appetite::Share {
+                continue;
+            }
+            if (0..self.sites.len()).all(|site| self.surplus(site, quotas) <= 0) {
+                break;
+            }
+            let Some(chain) = self.chain_to(site, quotas) else { continue };
+            for Step { group, seat, site } in chain {
+                if self.can_take(group, seat, site) {
+                    self.assign(group, seat, site);
+                    self.groups[group].moves += 1;
+                    moves.push(Move { group, seat, to: self.sites[site].id });
+                }
+            }
+            short.push_back(site);
+        }
+        moves
+    }
+
+    /// Exchanges members between these groups wherever that evens out who shares groups with whom.
+    pub fn mingle(&mut self, groups: Range<usize>) {
+        let seats: Vec<_> =
+            groups.flat_map(|group| self.seats(group).map(move |seat| (group, seat))).collect();
+        for attempt in 0..seats.len() * EXCHANGES_PER_SEAT {
+            let (here, seat) = seats[attempt % seats.len()];
+            let (there, other) =
+                seats[(xxh3_64(&(attempt as u64).to_le_bytes()) % seats.len() as u64) as usize];
+            let (first, second) = (self.holder(here, seat), self.holder(there, other));
+            if here == there || !self.can_take(here, seat, second) || !self.can_take(there, other, first) {
+                continue;
+            }
+            let before = self.overlap(here, seat, first) + self.overlap(there, other, second);
+            self.assign(here, seat, second);
+            self.assign(there, other, first);
+            if self.overlap(here, seat, second) + self.overlap(there, other, first) > before {
+                self.assign(there, other, second);
+                self.assign(here, seat, first);
+            }
+        }
+    }
+
+    /// The shortest chain of moves that gives `short` a seat at the cost of a site above its quota. Where
+    /// domains forbid the direct move, `short` takes a seat from a site that then takes another's.
+    fn chain_to(&self, short: usize, quotas: &[usize]) -> Option<Vec<Step>> {
+        let mut loses: BTreeMap<usize, Step> = BTreeMap::new();
+        let mut frontier = VecDeque::from([short]);
+        while let Some(site) = frontier.pop_front() {
+            if let Some(last) = self.best_seat_for(site, quotas) {
+                return Some(
+                    std::iter::successors(Some(last), |step| loses.get(&step.site).copied()).collect(),
+                );
+            }
+            for step in self.steps(site) {
+                let holder = self.holder(step.group, step.seat);
+                if holder != short && self.appetite(holder) == Appetite::Share && !loses.contains_key(&holder)
+                {
+                    loses.insert(holder, step);
+                    frontier.push_back(holder);
+                }
+            }
+        }
+        None
+    }
+
+    fn best_seat_for(&self, site: usize, quotas: &[usize]) -> Option<Step> {
+        let surplus = |step: &Step| self.surplus(self.holder(step.group, step.seat), quotas);
+        let rank = |step: &Step| {
+            let bench = &self.groups[step.group];
+            (bench.newest, bench.moves, Reverse(surplus(step)))
+        };
+        let steps: Vec<Step> = self.steps(site).filter(|step| surplus(step) > 0).collect();
+        let best = steps.iter().map(rank).min()?;
+        let tied = steps.into_iter().filter(|step| rank(step) == best);
+        tied.min_by_key(|step| self.overlap(step.group, step.seat, site))
+    }
+
+    /// Every seat that a site could take.
+    fn steps(&self, site: usize) -> impl Iterator<Item = Step> {
+        (0..self.groups.len()).flat_map(move |group| {
+            let open = self.open_seats(group, site);
+            self.seats(group).filter(move |seat| open & (1 << seat.0) != 0).map(move |seat| Step {
+                group,
+                seat,
+                site,
+            })
+        })
+    }
+
+    fn can_take(&self, group: usize, seat: Seat, site: usize) -> bool {
+        self.open_seats(group, site) & (1 << seat.0) != 0
+    }
+
+    /// A bit for each seat of a group that a site could take: if its domain has a seat, only that one.
+    fn open_seats(&self, group: usize, site: usize) -> u64 {
+        let bench = &self.groups[group];
+        match bench.members.iter().position(|&member| self.domains[member] == self.domains[site]) {
+            _ if bench.formers.contains(&site) => 0,
+            Some(seat) if bench.members[seat] == site => 0,
+            Some(seat) => (1 << seat) & !bench.pinned,
+            None => !bench.pinned,
+        }
+    }
+
+    fn add_member(&mut self, group: usize, site: usize) {
+        for &partner in &self.groups[group].members {
+            self.shared[site][partner] += 1;
+            self.shared[partner][site] += 1;
+        }
+        self.groups[group].members.push(site);
+        self.loads[site] += 1;
+    }
+
+    fn seats(&self, group: usize) -> impl Iterator<Item = Seat> + use<> {
+        (0..self.groups[group].members.len() as u8).map(Seat)
+    }
+
+    fn holder(&self, group: usize, seat: Seat) -> usize {
+        self.groups[group].members[usize::from(seat.0)]
+    }
+
+    fn surplus(&self, site: usize, quotas: &[usize]) -> isize {
+        self.loads[site] as isize - quotas[site] as isize
+    }
+}

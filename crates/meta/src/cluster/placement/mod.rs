@@ -1,0 +1,114 @@
+//! Placement: which servers sit in which groups. Pure and deterministic.
+//!
+//! Every chunk of a large file goes to each group equally often, so a checkpoint is as slow as the server
+//! that sits in the most groups. In order of importance:
+//!
+//! 1. The members of a group are in distinct failure domains.
+//! 2. Each server holds exactly its quota of seats (see [`quota`]).
+//! 3. As few seats as possible change hands.
+//! 4. Any two servers share as few groups as possible, so that a rebuild reads from many.
+
+mod draft;
+mod quota;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+
+use layout::Seat;
+use protocol::ServerId;
+
+use draft::Draft;
+
+/// A server, as placement sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub id: ServerId,
+    pub domain: String,
+    pub capacity: u64,
+    pub appetite: Appetite,
+}
+
+/// How many seats a server should hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Appetite {
+    /// Its share, by capacity.
+    Share,
+    /// No more than it has.
+    Sated,
+    /// One fewer than it has, if another server can take it.
+    Shedding,
+    /// None, where others can take them.
+    Nothing,
+}
+
+/// A group, as placement sees it. Each of its members must be among the sites.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seating {
+    pub members: Vec<ServerId>,
+    /// Servers that are still sources for the group, and so cannot take another of its seats.
+    pub formers: Vec<ServerId>,
+    /// When the cluster last grew, this group was made for its new size. Others move first.
+    pub newest: bool,
+}
+
+/// A seat changes hands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    /// An index into the seatings.
+    pub group: usize,
+    pub seat: Seat,
+    pub to: ServerId,
+}
+
+/// Members for `count` more groups of `width` seats, or `None` if too few domains have room.
+///
+/// They are chosen as if the existing groups were already spread over all the servers, so that once
+/// [`rebalance`] has done that, old files and new ones both load every server evenly.
+pub fn grow(sites: &[Site], groups: &[Seating], count: usize, width: usize) -> Option<Vec<Vec<ServerId>>> {
+    let mut draft = Draft::new(sites, groups);
+    draft.level(&quota::of(&draft, 0, width)?);
+
+    let quotas = quota::of(&draft, count, width)?;
+    draft.pin_all_but(&[]);
+    for _ in 0..count {
+        draft.add_group(width, &quotas)?;
+    }
+    draft.level(&quotas);
+    let born = groups.len()..groups.len() + count;
+    draft.mingle(born.clone());
+    Some(born.map(|group| draft.members(group)).collect())
+}
+
+/// The moves that bring every server to its quota. Those of one group must be made in order.
+pub fn rebalance(sites: &[Site], groups: &[Seating]) -> Vec<Move> {
+    let mut draft = Draft::new(sites, groups);
+    quota::of(&draft, 0, 0).map(|quotas| draft.level(&quotas)).unwrap_or_default()
+}
+
+/// Replacements for the given seats, on as many different servers as possible, so that all of them
+/// share the rebuild. A seat that no server can take is left out.
+pub fn replace(sites: &[Site], groups: &[Seating], vacancies: &[(usize, Seat)]) -> Vec<Move> {
+    let mut draft = Draft::new(sites, groups);
+    draft.pin_all_but(vacancies);
+    let takers = sites.iter().filter(|site| site.appetite == Appetite::Share).count();
+    let before = draft.loads();
+    let most: Vec<usize> = before.iter().map(|load| load + vacancies.len().div_ceil(takers.max(1))).collect();
+
+    let mut filled = Vec::new();
+    for &(group, seat) in vacancies {
+        let taker = draft.takers(group, seat).min_by_key(|&site| {
+            let busy = (sites[site].appetite != Appetite::Share, draft.load(site) >= most[site]);
+            (busy, draft.burden(site), draft.overlap(group, seat, site), Reverse(sites[site].id))
+        });
+        if let Some(site) = taker {
+            draft.assign(group, seat, site);
+            filled.push((group, seat));
+        }
+    }
+    // Choosing one seat at a time can strand the last ones on servers that have already taken one.
+    draft.pin_all_but(&filled);
+    draft.level(&most);
+    let chosen = |(group, seat): (usize, Seat)| Move { group, seat, to: draft.member(group, seat) };
+    filled.into_iter().map(chosen).collect()
+}

@@ -1,0 +1,71 @@
+//! How many seats each server should hold.
+//!
+//! Seats are handed out one at a time, each to the server that it would burden least, so equal servers
+//! differ by at most one. A domain gets at most one seat for each group. Ties go to the server that holds
+//! the seat already, so a balanced cluster is left alone.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::draft::Draft;
+use super::{Appetite, Site};
+
+/// The weight of a server of the median capacity.
+const TYPICAL: u64 = 8;
+
+/// Each site's weight. Disks of one model differ a little in size, and a seat more on one server slows
+/// every checkpoint by a tenth, so capacities near the median count as equal.
+pub fn weights(sites: &[Site]) -> Vec<u64> {
+    let mut capacities: Vec<u64> = sites.iter().map(|site| site.capacity.max(1)).collect();
+    capacities.sort_unstable();
+    let median = capacities.get(sites.len() / 2).copied().unwrap_or(1);
+    let weigh = |site: &Site| match u128::from(site.capacity) * 100 / u128::from(median) {
+        80..=125 => TYPICAL,
+        percent => ((percent.min(400) as u64 * TYPICAL + 50) / 100).max(1),
+    };
+    sites.iter().map(weigh).collect()
+}
+
+/// Each site's quota, once `more` groups of `width` seats are added. `None` if they do not fit.
+pub fn of(draft: &Draft, more: usize, width: usize) -> Option<Vec<usize>> {
+    let groups = draft.group_count() + more;
+    let loads = draft.loads();
+    let mut quotas = vec![0; loads.len()];
+    let mut in_domain = vec![0; loads.len()];
+    let mut claims: BinaryHeap<_> = (0..loads.len()).filter_map(|site| claim(draft, site, 1)).collect();
+
+    let mut seats = loads.iter().sum::<usize>() + more * width;
+    while seats > 0 {
+        let Reverse(Claim { site, .. }) = claims.pop()?;
+        let taken = &mut in_domain[draft.domain(site)];
+        if *taken < groups {
+            *taken += 1;
+            quotas[site] += 1;
+            seats -= 1;
+            claims.extend(claim(draft, site, quotas[site] + 1));
+        }
+    }
+    Some(quotas)
+}
+
+/// A site's claim on one more seat. The least claim is met first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Claim {
+    unwanted: bool,
+    burden: u64,
+    must_move: bool,
+    site: usize,
+}
+
+fn claim(draft: &Draft, site: usize, nth: usize) -> Option<Reverse<Claim>> {
+    let held = draft.load(site);
+    let must_move = nth > held;
+    let unwanted = match draft.appetite(site) {
+        Appetite::Share => false,
+        _ if must_move => return None,
+        Appetite::Sated => false,
+        Appetite::Shedding => nth == held,
+        Appetite::Nothing => true,
+    };
+    Some(Reverse(Claim { unwanted, burden: draft.burden_of(site, nth), must_move, site }))
+}

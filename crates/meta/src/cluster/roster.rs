@@ -1,0 +1,72 @@
+//! The servers and groups at one revision, decoded and indexed, so that a heartbeat reads no table.
+
+use std::collections::BTreeMap;
+
+use layout::GroupId;
+use protocol::{Group, ServerId};
+use vault::{Error, Tables};
+
+use super::tables::{self, CHARTER, Charter, Server};
+
+#[derive(Default)]
+pub struct Roster {
+    pub revision: u64,
+    pub charter: Option<Charter>,
+    pub servers: BTreeMap<ServerId, Server>,
+    /// Indexed by id.
+    pub groups: Vec<Group>,
+    seats: BTreeMap<ServerId, Vec<usize>>,
+    former_seats: BTreeMap<ServerId, Vec<usize>>,
+}
+
+impl Roster {
+    pub fn load(tables: &Tables) -> Result<Self, Error> {
+        let mut roster = Self {
+            revision: tables::revision(tables)?,
+            charter: tables.get(CHARTER, &())?,
+            servers: tables::all_servers(tables)?.into_iter().map(|server| (server.id, server)).collect(),
+            groups: tables::all_groups(tables)?,
+            ..Self::default()
+        };
+        for (index, group) in roster.groups.iter().enumerate() {
+            for member in &group.members {
+                roster.seats.entry(member.server).or_default().push(index);
+                for former in &member.formers {
+                    roster.former_seats.entry(former.server).or_default().push(index);
+                }
+            }
+        }
+        Ok(roster)
+    }
+
+    pub fn group(&self, id: GroupId) -> Option<&Group> {
+        self.groups.get(id.0 as usize)
+    }
+
+    /// The groups in which a server has a seat.
+    pub fn groups_of(&self, server: ServerId) -> impl ExactSizeIterator<Item = &Group> {
+        self.listed(&self.seats, server)
+    }
+
+    /// The groups that a server has left, and is still a source for.
+    pub fn former_groups_of(&self, server: ServerId) -> impl ExactSizeIterator<Item = &Group> {
+        self.listed(&self.former_seats, server)
+    }
+
+    pub fn is_seated(&self, server: ServerId) -> bool {
+        self.seats.contains_key(&server)
+    }
+
+    /// Whether any group names a server.
+    pub fn needs(&self, server: ServerId) -> bool {
+        self.is_seated(server) || self.former_seats.contains_key(&server)
+    }
+
+    fn listed<'a>(
+        &'a self,
+        index: &'a BTreeMap<ServerId, Vec<usize>>,
+        server: ServerId,
+    ) -> impl ExactSizeIterator<Item = &'a Group> {
+        index.get(&server).map_or(&[][..], Vec::as_slice).iter().map(|&group| &self.groups[group])
+    }
+}

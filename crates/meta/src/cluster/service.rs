@@ -1,0 +1,277 @@
+//! The leader's side of the cluster module: its memory, its background work, and its requests.
+//!
+//! One of these lives for each term of leadership. What it remembers can always be heard again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::Servers;
+use layout::{Code, GroupId};
+use parking_lot::Mutex;
+use protocol::cluster::{FetchGroups, NewEpoch, Request};
+use protocol::meta::RequestId;
+use protocol::wire::encode;
+use protocol::{Group, Seats};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::command::Amendment;
+use super::heartbeats::Attendance;
+use super::roster::Roster;
+use super::status::Chronicle;
+use super::steward::Steward;
+use super::survey::Survey;
+use super::tables::{self, Charter, Duty};
+use super::{Command, Tuning, delivery, layouts, placement};
+use crate::{Candidate, Deposed, Leader, Standing};
+
+/// The steward looks at the cluster at least this often, and when reports change, but not without a rest.
+const TICK: Duration = Duration::from_secs(1);
+const REST: Duration = Duration::from_millis(100);
+
+/// Keeps the servers and groups, while this node leads.
+pub struct Service {
+    pub(super) leader: Leader,
+    pub(super) tuning: Tuning,
+    pub(super) servers: Servers,
+    started: Instant,
+    roster: Mutex<Arc<Roster>>,
+    pub(super) attendance: Mutex<Attendance>,
+    pub(super) steward: Mutex<Steward>,
+    pub(super) chronicle: Mutex<Chronicle>,
+    /// Wakes the heartbeats that are held: a group has changed, or the roll is called.
+    pub(super) summons: watch::Sender<()>,
+    /// Sent after each heartbeat arrives.
+    pub(super) reports: watch::Sender<()>,
+    /// Sent after cuts become complete.
+    pub(super) deliveries: watch::Sender<()>,
+    pub(super) steward_bell: Notify,
+    pub(super) delivery_bell: Notify,
+}
+
+/// Room for file data, in bytes of payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Capacity {
+    /// With every disk empty.
+    pub total: u64,
+    /// Now.
+    pub free: u64,
+}
+
+impl Service {
+    /// Takes over as leader. The caller must then drive [`Service::run`].
+    pub fn start(leader: Leader, tuning: Tuning) -> Result<Arc<Self>, Deposed> {
+        let options = client::Options { deadline: delivery::ATTEMPT, ..client::Options::default() };
+        Ok(Arc::new(Self {
+            roster: Mutex::new(Arc::new(leader.peek(Roster::load)?)),
+            servers: Servers::new(leader.host(), leader.key().clone().into(), options),
+            leader,
+            tuning,
+            started: Instant::now(),
+            attendance: Mutex::default(),
+            steward: Mutex::default(),
+            chronicle: Mutex::default(),
+            summons: watch::Sender::new(()),
+            reports: watch::Sender::new(()),
+            deliveries: watch::Sender::new(()),
+            steward_bell: Notify::new(),
+            delivery_bell: Notify::new(),
+        }))
+    }
+
+    /// Replaces, moves and delivers, until this node no longer leads.
+    pub async fn run(&self) {
+        _ = futures::future::try_join(self.keep_house(), self.deliver_cuts()).await;
+    }
+
+    /// Answers a request with its encoded reply.
+    pub async fn handle(self: &Arc<Self>, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
+        Ok(match request {
+            Request::Register(request) => encode(&self.register(id, request).await?),
+            Request::Heartbeat(report) => encode(&self.heartbeat(report).await?),
+            Request::NewEpoch(request) => encode(&self.new_epoch(request).await?),
+            Request::FetchGroups(FetchGroups(ids)) => {
+                let ids = Vec::from_iter(BTreeSet::from_iter(ids));
+                encode(&self.leader.read(|tables| tables::groups(tables, &ids)).await?)
+            }
+            Request::GetStatus(_) => encode(&self.status().await?),
+            Request::Retire(request) => encode(&self.retire(id, request).await?),
+        })
+    }
+
+    /// Waits until this many servers are up, and makes the groups, unless there are some already.
+    pub async fn format(
+        self: &Arc<Self>,
+        servers: usize,
+        code: Option<Code>,
+    ) -> Result<Result<(), String>, Deposed> {
+        loop {
+            let survey = self.survey()?;
+            if survey.roster.charter.is_some() {
+                return Ok(Ok(()));
+            }
+            if survey.serving().count() < servers {
+                sleep(REST / 5).await;
+                continue;
+            }
+            match founding(&survey, code) {
+                Ok(command) => self.propose(None, command).await?,
+                Err(reason) => return Ok(Err(reason)),
+            }
+        }
+    }
+
+    /// Gives groups new epochs, and returns once no write of an earlier epoch can become complete.
+    pub async fn fence(&self, ids: &[GroupId]) -> Result<(), Deposed> {
+        tracing::debug!(rare = "groups fenced for a lock", groups = ids.len());
+        let before = self.survey()?;
+        let old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();
+        let amendments = old.iter().map(|group| before.amendment(group, Vec::new())).collect();
+        self.propose(None, Command::Amend(amendments)).await?;
+        loop {
+            let survey = self.survey()?;
+            if old.iter().all(|group| survey.has_left(group.at())) {
+                return Ok(());
+            }
+            sleep(REST / 5).await;
+        }
+    }
+
+    /// Room for file data on the servers that are meant to hold it.
+    pub fn capacity(&self) -> Capacity {
+        let roster = self.roster.lock().clone();
+        let Some(Charter { code, .. }) = roster.charter else { return Capacity::default() };
+        let attendance = self.attendance.lock();
+        let (mut total, mut free) = (0u128, 0u128);
+        for server in roster.servers.values().filter(|server| roster.is_seated(server.id)) {
+            total += u128::from(server.capacity);
+            free += u128::from(attendance.pulses.get(&server.id).map_or(0, |pulse| pulse.report.space.free));
+        }
+        let payload =
+            |bytes: u128| u64::try_from(bytes * code.k() as u128 / code.n() as u128).unwrap_or(u64::MAX);
+        Capacity { total: payload(total), free: payload(free.min(total)) }
+    }
+
+    /// The storage servers, as possible voters.
+    pub fn candidates(&self) -> Vec<Candidate> {
+        let Ok(survey) = self.survey() else { return Vec::new() };
+        let candidate = |server: &tables::Server| {
+            let standing = match server.duty {
+                Duty::Serve if survey.is_up(server.id) => Standing::Up,
+                Duty::Serve if !survey.is_overdue(server.id, self.tuning.grace) => Standing::Silent,
+                _ => Standing::Leaving,
+            };
+            Candidate {
+                server: server.id,
+                address: server.address.clone(),
+                domain: server.failure_domain(),
+                standing,
+            }
+        };
+        survey.roster.servers.values().map(candidate).collect()
+    }
+
+    async fn new_epoch(&self, request: NewEpoch) -> Result<Option<Group>, Deposed> {
+        let survey = self.survey()?;
+        let Some(group) = survey.roster.group(request.at.group) else { return Ok(None) };
+        if request.blocking {
+            self.steward.lock().note_blocked(group.id, survey.now);
+        }
+        if group.at() == request.at {
+            let settler = survey.settler(group, request.silent);
+            let amendment =
+                Amendment { at: request.at, settler, released: Seats::default(), successors: Vec::new() };
+            self.propose(None, Command::Amend(vec![amendment])).await?;
+        }
+        Ok(self.roster()?.group(group.id).cloned())
+    }
+
+    async fn keep_house(&self) -> Result<(), Deposed> {
+        loop {
+            let survey = self.survey()?;
+            self.attendance.lock().prune(&survey.roster);
+            self.chronicle.lock().record(&survey);
+            let commands = self.steward.lock().decide(&survey);
+            for command in commands {
+                narrate(&survey, &command);
+                self.propose(None, command).await?;
+            }
+            sleep(REST).await;
+            _ = timeout(TICK - REST, self.steward_bell.notified()).await;
+        }
+    }
+
+    /// Commits a change, and tells the servers.
+    pub(super) async fn propose(&self, id: Option<RequestId>, command: Command) -> Result<(), Deposed> {
+        self.leader.propose(id, command).await?;
+        self.summons.send_replace(());
+        Ok(())
+    }
+
+    /// The servers and groups as committed.
+    pub(super) fn roster(&self) -> Result<Arc<Roster>, Deposed> {
+        let mut roster = self.roster.lock();
+        let known = roster.revision;
+        let reload = |tables: &vault::Tables| {
+            (tables::revision(tables)? != known).then(|| Roster::load(tables)).transpose()
+        };
+        if let Some(newer) = self.leader.peek(reload)? {
+            *roster = Arc::new(newer);
+        }
+        Ok(roster.clone())
+    }
+
+    pub(super) fn survey(&self) -> Result<Survey, Deposed> {
+        let (roster, pulses) = (self.roster()?, self.attendance.lock().pulses.clone());
+        let (tuning, started, now) = (self.tuning.clone(), self.started, Instant::now());
+        Ok(Survey { roster, pulses, absent: Vec::new(), tuning, started, now })
+    }
+}
+
+/// The command that makes the first groups: as many as there are servers.
+pub(super) fn founding(survey: &Survey, code: Option<Code>) -> Result<Command, String> {
+    let domains = survey.serving().map(tables::Server::failure_domain).collect::<BTreeSet<_>>().len();
+    let code = code.map_or_else(|| Code::default_for(domains), Ok).map_err(|error| error.to_string())?;
+    let Tuning { unit, chunk, .. } = survey.tuning;
+    let charter = Charter { code, unit, chunk, groups: 1, newest: GroupId(0) };
+    layouts::shape(&charter, None, vec![GroupId(0)], 0).map_err(|error| error.to_string())?;
+
+    let groups = placement::grow(&survey.sites(), &[], survey.serving().count(), code.n());
+    let too_few =
+        || format!("the code {code} needs servers in {} failure domains, and there are {domains}", code.n());
+    Ok(Command::Found {
+        code,
+        unit,
+        chunk,
+        groups: groups.filter(|_| domains >= code.n()).ok_or_else(too_few)?,
+    })
+}
+
+fn narrate(survey: &Survey, command: &Command) {
+    match command {
+        Command::Grow { first, groups } => {
+            tracing::info!(%first, count = groups.len(), "making groups for new servers")
+        }
+        Command::Amend(amendments) => {
+            amendments.iter().for_each(|amendment| narrate_amendment(survey, amendment))
+        }
+        _ => {}
+    }
+}
+
+fn narrate_amendment(survey: &Survey, Amendment { at, released, successors, .. }: &Amendment) {
+    let Some(group) = survey.roster.group(at.group) else { return };
+    for seat in released.iter() {
+        tracing::debug!(rare = "formers released", group = %group.id, epoch = %at.epoch.next(), %seat);
+    }
+    for &(seat, to) in successors {
+        let from = group.member(seat).server;
+        if survey.is_up(from) {
+            tracing::info!(rare = "move", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "moving a seat");
+        } else {
+            tracing::warn!(rare = "replace", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "rebuilding a seat");
+        }
+    }
+}

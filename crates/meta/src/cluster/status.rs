@@ -1,0 +1,177 @@
+//! The answer to `stripeline status`.
+//!
+//! Health is "ok" only if two roll calls in a row find nothing wrong. One is not enough: news of a missed
+//! write passes from its holders to the member that lacks it, and could slip between their two reports.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use protocol::ServerId;
+use protocol::quorum::Standing;
+use protocol::status::{Bandwidth, Health, Rates, Rebuild, ServerState, ServerStatus, Status};
+use tokio::time::Instant;
+
+use super::Service;
+use super::findings::{self, Slowness};
+use super::pulse::Pulse;
+use super::survey::{NEARLY_FULL, Survey};
+use super::tables::{Duty, Server};
+use crate::Deposed;
+
+/// How many seconds of bandwidth are kept.
+const HISTORY: usize = 600;
+
+/// How long a slow server is remembered: the time from one checkpoint to the next.
+const SLOWNESS_KEPT: Duration = Duration::from_secs(20 * 60);
+
+/// What the leader remembers of the recent past.
+#[derive(Default)]
+pub struct Chronicle {
+    history: VecDeque<Bandwidth>,
+    next_sample: Option<Instant>,
+    /// What the servers had healed when the cluster was last whole.
+    healed_before: u64,
+    /// The last time that each server was slow, and how.
+    pub slow: BTreeMap<ServerId, (Instant, Slowness)>,
+}
+
+impl Chronicle {
+    pub fn record(&mut self, survey: &Survey) {
+        let due = self.next_sample.get_or_insert(survey.now);
+        if *due > survey.now {
+            return;
+        }
+        *due = (*due + Duration::from_secs(1)).max(survey.now);
+        if self.history.len() == HISTORY {
+            self.history.pop_front();
+        }
+        self.history.push_back(bandwidth(survey));
+
+        if survey.roster.groups.iter().all(|group| survey.health(group) == Health::Ok) {
+            self.healed_before = healed(survey);
+        }
+        self.slow.extend(findings::slow_servers(survey).into_iter().map(|(id, how)| (id, (survey.now, how))));
+        self.slow.retain(|_, (when, _)| survey.now - *when < SLOWNESS_KEPT);
+    }
+}
+
+impl Service {
+    pub(super) async fn status(&self) -> Result<Status, Deposed> {
+        self.leader.confirm().await?;
+        let status = self.describe(&self.call_the_roll().await?);
+        if status.health != Health::Ok {
+            return Ok(status);
+        }
+        Ok(self.describe(&self.call_the_roll().await?))
+    }
+
+    fn describe(&self, survey: &Survey) -> Status {
+        let voters = self.leader.voters();
+        let voting: Vec<ServerId> = voters.iter().filter_map(|voter| voter.server).collect();
+        let waiting = self.steward.lock().plan(survey).len();
+        Status {
+            leader: self.leader.address().to_owned(),
+            voters: voters.into_iter().map(|voter| voter.address).collect(),
+            requests: self.leader.requests(),
+            ..describe(survey, &self.chronicle.lock(), waiting, &voting)
+        }
+    }
+}
+
+/// The status, but for what only the metadata service knows of itself.
+pub fn describe(survey: &Survey, chronicle: &Chronicle, seats_waiting: usize, voters: &[ServerId]) -> Status {
+    let healths: Vec<Health> = survey.roster.groups.iter().map(|group| survey.health(group)).collect();
+    let groups_that_are = |health| healths.iter().filter(|&&other| other == health).count();
+    let moving = if seats_waiting > 0 { Health::Degraded } else { Health::Ok };
+
+    let slow = findings::slow_servers(survey);
+    let row = |server: &Server| {
+        server_status(survey, server, voters.contains(&server.id), slow.contains_key(&server.id))
+    };
+    let mut servers: Vec<ServerStatus> = survey.roster.servers.values().map(row).collect();
+    servers.sort_by(|a, b| (a.address.len(), &a.address).cmp(&(b.address.len(), &b.address)));
+
+    let mut status = Status {
+        health: healths.iter().copied().max().unwrap_or(Health::Unavailable).max(moving),
+        findings: Vec::new(),
+        code: survey.roster.charter.map(|charter| charter.code),
+        groups: healths.len(),
+        degraded_groups: groups_that_are(Health::Degraded),
+        unavailable_groups: groups_that_are(Health::Unavailable),
+        rebuild: rebuild(survey, chronicle, seats_waiting),
+        servers,
+        clients: Vec::new(),
+        history: chronicle.history.iter().copied().collect(),
+        leader: String::new(),
+        voters: Vec::new(),
+        requests: BTreeMap::new(),
+    };
+    status.findings = findings::of(&status, survey, chronicle);
+    status
+}
+
+fn server_status(survey: &Survey, server: &Server, votes: bool, slow: bool) -> ServerStatus {
+    let (last, live) = (survey.pulses.get(&server.id), survey.live(server.id));
+    let space = last.map(|pulse| pulse.report.space).unwrap_or_default();
+    ServerStatus {
+        id: server.id,
+        address: server.address.clone(),
+        domain: server.domain.clone(),
+        state: state(survey, server, votes),
+        seats: survey.roster.groups_of(server.id).len(),
+        former_seats: survey.roster.former_groups_of(server.id).len(),
+        votes,
+        space,
+        full: space.percent_full() >= NEARLY_FULL,
+        slow,
+        freeing: live.is_some_and(|pulse| pulse.report.freeing),
+        wanted_bytes: live.map_or(0, Pulse::debt),
+        rates: live.map(|pulse| pulse.rates).unwrap_or_default(),
+        traffic: last.map(|pulse| pulse.report.traffic).unwrap_or_default(),
+    }
+}
+
+fn state(survey: &Survey, server: &Server, votes: bool) -> ServerState {
+    let (roster, id) = (&survey.roster, server.id);
+    let seats = || roster.groups_of(id).filter_map(|group| Some((group, group.seat_of(id)?)));
+    match (survey.is_up(id), server.duty) {
+        (_, Duty::Drain) if !roster.needs(id) && !votes => ServerState::Drained,
+        (false, _) if roster.is_seated(id) => ServerState::Down,
+        (false, _) => ServerState::Replaced,
+        (true, Duty::Drain) => ServerState::Draining,
+        _ if seats().any(|(group, seat)| survey.standing(group, seat) != Some(Standing::CaughtUp)) => {
+            ServerState::Joining
+        }
+        _ if seats().any(|(group, seat)| !survey.is_healed(group, seat)) => ServerState::Healing,
+        _ => ServerState::Up,
+    }
+}
+
+fn rebuild(survey: &Survey, chronicle: &Chronicle, seats_waiting: usize) -> Rebuild {
+    let members = survey.roster.groups.iter().flat_map(|group| &group.members);
+    Rebuild {
+        seats_filling: members.filter(|member| !member.formers.is_empty()).count(),
+        seats_waiting,
+        done_bytes: healed(survey).saturating_sub(chronicle.healed_before),
+        remaining_bytes: live(survey).map(Pulse::debt).fold(0, u64::saturating_add),
+        bytes_per_second: bandwidth(survey).heal_bytes,
+    }
+}
+
+fn bandwidth(survey: &Survey) -> Bandwidth {
+    let sum =
+        |rate: fn(&Rates) -> u64| live(survey).map(|pulse| rate(&pulse.rates)).fold(0, u64::saturating_add);
+    Bandwidth {
+        write_bytes: sum(|rates| rates.write_bytes),
+        read_bytes: sum(|rates| rates.read_bytes),
+        heal_bytes: sum(|rates| rates.heal_bytes),
+    }
+}
+
+fn healed(survey: &Survey) -> u64 {
+    survey.pulses.values().map(|pulse| pulse.healed_bytes).fold(0, u64::saturating_add)
+}
+
+fn live(survey: &Survey) -> impl Iterator<Item = &Pulse> {
+    survey.pulses.keys().filter_map(|&id| survey.live(id))
+}

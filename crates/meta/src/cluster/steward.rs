@@ -1,0 +1,222 @@
+//! Decides how groups change: Replace, Move and growth. It only reads a survey, and proposes commands.
+//!
+//! Invariants:
+//! - A seat changes hands only while the members that stay can unfence the newcomer and tell it of every
+//!   complete record. With more servers down than that, waiting is the only thing that can help.
+//! - A Move starts only when all the group's other seats are whole.
+//! - A former is let go only when its seat, or else every other seat, is healed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use layout::{GroupId, Seat};
+use protocol::quorum::{Standing, Tally, fence_quorum};
+use protocol::{Group, Seats, ServerId};
+use tokio::time::Instant;
+
+use super::command::{Amendment, Command};
+use super::placement::{self, Appetite, Move, Site};
+use super::survey::Survey;
+use super::tables::Duty;
+
+/// Servers tend to be started in batches. Placing them together moves less data than placing each.
+const ARRIVAL_PAUSE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Steward {
+    /// The last rebalancing plan, and the revision and sites that it was made for.
+    plan: (u64, Vec<Site>, Vec<Move>),
+    /// When a reader last said that it was blocked in each group.
+    blocked: BTreeMap<GroupId, Instant>,
+}
+
+impl Steward {
+    pub fn note_blocked(&mut self, group: GroupId, now: Instant) {
+        self.blocked.insert(group, now);
+    }
+
+    /// What should be proposed now. At most one amendment names each group.
+    pub fn decide(&mut self, survey: &Survey) -> Vec<Command> {
+        self.blocked.retain(|_, &mut when| survey.now - when <= survey.tuning.short_grace());
+        let mut amendments = BTreeMap::new();
+        let mut commands = Vec::new();
+
+        if survey.serving().all(|server| survey.is_steady(server.id, ARRIVAL_PAUSE)) {
+            match growth(survey) {
+                Some(growth) => commands.push(growth),
+                None => amendments.extend(self.moves(survey)),
+            }
+        }
+        amendments.extend(
+            survey.roster.groups.iter().filter_map(|group| Some((group.id, release(survey, group)?))),
+        );
+        amendments.extend(self.replacements(survey));
+        if !amendments.is_empty() {
+            commands.push(Command::Amend(amendments.into_values().collect()));
+        }
+
+        let ids = survey.roster.servers.keys().copied();
+        let forgotten: Vec<_> = ids.filter(|&id| survey.is_gone(id) && !survey.roster.needs(id)).collect();
+        if !forgotten.is_empty() {
+            commands.push(Command::Forget(forgotten));
+        }
+        commands
+    }
+
+    /// The moves that would balance the cluster. There are none while a member is down: it may return.
+    pub fn plan(&mut self, survey: &Survey) -> &[Move] {
+        if !all_members_up(survey) {
+            return &[];
+        }
+        let (revision, sites) = (survey.roster.revision, survey.sites());
+        if (revision, &sites) != (self.plan.0, &self.plan.1) {
+            let moves = placement::rebalance(&sites, &survey.seatings());
+            self.plan = (revision, sites, moves);
+        }
+        &self.plan.2
+    }
+
+    /// The first planned move of each group that is fit for it.
+    fn moves(&mut self, survey: &Survey) -> Vec<(GroupId, Amendment)> {
+        let firsts: BTreeMap<usize, Move> =
+            self.plan(survey).iter().rev().map(|step| (step.group, *step)).collect();
+        let sites = &self.plan.1;
+        let start = |Move { group, seat, to }: Move| {
+            let group = &survey.roster.groups[group];
+            // A full or failing server may never heal its seat. That is why it is leaving.
+            let leaver = sites.iter().find(|site| site.id == group.member(seat).server)?;
+            let must_leave = matches!(leaver.appetite, Appetite::Shedding | Appetite::Nothing);
+            let fit = others_whole(survey, group, seat)
+                && (survey.is_whole(group, seat) || must_leave && survey.standing(group, seat).is_some())
+                && !survey.has_leftovers(to, group);
+            fit.then(|| (group.id, survey.amendment(group, vec![(seat, to)])))
+        };
+        firsts.into_values().filter_map(start).collect()
+    }
+
+    fn replacements(&self, survey: &Survey) -> Vec<(GroupId, Amendment)> {
+        let groups = &survey.roster.groups;
+        let lost = |(index, group)| self.lost_seats(survey, group).iter().map(move |seat| (index, seat));
+        let vacancies: Vec<(usize, Seat)> = groups.iter().enumerate().flat_map(lost).collect();
+
+        let mut successors: BTreeMap<usize, Vec<(Seat, ServerId)>> = BTreeMap::new();
+        for Move { group, seat, to } in successors_for(survey, &vacancies) {
+            successors.entry(group).or_default().push((seat, to));
+        }
+        let unfilled = vacancies.iter().filter(|(group, _)| !successors.contains_key(group));
+        let mut amendments: Vec<_> =
+            unfilled.filter_map(|&(group, seat)| unbar(survey, &groups[group], seat)).collect();
+        amendments
+            .extend(successors.into_iter().map(|(group, seats)| survey.amendment(&groups[group], seats)));
+        amendments.into_iter().map(|amendment| (amendment.at.group, amendment)).collect()
+    }
+
+    /// The seats of a group whose members are given up on, if it is safe to replace them.
+    fn lost_seats(&self, survey: &Survey, group: &Group) -> Seats {
+        let server = |seat| group.member(seat).server;
+        let lagging =
+            group.code.seats().filter(|&seat| survey.standing(group, seat) != Some(Standing::CaughtUp));
+        let urgent = lagging.count() > 1 || self.blocked.contains_key(&group.id);
+        let grace = if urgent { survey.tuning.short_grace() } else { survey.tuning.grace };
+
+        // After an outage, members return one by one. The last ones deserve some grace from then on.
+        let steady = can_replace(survey, group, survey.tuning.short_grace());
+        let possible = can_replace(survey, group, Duration::ZERO);
+        let is_lost = |id| possible && survey.is_gone(id) || steady && survey.is_overdue(id, grace);
+        group.code.seats().filter(|&seat| is_lost(server(seat))).collect()
+    }
+}
+
+/// Whether the members that have been up for this long could take in a replacement.
+fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
+    let steady = group.code.seats().filter(|&seat| survey.is_steady(group.member(seat).server, span));
+    let mut tally: Tally = steady.filter_map(|seat| survey.standing(group, seat)).collect();
+    let unfences = tally.size() >= fence_quorum(group.code);
+    tally.add(Standing::Blank);
+    unfences && tally.has_witness_set(group.code)
+}
+
+/// A server at a lost one's address inherits its seats. The other seats go to as many servers as possible.
+fn successors_for(survey: &Survey, vacancies: &[(usize, Seat)]) -> Vec<Move> {
+    if vacancies.is_empty() {
+        return Vec::new();
+    }
+    let (sites, mut seatings) = (survey.sites(), survey.seatings());
+    let (mut inherited, mut open) = (Vec::new(), Vec::new());
+    for &(index, seat) in vacancies {
+        let group = &survey.roster.groups[index];
+        let leftovers = sites.iter().map(|site| site.id).filter(|&id| survey.has_leftovers(id, group));
+        seatings[index].formers.extend(leftovers);
+        match heir(survey, group, seat) {
+            Heir::Ready(to) => {
+                seatings[index].members[seat.index()] = to;
+                inherited.push(Move { group: index, seat, to });
+            }
+            Heir::Starting => {}
+            Heir::None => open.push((index, seat)),
+        }
+    }
+    inherited.extend(placement::replace(&sites, &seatings, &open));
+    inherited
+}
+
+enum Heir {
+    Ready(ServerId),
+    /// It has registered, and its first heartbeat is due.
+    Starting,
+    None,
+}
+
+fn heir(survey: &Survey, group: &Group, seat: Seat) -> Heir {
+    let servers = &survey.roster.servers;
+    let Some(lost) = servers.get(&group.member(seat).server) else { return Heir::None };
+    let mut neighbours =
+        servers.values().filter(|server| server.address == lost.address && server.id != lost.id);
+    let Some(heir) = neighbours.find(|server| server.duty == Duty::Serve) else { return Heir::None };
+
+    let others = group.members.iter().filter(|member| member.server != lost.id);
+    let clashes =
+        others.filter_map(|member| servers.get(&member.server)).any(|other| other.shares_domain(heir));
+    match survey.live(heir.id) {
+        Some(pulse) if pulse.starting => Heir::Starting,
+        Some(_) if !clashes && !group.has_former(heir.id) && !survey.has_leftovers(heir.id, group) => {
+            Heir::Ready(heir.id)
+        }
+        _ => Heir::None,
+    }
+}
+
+/// Lets go of the formers of seats that are healed.
+fn release(survey: &Survey, group: &Group) -> Option<Amendment> {
+    let done = |&seat: &Seat| !group.member(seat).formers.is_empty() && survey.is_healed(group, seat);
+    let released: Seats = group.code.seats().filter(done).collect();
+    (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
+}
+
+/// A replacement was lost in its turn, and only the seat's former could follow it. The other members have
+/// everything, so let the former go: once it has freed what it holds, it can be seated afresh.
+fn unbar(survey: &Survey, group: &Group, seat: Seat) -> Option<Amendment> {
+    let barred = group.member(seat).formers.iter().any(|former| survey.is_up(former.server));
+    let released = Seats::from_iter([seat]);
+    (barred && others_whole(survey, group, seat))
+        .then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
+}
+
+/// Makes as many groups as there are servers, so that each server is again in about n.
+fn growth(survey: &Survey) -> Option<Command> {
+    let charter = survey.roster.charter?;
+    let missing = survey.serving().count().saturating_sub(survey.roster.groups.len());
+    if missing == 0 || !all_members_up(survey) {
+        return None;
+    }
+    let groups = placement::grow(&survey.sites(), &survey.seatings(), missing, charter.code.n())?;
+    Some(Command::Grow { first: GroupId(charter.groups), groups })
+}
+
+fn others_whole(survey: &Survey, group: &Group, seat: Seat) -> bool {
+    group.code.seats().all(|other| other == seat || survey.is_whole(group, other))
+}
+
+fn all_members_up(survey: &Survey) -> bool {
+    survey.roster.servers.keys().all(|&id| survey.is_up(id) || !survey.roster.is_seated(id))
+}

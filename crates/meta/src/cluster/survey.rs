@@ -1,0 +1,187 @@
+//! The cluster at one instant: the roster, and what each server last said. Decisions are made from this.
+//!
+//! A report vouches for a seat only if it comes from the run that registered last, and that run is up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use layout::Seat;
+use protocol::cluster::SeatReport;
+use protocol::quorum::{Standing, Tally};
+use protocol::status::Health;
+use protocol::{At, Group, Seats, ServerId};
+use tokio::time::Instant;
+
+use super::Tuning;
+use super::command::Amendment;
+use super::placement::{Appetite, Seating, Site};
+use super::pulse::Pulse;
+use super::roster::Roster;
+use super::tables::{Duty, Server};
+
+/// A server this full, in percent, gives up seats to emptier ones.
+pub const NEARLY_FULL: u64 = 90;
+/// A server this full takes no more seats, if most are emptier.
+const FILLING: u64 = 75;
+
+pub struct Survey {
+    pub roster: Arc<Roster>,
+    pub pulses: BTreeMap<ServerId, Pulse>,
+    /// Servers that count as down, though they were heard from lately, as they missed a roll call.
+    pub absent: Vec<ServerId>,
+    pub tuning: Tuning,
+    /// When this leader began to listen.
+    pub started: Instant,
+    pub now: Instant,
+}
+
+impl Survey {
+    /// How long this leader has not heard from a server.
+    pub fn silence(&self, server: ServerId) -> Duration {
+        self.now - self.pulses.get(&server).map_or(self.started, |pulse| pulse.heard)
+    }
+
+    /// A server's pulse, if it is up.
+    pub fn live(&self, server: ServerId) -> Option<&Pulse> {
+        let (known, pulse) = (self.roster.servers.get(&server)?, self.pulses.get(&server)?);
+        let answers = self.silence(server) <= self.tuning.patience() && !self.absent.contains(&server);
+        (answers && pulse.report.boot == known.boot && known.duty != Duty::Gone).then_some(pulse)
+    }
+
+    pub fn is_up(&self, server: ServerId) -> bool {
+        self.live(server).is_some()
+    }
+
+    /// Whether a server has been up for this long without a break.
+    pub fn is_steady(&self, server: ServerId, span: Duration) -> bool {
+        self.live(server).is_some_and(|pulse| self.now - pulse.up_since >= span)
+    }
+
+    /// Whether a server has been silent for this long, and is down.
+    pub fn is_overdue(&self, server: ServerId, grace: Duration) -> bool {
+        self.silence(server) > grace.max(self.tuning.patience())
+    }
+
+    pub fn is_gone(&self, server: ServerId) -> bool {
+        self.roster.servers.get(&server).is_none_or(|server| server.duty == Duty::Gone)
+    }
+
+    /// The servers that are up and meant to hold their share.
+    pub fn serving(&self) -> impl Iterator<Item = &Server> {
+        self.roster.servers.values().filter(|server| server.duty == Duty::Serve && self.is_up(server.id))
+    }
+
+    /// A member's word on its seat, from any epoch since it joined.
+    pub fn report(&self, group: &Group, seat: Seat) -> Option<&SeatReport> {
+        let member = group.member(seat);
+        self.live(member.server)?.seat(group.id).filter(|report| report.at.epoch >= member.joined)
+    }
+
+    /// A member's standing, if it is up and may acknowledge writes.
+    pub fn standing(&self, group: &Group, seat: Seat) -> Option<Standing> {
+        self.report(group, seat).filter(|report| !report.fenced).map(|report| report.standing)
+    }
+
+    /// Whether a member says, in the present epoch, that it has all that it should.
+    pub fn is_healed(&self, group: &Group, seat: Seat) -> bool {
+        self.report(group, seat).is_some_and(|report| report.at == group.at() && report.is_healed())
+    }
+
+    /// Whether a seat is healed, and has no formers.
+    pub fn is_whole(&self, group: &Group, seat: Seat) -> bool {
+        self.is_healed(group, seat) && group.member(seat).formers.is_empty()
+    }
+
+    /// Whether a server that is not in a group may still hold something from when it was.
+    pub fn has_leftovers(&self, server: ServerId, group: &Group) -> bool {
+        self.pulses.get(&server).is_some_and(|pulse| {
+            let left = pulse.report.former_seats.iter().any(|at| at.group == group.id);
+            pulse.starting || left || pulse.seat(group.id).is_some()
+        })
+    }
+
+    /// Whether so many members have left an epoch that no write can be complete in it, or in an earlier one.
+    pub fn has_left(&self, at: At) -> bool {
+        self.roster.group(at.group).is_none_or(|group| {
+            let reports = group.code.seats().filter_map(|seat| self.report(group, seat));
+            reports.filter(|report| report.at.epoch > at.epoch && !report.fenced).count() >= group.code.m()
+        })
+    }
+
+    pub fn health(&self, group: &Group) -> Health {
+        let informed = |seat| self.report(group, seat).is_some_and(|report| report.uninformed.is_empty());
+        // A member that is up and has yet to hear of its seat is a moment away from joining.
+        let standing = |seat| match self.report(group, seat) {
+            None => self.is_up(group.member(seat).server).then_some(Standing::Joining),
+            Some(report) => Some(report.standing),
+        };
+        if group.code.seats().all(|seat| self.is_whole(group, seat) && informed(seat)) {
+            Health::Ok
+        } else if group.code.seats().filter_map(standing).collect::<Tally>().completes_write(group.code) {
+            Health::Degraded
+        } else {
+            Health::Unavailable
+        }
+    }
+
+    /// The fittest member that is not shunned. Equals take turns, so one bad choice is not made twice.
+    pub fn settler(&self, group: &Group, shunned: Seats) -> Seat {
+        let turn =
+            |seat: Seat| (seat.index() + group.epoch.0 as usize + group.id.0 as usize) % group.code.n();
+        let fitness = |&seat: &Seat| {
+            let up = self.is_up(group.member(seat).server);
+            (!shunned.contains(seat), self.standing(group, seat), up, turn(seat))
+        };
+        group.code.seats().max_by_key(fitness).unwrap_or(group.settler)
+    }
+
+    /// A group's next epoch, in which these seats change hands.
+    pub fn amendment(&self, group: &Group, successors: Vec<(Seat, ServerId)>) -> Amendment {
+        let settler = self.settler(group, successors.iter().map(|&(seat, _)| seat).collect());
+        Amendment { at: group.at(), settler, released: Seats::default(), successors }
+    }
+
+    /// The servers that are up or seated, for placement.
+    pub fn sites(&self) -> Vec<Site> {
+        let fullness = |server: &Server| Some(self.live(server.id)?.report.space.percent_full());
+        let mut all: Vec<u64> = self.serving().filter_map(fullness).collect();
+        all.sort_unstable();
+        let room_elsewhere = all.get(all.len() / 2).is_some_and(|&median| median + 10 <= FILLING);
+
+        let site = |server: &Server| {
+            let failing = self.live(server.id).is_some_and(Pulse::is_failing);
+            let appetite = match fullness(server) {
+                _ if failing || server.duty != Duty::Serve => Appetite::Nothing,
+                None => Appetite::Nothing,
+                Some(NEARLY_FULL..) if room_elsewhere && !self.is_unloading(server.id) => Appetite::Shedding,
+                Some(FILLING..) if room_elsewhere => Appetite::Sated,
+                Some(_) => Appetite::Share,
+            };
+            Site { id: server.id, domain: server.failure_domain(), capacity: server.capacity, appetite }
+        };
+        let present = |server: &&Server| self.is_up(server.id) || self.roster.is_seated(server.id);
+        self.roster.servers.values().filter(present).map(site).collect()
+    }
+
+    /// The groups, for placement.
+    pub fn seatings(&self) -> Vec<Seating> {
+        let seating = |group: &Group| Seating {
+            members: group.members.iter().map(|member| member.server).collect(),
+            formers: group
+                .members
+                .iter()
+                .flat_map(|member| &member.formers)
+                .map(|former| former.server)
+                .collect(),
+            newest: self.roster.charter.is_some_and(|charter| group.id >= charter.newest),
+        };
+        self.roster.groups.iter().map(seating).collect()
+    }
+
+    /// Whether a server is about to get back the space of a seat that it has left.
+    fn is_unloading(&self, server: ServerId) -> bool {
+        let frees = self.live(server).is_some_and(|pulse| !pulse.report.former_seats.is_empty());
+        frees || self.roster.former_groups_of(server).len() > 0
+    }
+}

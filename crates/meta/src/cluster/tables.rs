@@ -1,0 +1,90 @@
+//! The replicated state of the cluster. Tables 16 to 47 are this module's.
+
+use layout::{Code, GroupId};
+use protocol::cluster::Grave;
+use protocol::{Boot, Generation, Group, ServerId};
+use serde::{Deserialize, Serialize};
+use vault::{Error, Table, Tables};
+
+use super::cuts::PendingCut;
+
+/// Written by format, and again when the cluster grows.
+pub const CHARTER: Table<(), Charter> = Table::new(16);
+/// Rises with each change to the charter, the servers or the groups.
+pub const REVISION: Table<(), u64> = Table::new(17);
+/// By id.
+pub const SERVERS: Table<u64, Server> = Table::new(18);
+/// By id. The ids run from zero with no gaps, and a group is never deleted, for layouts name it.
+pub const GROUPS: Table<u32, Group> = Table::new(19);
+/// By file: its newest complete cut, if it has had one.
+pub const GENERATIONS: Table<u64, Generation> = Table::new(20);
+/// By file: the cut that is being delivered.
+pub const CUTS: Table<u64, PendingCut> = Table::new(21);
+/// By first file id: the last file id, and the grave's key in [`GRAVE_LOG`].
+pub const GRAVES: Table<u64, (u64, u64)> = Table::new(22);
+/// The same graves, by the count of their last change.
+pub const GRAVE_LOG: Table<u64, Grave> = Table::new(23);
+
+/// What new files are given.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Charter {
+    pub code: Code,
+    pub unit: u32,
+    pub chunk: Option<u32>,
+    /// How many groups there are.
+    pub groups: u32,
+    /// The first of those that were made when the cluster last grew.
+    pub newest: GroupId,
+}
+
+/// A storage server that has registered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Server {
+    pub id: ServerId,
+    pub boot: Boot,
+    pub address: String,
+    pub domain: Option<String>,
+    pub capacity: u64,
+    pub duty: Duty,
+}
+
+/// What is expected of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    /// To hold its share.
+    Serve,
+    /// To hand over all that it holds. This outlasts a restart.
+    Drain,
+    /// Nothing: an administrator gave up on it, or a new server took its address. If it registers again
+    /// after all, it serves.
+    Gone,
+}
+
+impl Server {
+    /// Whether one fault could take both.
+    pub fn shares_domain(&self, other: &Self) -> bool {
+        self.failure_domain() == other.failure_domain()
+    }
+
+    /// Its failure domain, which is its own unless it named one.
+    pub fn failure_domain(&self) -> String {
+        self.domain.clone().unwrap_or_else(|| self.id.to_string())
+    }
+}
+
+/// These groups as they are now. Unknown ids are left out.
+pub fn groups(tables: &Tables, ids: &[GroupId]) -> Result<Vec<Group>, Error> {
+    ids.iter().filter_map(|id| tables.get(GROUPS, &id.0).transpose()).collect()
+}
+
+pub fn all_groups(tables: &Tables) -> Result<Vec<Group>, Error> {
+    tables.range(GROUPS, ..).map(|row| Ok(row?.1)).collect()
+}
+
+pub fn all_servers(tables: &Tables) -> Result<Vec<Server>, Error> {
+    tables.range(SERVERS, ..).map(|row| Ok(row?.1)).collect()
+}
+
+pub fn revision(tables: &Tables) -> Result<u64, Error> {
+    Ok(tables.get(REVISION, &())?.unwrap_or(0))
+}

@@ -1,0 +1,78 @@
+use std::collections::BTreeSet;
+
+use protocol::cluster::GraveCursor;
+use protocol::{Cut, FileId, Generation};
+
+use super::super::tables::CUTS;
+use super::super::{BadLayout, bury, choose_layout, cuts, generation, graves, groups, truncate};
+use super::Cluster;
+
+const FILE: FileId = FileId(7);
+
+#[tokio::test]
+async fn a_layout_has_every_group_unless_a_count_asks_for_the_fewest_that_span_it() {
+    let cluster = Cluster::formatted(64).await;
+    let tables = cluster.vault.lock();
+    let shape = |count| {
+        let layout = choose_layout(&tables, 1, None, count).unwrap().unwrap();
+        let members = groups(&tables, &layout.groups).unwrap().into_iter().flat_map(|group| group.members);
+        (layout.groups.len(), members.map(|member| member.server).collect::<BTreeSet<_>>().len())
+    };
+    assert_eq!([None, Some(64), Some(1000), Some(1)].map(shape), [(64, 64), (64, 64), (64, 64), (1, 10)]);
+    assert!(matches!(shape(Some(16)), (2, 16..)));
+
+    let firsts = (0..200).map(|seed| choose_layout(&tables, seed, None, Some(1)).unwrap().unwrap().groups[0]);
+    assert!(firsts.collect::<BTreeSet<_>>().len() > 48);
+}
+
+#[tokio::test]
+async fn an_impossible_unit_is_refused() {
+    let cluster = Cluster::formatted(12).await;
+    for unit in [0, 1 << 30, u32::MAX] {
+        let chosen = choose_layout(&cluster.vault.lock(), 1, Some(unit), None).unwrap();
+        assert!(matches!(chosen, Err(BadLayout::Impossible(_))), "{unit}");
+    }
+}
+
+#[tokio::test]
+async fn truncates_behind_a_cut_in_flight_merge_to_the_least_length_and_the_last_size() {
+    let cluster = Cluster::formatted(3).await;
+    let mut tables = cluster.vault.lock();
+    let layout = choose_layout(&tables, 1, None, None).unwrap().unwrap();
+    let generations = [500, 900, 100, 300].map(|size| truncate(&mut tables, FILE, &layout, size).unwrap().0);
+    assert_eq!((generations, generation(&tables, FILE).unwrap()), ([1, 2, 2, 2], Generation(0)));
+
+    // The second is a repeat, by a leader that did not see the first commit.
+    cuts::complete(&mut tables, &[(FILE, Generation(1)), (FILE, Generation(1))]).unwrap();
+    let in_flight = tables.get(CUTS, &FILE.0).unwrap().unwrap().cut;
+    assert_eq!(in_flight, Cut { generation: Generation(2), from: 100, size: 300 });
+    assert_eq!([1, 2].map(|wanted| cuts::is_over(&tables, FILE, Generation(wanted)).unwrap()), [true, false]);
+    assert_eq!(generation(&tables, FILE).unwrap(), Generation(1));
+
+    bury(&mut tables, FILE).unwrap();
+    assert!(cuts::is_over(&tables, FILE, Generation(2)).unwrap());
+}
+
+#[tokio::test]
+async fn a_server_that_follows_the_graves_learns_of_exactly_the_dead_ids_and_neighbours_merge() {
+    let cluster = Cluster::formatted(3).await;
+    let mut tables = cluster.vault.lock();
+    let (mut cursor, mut known, mut dead) = (GraveCursor::default(), BTreeSet::new(), BTreeSet::new());
+    let evens_then_odds = [(0..10_000).step_by(2), (1..5000).step_by(2), (4001..10_000).step_by(2)];
+    for ids in evens_then_odds {
+        for id in ids {
+            bury(&mut tables, FileId(id)).unwrap();
+            dead.insert(id);
+        }
+        loop {
+            let orders = graves::after(&tables, cursor).unwrap();
+            known.extend(orders.graves.iter().flat_map(|grave| grave.first.0..=grave.last.0));
+            cursor = orders.cursor;
+            if !orders.more {
+                break;
+            }
+        }
+        assert_eq!(known, dead);
+    }
+    assert_eq!(graves::after(&tables, GraveCursor::default()).unwrap().graves.len(), 1);
+}

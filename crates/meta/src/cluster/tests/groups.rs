@@ -1,0 +1,234 @@
+use layout::{GroupId, Seat};
+use protocol::ServerId;
+use protocol::cluster::{Objection, Retire, Retirement, Space};
+use protocol::status::{Health, ServerState};
+
+use super::super::{Command, retire};
+use super::Cluster;
+
+impl Cluster {
+    fn retire(&mut self, server: u64, how: Retirement) -> Result<(), Objection> {
+        let server = ServerId(server);
+        let duty = retire::new_duty(&self.survey(), &Retire { server, how })?;
+        self.apply(Command::Assign(server, duty));
+        Ok(())
+    }
+
+    fn state(&mut self, server: u64) -> ServerState {
+        self.status().servers.iter().find(|row| row.id == ServerId(server)).unwrap().state
+    }
+}
+
+#[tokio::test]
+async fn an_idle_cluster_proposes_nothing() {
+    let mut cluster = Cluster::formatted(12).await;
+    let revision = cluster.roster().revision;
+    cluster.pass(200);
+    assert_eq!((cluster.roster().revision, cluster.status().health), (revision, Health::Ok));
+}
+
+#[tokio::test]
+async fn a_restart_gives_new_epochs_and_earlier_reports_no_longer_count() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.start(3);
+    for group in &cluster.roster().groups {
+        let joined = group.seat_of(ServerId(3)).map(|seat| group.member(seat).joined.0);
+        assert!(matches!((group.epoch.0, joined), (2, Some(2)) | (1, None)), "{group:?}");
+    }
+    assert_eq!(cluster.status().health, Health::Degraded);
+    cluster.pass(1);
+    assert_eq!(cluster.status().health, Health::Ok);
+}
+
+#[tokio::test]
+async fn requests_for_the_same_epoch_merge_and_the_settler_is_up() {
+    let mut cluster = Cluster::formatted(3).await;
+    cluster.stop([0, 1]);
+    cluster.pass(10);
+    let amendment = cluster.survey().amendment(&cluster.roster().groups[0], Vec::new());
+    cluster.apply(Command::Amend(vec![amendment.clone(), amendment]));
+    let group = &cluster.roster().groups[0];
+    assert_eq!((group.epoch.0, group.member(group.settler).server), (2, ServerId(2)));
+}
+
+#[tokio::test]
+async fn a_lost_server_is_replaced_after_its_grace_and_used_again_when_it_returns() {
+    let mut cluster = Cluster::formatted(20).await;
+    cluster.stop([7]);
+    cluster.pass(59);
+    assert_eq!((cluster.seats(7), cluster.status().health), (10, Health::Degraded));
+    cluster.pass(5);
+    assert_eq!((cluster.seats(7), cluster.former_seats(7)), (0, 0));
+    assert_eq!((cluster.status().health, cluster.state(7)), (Health::Ok, ServerState::Replaced));
+
+    cluster.start(7);
+    cluster.pass(10);
+    assert!((0..20).all(|server| cluster.seats(server) == 10));
+}
+
+#[tokio::test]
+async fn a_former_is_kept_until_its_seat_is_healed() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.lagging.extend(0..12);
+    cluster.stop([7]);
+    cluster.pass(100);
+    assert_eq!((cluster.seats(7), cluster.former_seats(7)), (0, 10));
+    cluster.lagging.clear();
+    cluster.pass(2);
+    assert_eq!((cluster.former_seats(7), cluster.status().health), (0, Health::Ok));
+}
+
+#[tokio::test]
+async fn a_new_leader_gives_a_fresh_grace_and_vouches_for_nothing_until_it_has_heard() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.stop([7]);
+    cluster.pass(50);
+    cluster.change_leader();
+    assert_eq!(cluster.status().health, Health::Unavailable);
+    cluster.pass(50);
+    assert_eq!(cluster.seats(7), 10);
+    cluster.pass(15);
+    assert_eq!(cluster.seats(7), 0);
+}
+
+#[tokio::test]
+async fn the_grace_is_cut_short_only_where_two_members_are_down_or_a_reader_is_blocked() {
+    let mut cluster = Cluster::formatted(20).await;
+    let shared =
+        cluster.roster().groups_of(ServerId(1)).filter(|group| group.seat_of(ServerId(2)).is_some()).count();
+    cluster.stop([1, 2]);
+    cluster.pass(15);
+    assert!(shared > 0);
+    assert_eq!((cluster.seats(1), cluster.seats(2)), (10 - shared, 10 - shared));
+
+    let blocked: GroupId = cluster.roster().groups_of(ServerId(1)).next().unwrap().id;
+    cluster.steward.note_blocked(blocked, cluster.now);
+    cluster.pass(1);
+    assert_eq!(cluster.seats(1), 9 - shared);
+}
+
+#[tokio::test]
+async fn nobody_is_replaced_in_a_group_with_more_members_down_than_the_code_allows() {
+    let mut cluster = Cluster::formatted(20).await;
+    let before = cluster.roster().groups[0].clone();
+    let down: Vec<u64> = before.members[..3].iter().map(|member| member.server.0).collect();
+    cluster.stop(down.clone());
+    cluster.pass(200);
+    assert_eq!(cluster.roster().groups[0], before);
+    assert_eq!(cluster.status().health, Health::Unavailable);
+    assert!(matches!(
+        cluster.retire(down[0], Retirement::Remove),
+        Err(Objection::WouldLoseData { sound: 7, .. })
+    ));
+}
+
+#[tokio::test]
+async fn the_last_servers_back_from_an_outage_are_not_replaced_at_once() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.stop(0..12);
+    cluster.pass(200);
+    (0..11).for_each(|server| cluster.start(server));
+    cluster.pass(8);
+    assert_eq!(cluster.seats(11), 10);
+}
+
+#[tokio::test]
+async fn a_new_server_at_a_known_address_takes_the_seats_of_the_old_one() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.stop([4]);
+    cluster.start_at(40, "host4");
+    let roster = cluster.roster();
+    assert!(roster.groups.iter().flat_map(|group| &group.members).all(|member| member.address != "host4"));
+
+    cluster.pass(4);
+    assert_eq!((cluster.seats(40), cluster.status().health), (10, Health::Ok));
+    assert!(!cluster.roster().servers.contains_key(&ServerId(4)));
+}
+
+#[tokio::test]
+async fn a_former_gets_the_seat_back_when_its_replacement_is_lost_and_nobody_else_can_have_it() {
+    let mut cluster = Cluster::formatted(4).await;
+    let group = cluster.roster().groups[0].clone();
+    let first = group.member(Seat(0)).server.0;
+    let spare = (0..4).find(|&server| group.seat_of(ServerId(server)).is_none()).unwrap();
+    cluster.lagging.insert(spare);
+    cluster.stop([first]);
+    cluster.pass(70);
+    cluster.stop([spare]);
+    cluster.start(first);
+    cluster.pass(80);
+    assert_eq!(cluster.roster().groups[0].member(Seat(0)).server, ServerId(first));
+}
+
+#[tokio::test]
+async fn doubling_the_servers_doubles_the_groups_and_moves_one_seat_of_each_at_a_time() {
+    let mut cluster = Cluster::formatted(12).await;
+    (12..24).for_each(|server| cluster.start(server));
+    for _ in 0..20 {
+        cluster.pass(1);
+        for group in &cluster.roster().groups {
+            assert!(group.members.iter().map(|member| member.formers.len()).sum::<usize>() <= 1);
+        }
+        assert!(cluster.status().health != Health::Ok || (0..24).all(|server| cluster.seats(server) == 10));
+    }
+    assert_eq!((cluster.roster().groups.len(), cluster.status().health), (24, Health::Ok));
+}
+
+#[tokio::test]
+async fn nothing_moves_in_a_group_that_awaits_healing() {
+    let mut cluster = Cluster::formatted(4).await;
+    cluster.lagging.extend([1, 2]);
+    cluster.retire(0, Retirement::Drain).unwrap();
+    cluster.pass(30);
+    assert_eq!((cluster.seats(0), cluster.state(0)), (3, ServerState::Draining));
+    cluster.lagging.clear();
+    cluster.pass(10);
+    assert_eq!(cluster.state(0), ServerState::Drained);
+}
+
+#[tokio::test]
+async fn drain_and_remove_refuse_what_cannot_be_done() {
+    let mut cluster = Cluster::formatted(11).await;
+    assert_eq!(cluster.retire(99, Retirement::Drain), Err(Objection::Unknown));
+    assert_eq!(cluster.retire(0, Retirement::Remove), Err(Objection::Running));
+    assert_eq!(cluster.retire(0, Retirement::Drain), Ok(()));
+    assert!(matches!(cluster.retire(1, Retirement::Drain), Err(Objection::NoSpare { .. })));
+    cluster.stop([2]);
+    cluster.pass(6);
+    assert_eq!(cluster.retire(2, Retirement::Drain), Err(Objection::Down));
+}
+
+#[tokio::test]
+async fn a_removed_server_is_replaced_without_grace_and_then_forgotten() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.stop([5]);
+    cluster.pass(6);
+    cluster.retire(5, Retirement::Remove).unwrap();
+    cluster.pass(4);
+    let status = cluster.status();
+    assert_eq!((status.servers.len(), status.health), (11, Health::Ok));
+}
+
+#[tokio::test]
+async fn a_nearly_full_server_sheds_seats_until_it_has_room_and_does_not_get_them_back() {
+    let mut cluster = Cluster::formatted(20).await;
+    for _ in 0..50 {
+        let used = 98 * (cluster.seats(3) + cluster.former_seats(3)) as u64;
+        cluster.disks.insert(3, Space { used, free: 1000 - used, total: 1000 });
+        cluster.pass(1);
+    }
+    assert_eq!((cluster.seats(3), cluster.status().health), (9, Health::Ok));
+}
+
+#[tokio::test]
+async fn a_server_that_keeps_restarting_without_catching_up_is_emptied() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.lagging.insert(3);
+    for _ in 0..10 {
+        cluster.start(3);
+        cluster.pass(2);
+    }
+    cluster.pass(10);
+    assert_eq!(cluster.seats(3), 0);
+    assert!(cluster.status().findings.iter().any(|finding| finding.contains("(host3) is failing")));
+}

@@ -1,0 +1,148 @@
+//! The tables and the steward together, with servers whose reports the test dictates.
+
+mod files;
+mod groups;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use host::Host;
+use protocol::cluster::{Heartbeat, Register, SeatReport, Space};
+use protocol::quorum::Standing;
+use protocol::status::Status;
+use protocol::{Boot, Group, Seats, ServerId};
+use tokio::time::Instant;
+use vault::Vault;
+
+use super::heartbeats::Attendance;
+use super::roster::Roster;
+use super::status::{self, Chronicle};
+use super::steward::Steward;
+use super::survey::Survey;
+use super::{Command, Tuning, apply, service};
+
+const DISK: Space = Space { used: 100, free: 900, total: 1000 };
+
+struct Cluster {
+    vault: Vault,
+    attendance: Attendance,
+    steward: Steward,
+    started: Instant,
+    now: Instant,
+    /// The servers that send heartbeats.
+    running: BTreeSet<u64>,
+    /// Those of them that never finish healing.
+    lagging: BTreeSet<u64>,
+    disks: BTreeMap<u64, Space>,
+    _directory: tempfile::TempDir,
+}
+
+impl Cluster {
+    async fn formatted(servers: u64) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let mut cluster = Self {
+            vault: Vault::open(&Host::real(), directory.path(), vault::Options::default()).await.unwrap(),
+            attendance: Attendance::default(),
+            steward: Steward::default(),
+            started: Instant::now(),
+            now: Instant::now(),
+            running: BTreeSet::new(),
+            lagging: BTreeSet::new(),
+            disks: BTreeMap::new(),
+            _directory: directory,
+        };
+        (0..servers).for_each(|server| cluster.start(server));
+        cluster.pass(1);
+        cluster.apply(service::founding(&cluster.survey(), None).unwrap());
+        cluster.pass(20);
+        cluster
+    }
+
+    fn start(&mut self, server: u64) {
+        self.start_at(server, &format!("host{server}"));
+    }
+
+    fn start_at(&mut self, server: u64, address: &str) {
+        let boot = Boot(self.roster().revision);
+        let request =
+            Register { server: ServerId(server), boot, address: address.into(), domain: None, space: DISK };
+        self.apply(Command::Register { request, settlers: Vec::new() });
+        self.running.insert(server);
+    }
+
+    fn stop(&mut self, servers: impl IntoIterator<Item = u64>) {
+        servers.into_iter().for_each(|server| _ = self.running.remove(&server));
+    }
+
+    fn change_leader(&mut self) {
+        (self.attendance, self.steward, self.started) = (Attendance::default(), Steward::default(), self.now);
+    }
+
+    /// Each second, the running servers report and the steward acts.
+    fn pass(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            let roster = self.roster();
+            for &server in &self.running {
+                self.attendance.hear(Arc::new(self.heartbeat(&roster, server)), self.now, &Tuning::default());
+            }
+            let survey = self.survey();
+            self.steward.decide(&survey).into_iter().for_each(|command| self.apply(command));
+        }
+    }
+
+    fn heartbeat(&self, roster: &Roster, id: u64) -> Heartbeat {
+        let (server, wanted) = (ServerId(id), u64::from(self.lagging.contains(&id)));
+        let seat = |group: &Group| SeatReport {
+            at: group.at(),
+            standing: Standing::CaughtUp,
+            fenced: false,
+            wanted,
+            wanted_bytes: wanted,
+            undecided: 0,
+            uninformed: Seats::default(),
+        };
+        let (boot, space) = (roster.servers[&server].boot, self.disks.get(&id).copied().unwrap_or(DISK));
+        Heartbeat {
+            server,
+            boot,
+            space,
+            seats: roster.groups_of(server).map(seat).collect(),
+            ..Heartbeat::default()
+        }
+    }
+
+    fn apply(&self, command: Command) {
+        apply(&mut self.vault.lock(), command).unwrap();
+    }
+
+    fn roster(&self) -> Arc<Roster> {
+        Arc::new(Roster::load(&self.vault.lock()).unwrap())
+    }
+
+    fn survey(&self) -> Survey {
+        let (roster, pulses) = (self.roster(), self.attendance.pulses.clone());
+        Survey {
+            roster,
+            pulses,
+            absent: Vec::new(),
+            tuning: Tuning::default(),
+            started: self.started,
+            now: self.now,
+        }
+    }
+
+    fn status(&mut self) -> Status {
+        let survey = self.survey();
+        status::describe(&survey, &Chronicle::default(), self.steward.plan(&survey).len(), &[])
+    }
+
+    fn seats(&self, server: u64) -> usize {
+        self.roster().groups_of(ServerId(server)).len()
+    }
+
+    fn former_seats(&self, server: u64) -> usize {
+        self.roster().former_groups_of(ServerId(server)).len()
+    }
+}
