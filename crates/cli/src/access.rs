@@ -3,16 +3,20 @@
 //! A flag wins over the environment, and the environment over the config file.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use client::MetaLink;
+use client::{Client, MetaLink};
 use host::Host;
+use protocol::meta::Counters;
 use serde::Deserialize;
 use transport::ClusterKey;
 
 use crate::{Usage, key, values};
 
 const DEFAULT_CONFIG: &str = "/etc/stripeline/stripeline.toml";
+/// How long a command tries to reach the metadata service: enough for an election.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 /// The flags of every command that talks to a cluster.
 #[derive(clap::Args)]
@@ -60,7 +64,13 @@ impl Access {
 impl Entrance {
     /// A link to the metadata service. Call it inside a runtime.
     pub fn meta_link(&self) -> MetaLink {
-        MetaLink::new(&Host::real(), self.meta.clone(), self.key.clone())
+        MetaLink::new(&Host::real(), self.meta.clone(), self.key.clone()).with_deadline(Some(PATIENCE))
+    }
+
+    /// A client. Once connected it waits long for a cluster in trouble, but not for one that it never reached.
+    pub async fn connect(&self, options: client::Options) -> client::Result<Client> {
+        self.meta_link().call(Counters).await?;
+        Client::connect(&Host::real(), &self.meta, self.key.clone(), options).await
     }
 }
 

@@ -5,6 +5,8 @@
 
 mod access;
 mod admin;
+mod benchmark;
+mod demo;
 mod format;
 mod key;
 mod local;
@@ -39,6 +41,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Write a checkpoint on a throwaway cluster, kill a server, and read it all back
+    Demo(demo::Demo),
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Local(local::Local),
@@ -55,6 +59,9 @@ enum Command {
     /// Take a storage server out of service
     #[command(subcommand)]
     Server(admin::server::Server),
+    /// Measure the main job
+    #[command(subcommand)]
+    Bench(benchmark::Bench),
     /// Try the promises under a recorded load, while nodes fail
     #[command(subcommand)]
     Soak(soak::Soak),
@@ -63,6 +70,7 @@ enum Command {
 impl Command {
     fn run(self) -> anyhow::Result<()> {
         match self {
+            Command::Demo(demo) => demo.run(),
             Command::Local(local) => local.run(),
             Command::Keygen(keygen) => keygen.run(),
             Command::Format(format) => format.run(),
@@ -70,6 +78,7 @@ impl Command {
             Command::Df(df) => df.run(),
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),
+            Command::Bench(bench) => bench.run(),
             Command::Soak(soak) => soak.run(),
         }
     }

@@ -14,6 +14,12 @@ pub fn counter(length: u64, message: impl Into<String>) -> ProgressBar {
     shown(ProgressBar::new(length), "{bar:30} {pos}/{len} {wide_msg}", message.into())
 }
 
+/// A bar that counts bytes, and goes when it is dropped.
+pub fn bytes() -> ProgressBar {
+    let template = "{msg:10} {wide_bar} {binary_bytes} of {binary_total_bytes}, {binary_bytes_per_sec}";
+    shown(ProgressBar::new(1), template, String::new())
+}
+
 fn shown(bar: ProgressBar, template: &str, message: String) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("our templates are well formed");
     let bar = bar.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);

@@ -1,0 +1,32 @@
+# The harness and the benchmark
+
+## Ports that stay free
+
+Tests kill a node and start it again at the same address, while other tests run beside them. Binding port 0 and closing
+it leaves a gap in which another test, or any outgoing connection, can take the port, and the gap opens again at every
+kill. Passing the listening socket to the child would close it, but then a dead server would still accept connections,
+which no real crash does. So each cluster draws a loopback address of its own from 127/8, and uses ports below the
+kernel's range for outgoing connections.
+
+## Cleaning up after a killed parent
+
+`PR_SET_PDEATHSIG` fires when the *thread* that spawned the child ends, which is wrong for tests that restart nodes from
+worker threads, and it would leave mounts and data behind. Instead a scratch cluster has a janitor: a shell that reads a
+pipe, and when that closes runs `local down` and removes the directory. So the directory is the only record of which
+processes run, and `local down`, the janitor and `Drop` share one path.
+
+## Meeting through the file system
+
+Processes on many machines share one file with a slot each. A file for each process and round would put thousands of
+creates and unlinks on the metadata service, whose load we want to measure. A run is named by a number that the leader
+draws, not by a job id, since not every launcher has one.
+
+The time from first open to last close needs two machines' clocks. We take it from wall clocks, but hold it between two
+bounds that need none to agree: the longest time of any one process, and the leader's time from before it let the others
+go until it had heard from all. Reporting the upper bound alone would add up to a quarter of a second of polling.
+
+## The data
+
+A random stream from a generator would be hard to check at any offset, and would cost a small client a good part of its
+cores. Each 4 KiB page is one random page XORed with a word drawn for that page, so no eight bytes repeat, and any byte
+out of place shows. Making and checking the bytes are inside the timed phases.
