@@ -2,7 +2,8 @@
 
 use std::io;
 
-use client::{Client, Handle, OpenOptions};
+use client::namespace::OpenOptions;
+use client::{Client, Handle};
 use tokio::runtime;
 
 use crate::{Door, OpenFile};

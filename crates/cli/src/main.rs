@@ -10,9 +10,11 @@ mod demo;
 mod format;
 mod key;
 mod local;
+mod mount;
 mod process;
 mod progress;
 mod soak;
+mod stripes;
 mod values;
 
 use std::process::ExitCode;
@@ -50,8 +52,14 @@ enum Command {
     Keygen(key::Keygen),
     /// Create the file system, once, on daemons that are waiting for it
     Format(format::Format),
+    /// Mount the file system, and serve the mount
+    Mount(mount::Mount),
     /// Show health, servers, capacity and rebuild progress
     Status(admin::status::ShowStatus),
+    /// Show a file's layout, down to its servers
+    Getstripe(stripes::GetStripe),
+    /// Create a file with a chosen layout, or set a directory's default
+    Setstripe(stripes::SetStripe),
     /// Show space by server
     Df(admin::df::Df),
     /// Show live throughput and latency, by server and by client
@@ -74,7 +82,10 @@ impl Command {
             Command::Local(local) => local.run(),
             Command::Keygen(keygen) => keygen.run(),
             Command::Format(format) => format.run(),
+            Command::Mount(mount) => mount.run(),
             Command::Status(status) => status.run(),
+            Command::Getstripe(get) => get.run(),
+            Command::Setstripe(set) => set.run(),
             Command::Df(df) => df.run(),
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),

@@ -39,6 +39,9 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+    /// A mount could not be cleared.
+    #[error(transparent)]
+    Unmount(#[from] fuse::Error),
     /// A node stopped when it should have run.
     #[error("{node} stopped: {last_words}")]
     Died {

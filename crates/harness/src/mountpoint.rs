@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 
 use crate::{Result, at};
 
@@ -17,12 +16,13 @@ pub(crate) fn is_mounted(path: &Path) -> Result<bool> {
 
 /// Detaches whatever is mounted there.
 pub(crate) fn clear(path: &Path) -> Result<()> {
-    crate::wait_until("a mount to go", || {
-        if is_mounted(path)? {
-            let root = rustix::process::geteuid().is_root();
-            let (program, lazily) = if root { ("umount", "-lc") } else { ("fusermount3", "-uz") };
-            Command::new(program).arg(lazily).arg(path).output().map_err(at(program))?;
+    while is_mounted(path)? {
+        // A daemon that is stopping may get there first.
+        if let Err(error) = fuse::unmount(path)
+            && is_mounted(path)?
+        {
+            return Err(error.into());
         }
-        Ok(!is_mounted(path)?)
-    })
+    }
+    Ok(())
 }

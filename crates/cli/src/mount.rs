@@ -1,0 +1,80 @@
+//! `mount`: the FUSE daemon. It may start before its cluster, and waits for it.
+
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Result;
+use client::{Client, MetaError};
+
+use crate::access::{Access, Entrance};
+use crate::process::{self, Threads};
+use crate::values;
+
+const USUAL_THREADS: usize = 4;
+const RETRY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Mount {
+    /// The directory to mount on
+    dir: PathBuf,
+    /// How long a call waits while too many servers are down, before it fails with EIO [default: 5m]
+    #[arg(long, value_name = "TIME", value_parser = values::duration)]
+    deadline: Option<Duration>,
+    /// Allow MAP_SHARED (Linux 6.6 on). Nodes that write to one mapped page can undo each other's bytes
+    #[arg(long)]
+    shared_maps: bool,
+    /// Do not raise fs.fuse.max_pages_limit while mounting, though large calls are then slower
+    #[arg(long)]
+    keep_page_limit: bool,
+    #[command(flatten)]
+    threads: Threads,
+    #[command(flatten)]
+    access: Access,
+}
+
+impl Mount {
+    pub fn run(self) -> Result<()> {
+        let entrance = self.access.resolve()?;
+        self.threads.serve(USUAL_THREADS, async {
+            let mut terminated = pin!(process::termination()?);
+            let client = tokio::select! {
+                client = self.await_cluster(&entrance) => client?,
+                () = &mut terminated => return Ok(()),
+            };
+            let served = self.serve(&client, terminated).await;
+            client.shutdown().await;
+            served
+        })
+    }
+
+    async fn await_cluster(&self, entrance: &Entrance) -> Result<Client> {
+        let mut options = client::Options::default();
+        options.deadline = self.deadline.unwrap_or(options.deadline);
+        let mut last_reason = None;
+        loop {
+            match entrance.connect(options.clone()).await {
+                Err(client::Error::Meta(
+                    reason @ (MetaError::Unformatted(_) | MetaError::Unreachable(_)),
+                )) => {
+                    if last_reason.replace(reason.clone()).as_ref() != Some(&reason) {
+                        tracing::info!("waiting to mount: {reason}");
+                    }
+                    tokio::time::sleep(RETRY).await;
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    async fn serve(&self, client: &Client, terminated: impl Future<Output = ()>) -> Result<()> {
+        let options = fuse::Options { shared_maps: self.shared_maps, keep_page_limit: self.keep_page_limit };
+        let mount = fuse::mount(client.clone(), &self.dir, options)?;
+        tracing::info!("mounted on {}", self.dir.display());
+        tokio::select! {
+            () = mount.ended() => tracing::info!("{} was unmounted", self.dir.display()),
+            () = terminated => mount.unmount().await?,
+        }
+        Ok(())
+    }
+}

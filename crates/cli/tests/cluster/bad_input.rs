@@ -1,0 +1,231 @@
+//! Bad input gets a clear error. No daemon crashes, and nothing is lost.
+
+use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use bytes::Bytes;
+use harness::{Cluster, Node, Plan};
+use host::Host;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use transport::{Link, Message, Service};
+
+use crate::fixture::{BINARY, Kept, assert_refused, command, key, launch};
+
+/// A cluster with a checkpoint in it, on which something bad is to be tried.
+struct Target {
+    cluster: Cluster,
+    kept: Kept,
+}
+
+impl Target {
+    fn new() -> Target {
+        let cluster = launch(Plan::servers(5));
+        Target { kept: Kept::write(&cluster, "--ranks 4 --slab 1MiB+13"), cluster }
+    }
+
+    /// A daemon at an address that the cluster does not use.
+    fn intruder(&self, verb: &str, dir: &Path) -> Command {
+        let mut daemon =
+            command(&self.cluster, &format!("{verb} --listen {}", self.cluster.address(Node::Store(9))));
+        daemon.arg("--dir").arg(dir);
+        daemon
+    }
+
+    fn assert_unharmed(&self) {
+        self.cluster.check_alive().unwrap();
+        self.cluster.up().unwrap();
+        assert_eq!(self.cluster.status().unwrap()["servers"].as_array().unwrap().len(), 5);
+        self.kept.verify(&self.cluster);
+    }
+}
+
+const DAEMONS: [(Node, &str); 2] = [(Node::Meta(0), "meta"), (Node::Store(0), "store")];
+
+/// Every file under a directory, with its bytes.
+fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let within = |path: PathBuf| match fs::read(&path) {
+        Ok(bytes) => BTreeMap::from([(path, bytes)]),
+        Err(_) => contents(&path),
+    };
+    paths.flat_map(within).collect()
+}
+
+#[test]
+fn a_wrong_key_is_refused() {
+    let target = Target::new();
+    let (wrong, empty) = (target.cluster.dir().join("wrong"), target.cluster.dir().join("empty"));
+    target.cluster.run(&["keygen", wrong.to_str().unwrap()]).unwrap();
+    fs::create_dir(&empty).unwrap();
+    let commands =
+        ["status", "format --servers 5", "bench checkpoint", &format!("mount {}", empty.display())];
+    for mut command in commands.map(|words| command(&target.cluster, words)) {
+        assert_refused(command.arg("--key").arg(&wrong), 1, "different cluster key");
+    }
+    assert_refused(target.intruder("store", &empty).arg("--key").arg(&wrong), 1, "different cluster key");
+    target.assert_unharmed();
+}
+
+#[test]
+fn a_second_format_is_refused() {
+    let target = Target::new();
+    assert_refused(&mut command(&target.cluster, "format --servers 5"), 1, "already formatted");
+    // Even with a blank metadata node, for the storage servers still belong to the file system.
+    target.cluster.wipe(Node::Meta(0)).unwrap();
+    target.cluster.start(Node::Meta(0)).unwrap();
+    assert_refused(&mut command(&target.cluster, "format --servers 5"), 1, "already formatted");
+    target.assert_unharmed();
+}
+
+#[test]
+fn a_directory_that_is_in_use_is_refused() {
+    let target = Target::new();
+    for (node, verb) in DAEMONS {
+        assert_refused(&mut target.intruder(verb, &target.cluster.home(node)), 1, "in use");
+    }
+    target.assert_unharmed();
+}
+
+#[test]
+fn a_directory_of_another_cluster_is_refused() {
+    let (target, owner) = (Target::new(), Target::new());
+    // The keys differ too, but that must not be all that protects them.
+    owner.cluster.kill_all(owner.cluster.plan().daemons()).unwrap();
+    fs::copy(target.cluster.key_file(), owner.cluster.key_file()).unwrap();
+    for (node, verb) in DAEMONS {
+        assert_refused(&mut target.intruder(verb, &owner.cluster.home(node)), 1, "belongs to");
+    }
+    target.assert_unharmed();
+    owner.assert_unharmed();
+}
+
+#[test]
+fn a_directory_of_a_newer_release_is_refused_and_left_alone() {
+    let target = Target::new();
+    for (node, verb) in DAEMONS {
+        target.cluster.stop(node).unwrap();
+        let home = target.cluster.home(node);
+        let mut formats = contents(&home);
+        formats.retain(|path, _| path.ends_with("format"));
+        formats.iter().for_each(|(path, bytes)| fs::write(path, from_the_future(bytes)).unwrap());
+        let before = contents(&home);
+        assert_refused(&mut target.intruder(verb, &home), 1, "upgrade");
+        assert!(contents(&home) == before);
+        formats.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        target.cluster.up().unwrap();
+    }
+    target.assert_unharmed();
+}
+
+/// A vault's `format` file is its magic, its version, more, and a checksum.
+fn from_the_future(format: &[u8]) -> Vec<u8> {
+    let body = [&format[..8], &99_u32.to_be_bytes(), &format[12..format.len() - 4]].concat();
+    [&body[..], &crc_fast::crc32_iscsi(&body).to_be_bytes()].concat()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn malformed_and_oversized_messages_harm_no_daemon() {
+    let target = Target::new();
+    for node in target.cluster.plan().daemons() {
+        let address = target.cluster.address(node);
+        let mut stranger = TcpStream::connect(&address).await.unwrap();
+        stranger.write_all(b"GET / HTTP/1.1\r\nHost: a-confused-monitor\r\n\r\n").await.unwrap();
+        assert_hangs_up(stranger).await;
+
+        let mut member = authenticated(&target.cluster, &address).await;
+        member.write_all(&[0xff; 64]).await.unwrap();
+        assert_hangs_up(member).await;
+
+        for service in [Service::Store, Service::Meta, Service::Raft] {
+            let link = Link::new(&Host::real(), &address, service, key(&target.cluster).into());
+            // Each begins as some request might, and goes on with lengths of many exabytes.
+            for junk in (0..40).map(|kind| [&[kind][..], &[0xff; 200]].concat()).chain([Vec::new()]) {
+                let message = Message { head: junk.into(), bulk: vec![Bytes::from_static(b"bulk")] };
+                let _answer_or_refusal = timeout(harness::PATIENCE, link.call(message)).await.unwrap();
+            }
+        }
+    }
+    target.assert_unharmed();
+}
+
+async fn assert_hangs_up(mut stream: TcpStream) {
+    let _end_or_reset = timeout(harness::PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+}
+
+/// A bare socket that has proved the key, by relaying a real link's handshake.
+async fn authenticated(cluster: &Cluster, address: &str) -> TcpStream {
+    const HELLO: usize = 30;
+    const ANSWER: usize = 59;
+    const PROOF: usize = 32;
+    async fn relay<const N: usize>(from: &mut TcpStream, to: &mut TcpStream) {
+        let mut bytes = [0; N];
+        timeout(harness::PATIENCE, from.read_exact(&mut bytes)).await.unwrap().unwrap();
+        to.write_all(&bytes).await.unwrap();
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let link = Link::new(
+        &Host::real(),
+        &listener.local_addr().unwrap().to_string(),
+        Service::Meta,
+        key(cluster).into(),
+    );
+    let _call = link.call(Message::new(Bytes::new()));
+    let (mut caller, mut server) =
+        (listener.accept().await.unwrap().0, TcpStream::connect(address).await.unwrap());
+    relay::<HELLO>(&mut caller, &mut server).await;
+    relay::<ANSWER>(&mut server, &mut caller).await;
+    relay::<PROOF>(&mut caller, &mut server).await;
+    server
+}
+
+#[test]
+fn an_impossible_code_is_refused_and_the_daemons_can_still_be_formatted() {
+    let cluster = Cluster::scratch(BINARY, Plan { domains: Some(3), ..Plan::servers(6) }).unwrap();
+    cluster.plan().daemons().for_each(|node| cluster.start(node).unwrap());
+    for (flags, status, words) in [
+        ("--servers 6 --code 1+1", 2, "not a usable code"),
+        ("--servers 6 --code fast", 2, "not a code"),
+        ("--servers 6 --code 8+2", 2, "needs at least 10"),
+        ("--servers 2", 2, "at least 3"),
+        ("--servers 6 --code 2+2", 1, "domains"),
+    ] {
+        assert_refused(&mut command(&cluster, &format!("format {flags}")), status, words);
+    }
+    cluster.up().unwrap();
+}
+
+#[test]
+fn mistakes_in_flags_keys_and_config_files_say_what_to_do() {
+    let cluster = Cluster::scratch(BINARY, Plan::servers(3)).unwrap();
+    let refuse = |words: &str, status, error| {
+        assert_refused(command(&cluster, words).current_dir(cluster.dir()), status, error);
+    };
+    let write = |name: &str, text: &str, mode| {
+        fs::write(cluster.dir().join(name), text).unwrap();
+        fs::set_permissions(cluster.dir().join(name), Permissions::from_mode(mode)).unwrap();
+    };
+    let key = fs::read_to_string(cluster.key_file()).unwrap();
+    write("public", &key, 0o644);
+    write("prose", "not a key", 0o600);
+    write("typo.toml", "key = 'key'\nmetas = []", 0o644);
+    write("empty.toml", "", 0o644);
+
+    refuse("status --key public", 1, "chmod 600 public");
+    refuse("status --key prose", 1, "stripeline keygen");
+    refuse("status --key missing", 1, "cannot read the key file missing");
+    refuse("status --config typo.toml", 2, "typo.toml, line 2: unknown field `metas`");
+    refuse("status --config empty.toml", 2, "give --meta");
+    refuse("status --meta node0", 2, "HOST:PORT");
+    refuse("store --dir d --listen 0.0.0.0:7400", 2, "give --advertise");
+    refuse("bench checkpoint --slab huge", 2, "write a size");
+    refuse("bench checkpoint --call 0", 2, "a call must be");
+    write("logs/precious", "", 0o644);
+    refuse("local up --servers 3 --dir logs", 1, "neither empty nor a local cluster");
+    refuse("keygen key", 1, "exists");
+    assert_eq!(fs::read_to_string(cluster.key_file()).unwrap(), key);
+}

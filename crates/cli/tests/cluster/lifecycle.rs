@@ -1,0 +1,103 @@
+//! Clusters start in any order, stop when told to, keep their data, and leave nothing behind.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use harness::{Cluster, Node, Plan, wait_until};
+use rustix::process::{Pid, Signal};
+
+use crate::fixture::{BINARY, Ended, Kept, Running, command, launch};
+
+fn succeed(command: &mut Command) -> Ended {
+    let ended = Running::start(command).finish();
+    assert_eq!(ended.status, Some(0), "{command:?} gave {ended:#?}");
+    ended
+}
+
+fn entries(dir: &Path) -> Vec<std::path::PathBuf> {
+    fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn the_demo_kills_a_server_checks_every_byte_and_cleans_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut demo = Command::new(BINARY);
+    demo.args(["demo", "--slab", "2MiB+13"]).env("TMPDIR", dir.path()).env_remove("STRIPELINE_KEEP");
+    let Ended { stdout, .. } = succeed(&mut demo);
+    assert!(stdout.contains("kill -9") && stdout.contains("every byte were right"), "{stdout}");
+    assert!(entries(dir.path()).is_empty());
+}
+
+#[test]
+fn a_demo_that_is_killed_leaves_no_process_and_no_data() {
+    let dir = tempfile::tempdir().unwrap();
+    let demo = Running::start(
+        Command::new(BINARY)
+            .args(["demo", "--servers", "3"])
+            .env("TMPDIR", dir.path())
+            .env_remove("STRIPELINE_KEEP"),
+    );
+    let formatted = || entries(dir.path()).iter().any(|cluster| cluster.join("formatted").exists());
+    wait_until("the demo's cluster", || Ok(formatted())).unwrap();
+    let daemons = || {
+        let commands =
+            entries("/proc".as_ref()).into_iter().flat_map(|pid| fs::read_to_string(pid.join("cmdline")));
+        commands
+            .filter(|command| command.contains(dir.path().to_str().unwrap()) && command.contains("--listen"))
+            .count()
+    };
+    assert_eq!(daemons(), 4);
+    drop(demo);
+    wait_until("its data to go", || Ok(entries(dir.path()).is_empty())).unwrap();
+    assert_eq!(daemons(), 0);
+}
+
+#[test]
+fn a_mounted_local_cluster_goes_down_and_comes_up_with_its_data() {
+    // The harness made the directory, so it clears up whatever becomes of the test.
+    let cluster = Cluster::scratch(BINARY, Plan::servers(3)).unwrap();
+    let local = |words: &str| succeed(command(&cluster, words).arg("--dir").arg(cluster.dir()));
+    let file = |mount| cluster.home(Node::Mount(mount)).join("file");
+
+    local("local up --servers 5 --mounts 2");
+    fs::write(file(0), "lasting").unwrap();
+    local("local down");
+    assert!(!harness::is_running(cluster.dir()) && !fs::exists(file(0)).unwrap());
+    local("local up");
+    assert_eq!(fs::read(file(1)).unwrap(), b"lasting");
+}
+
+#[test]
+fn a_mount_format_and_servers_may_all_start_before_the_metadata_node_and_get_mounted() {
+    let cluster = Cluster::scratch(BINARY, Plan::servers(5).mounts(1)).unwrap();
+    std::thread::scope(|scope| {
+        let mounted = scope.spawn(|| cluster.start(Node::Mount(0)));
+        let format = Running::start(&mut command(&cluster, "format --servers 5"));
+        (0..5).for_each(|server| cluster.start(Node::Store(server)).unwrap());
+        wait_until("the mount to wait", || Ok(cluster.log(Node::Mount(0)).contains("waiting"))).unwrap();
+        cluster.start(Node::Meta(0)).unwrap();
+        assert_eq!(format.finish().status, Some(0));
+        mounted.join().unwrap().unwrap();
+    });
+    fs::write(cluster.home(Node::Mount(0)).join("file"), "works").unwrap();
+}
+
+#[test]
+fn daemons_exit_cleanly_on_sigterm() {
+    let cluster = launch(Plan::servers(5));
+    let kept = Kept::write(&cluster, "--ranks 2 --slab 1MiB");
+    for (node, verb) in [(Node::Meta(0), "meta"), (Node::Store(0), "store")] {
+        cluster.stop(node).unwrap();
+        let mut daemon = command(&cluster, &format!("{verb} --listen {}", cluster.address(node)));
+        let daemon = Running::start(daemon.arg("--dir").arg(cluster.home(node)));
+        wait_until("it to listen", || Ok(std::net::TcpStream::connect(cluster.address(node)).is_ok()))
+            .unwrap();
+        cluster.wait_healthy().unwrap();
+        rustix::process::kill_process(Pid::from_raw(daemon.id() as i32).unwrap(), Signal::TERM).unwrap();
+        let ended = daemon.finish();
+        assert_eq!(ended.status, Some(0), "{ended:#?}");
+        cluster.up().unwrap();
+    }
+    kept.verify(&cluster);
+}

@@ -1,0 +1,12 @@
+//! Tests of the `stripeline` binary, on clusters of real processes. Each test has a cluster of its own.
+//!
+//! Those with `mounted` in their names need FUSE. Set `STRIPELINE_KEEP=1` to keep their data and logs.
+
+#![allow(clippy::unwrap_used, reason = "the functions that tests share fail as tests do")]
+
+mod bad_input;
+mod checkpoint;
+mod coherence;
+mod fixture;
+mod lifecycle;
+mod spread;

@@ -1,0 +1,71 @@
+//! No file funnels through one server, and a user can see and choose how a file is spread.
+
+use std::collections::BTreeSet;
+
+use client::namespace::OpenOptions;
+use harness::{Node, Plan};
+use host::Host;
+
+use crate::fixture::{assert_refused, bench, command, connect, json, launch};
+
+#[test]
+fn each_server_gets_within_a_tenth_of_an_even_share() {
+    for servers in [12, 17] {
+        let cluster = launch(Plan::servers(servers));
+        let report = bench(&cluster, "--ranks 16 --read-ranks 0 --slab 32MiB+13");
+        let shares = report["checkpoint"]["servers"].as_array().unwrap();
+        assert_eq!(shares.len(), servers);
+        let even = report["bytes"].as_f64().unwrap() * 1.25 / servers as f64;
+        for server in shares {
+            assert!((0.9..=1.1).contains(&(server["bytes"].as_f64().unwrap() / even)), "{shares:#?}");
+        }
+    }
+}
+
+/// Slabs of a whole run are the worst case: round robin would have all the ranks on one group.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn equal_slabs_do_not_move_over_the_groups_in_lockstep() {
+    let cluster = launch(Plan::servers(12));
+    let client = connect(&cluster, &Host::real()).await;
+    let file = client.create_path("file", OpenOptions::default()).await.unwrap();
+    let layout = file.layout();
+    let (groups, chunk) = (layout.groups.len() as u64, u64::from(layout.chunk));
+    assert!(groups >= 6);
+    for step in 0..groups {
+        let busy: BTreeSet<_> =
+            (0..512).map(|rank| layout.piece_at((rank * groups + step) * chunk).group).collect();
+        assert_eq!(busy.len() as u64, groups, "at step {step}, some group has no rank");
+    }
+}
+
+#[test]
+fn a_mounted_file_takes_its_layout_from_setstripe_or_from_its_directory() {
+    let cluster = launch(Plan { code: Some("2+2".into()), ..Plan::servers(9).mounts(1) });
+    let root = cluster.home(Node::Mount(0)).display().to_string();
+    let shape = |name: &str| {
+        let stripes = json(&cluster, &format!("getstripe {root}/{name}"));
+        assert_eq!(stripes["code"], "2+2");
+        (stripes["unit"].as_u64().unwrap(), stripes["servers"].as_array().unwrap().len())
+    };
+
+    std::fs::write(format!("{root}/plain"), "bytes").unwrap();
+    assert_eq!(shape("plain"), (layout::DEFAULT_UNIT.into(), 9));
+    json(&cluster, &format!("setstripe {root}/narrow --unit 64KiB --count 4"));
+    assert_eq!(shape("narrow"), (65_536, 4));
+    std::fs::create_dir(format!("{root}/dir")).unwrap();
+    json(&cluster, &format!("setstripe {root}/dir --unit 16KiB"));
+    std::fs::write(format!("{root}/dir/heir"), "bytes").unwrap();
+    assert_eq!(shape("dir/heir"), (16_384, 9));
+
+    for flags in ["--unit 0", "--unit 1GiB"] {
+        assert_refused(
+            &mut command(&cluster, &format!("setstripe {root}/impossible {flags}")),
+            1,
+            "no layout",
+        );
+        assert!(!std::fs::exists(format!("{root}/impossible")).unwrap());
+    }
+    assert_refused(&mut command(&cluster, &format!("setstripe {root}/plain --count 4")), 1, "never changes");
+    assert_eq!(std::fs::read(format!("{root}/plain")).unwrap(), b"bytes");
+    assert_refused(command(&cluster, "getstripe").arg(cluster.dir()), 1, "inside a Stripeline mount");
+}
