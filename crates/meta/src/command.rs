@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vault::Tables;
 
-use crate::{cluster, format};
+use crate::{cluster, format, namespace};
 
 /// One module's commands.
 pub trait Proposal: Into<Command> {
@@ -43,4 +43,5 @@ macro_rules! commands {
 commands! {
     Format(format),
     Cluster(cluster),
+    Namespace(namespace),
 }

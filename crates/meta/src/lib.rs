@@ -4,6 +4,7 @@
 //! runs only on the leader, for one tenure, and reaches the tables through a [`Leader`].
 
 pub mod cluster;
+pub mod namespace;
 
 mod command;
 mod format;

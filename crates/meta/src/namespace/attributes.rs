@@ -1,0 +1,57 @@
+//! Changes to an inode: chmod, chown, utimens, truncate, and a directory's default striping.
+
+use layout::MAX_FILE_SIZE;
+use protocol::Timestamp;
+use protocol::namespace::{Body, Changes, Inode, Refusal, SetAttributes, SetStriping, SetTime, Time};
+
+use super::schema::{Detail, Directory, Node};
+use super::{Edit, Stop, make, require};
+use crate::cluster;
+
+pub const MODE_BITS: u16 = 0o7777;
+
+pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
+    let Changes { mode, uid, gid, size, atime, mtime } = call.changes;
+    let mut node = Node::load(edit.tables, call.id)?;
+    let atime = resolve(atime, edit.now)?;
+    let mtime = resolve(mtime.or(size.map(|_| SetTime::Now)), edit.now)?;
+    if let Some(size) = size {
+        require(size <= MAX_FILE_SIZE, Refusal::TooLarge)?;
+        let layout = node.layout()?;
+        edit.cut = Some((call.id, cluster::truncate(edit.tables, call.id, layout, size)?));
+    }
+
+    let attributes = &mut node.attributes;
+    attributes.mode = mode.unwrap_or(attributes.mode) & MODE_BITS;
+    attributes.uid = uid.unwrap_or(attributes.uid);
+    attributes.gid = gid.unwrap_or(attributes.gid);
+    attributes.atime = atime.unwrap_or(attributes.atime);
+    attributes.mtime = mtime.unwrap_or(attributes.mtime);
+    if let (Some(_), Detail::File { mtime_order, .. }) = (mtime, &mut node.detail) {
+        *mtime_order = call.written.max(edit.now).max(*mtime_order);
+    }
+    node.save_changed(edit);
+
+    let mut inode = node.report(edit.tables)?;
+    if let (Some((_, generation)), Body::File(contents)) = (edit.cut, &mut inode.body) {
+        // It will be complete by the time that the reply leaves.
+        contents.generation = generation;
+    }
+    Ok(inode)
+}
+
+pub fn set_striping(edit: &mut Edit, call: SetStriping) -> Result<(), Stop> {
+    let mut node = Node::load(edit.tables, call.directory)?;
+    node.detail = Detail::Directory(Directory { striping: call.striping, ..node.directory()? });
+    make::choose_layout(edit.tables, call.striping)?;
+    node.save_changed(edit);
+    Ok(())
+}
+
+fn resolve(time: Option<SetTime>, now: Timestamp) -> Result<Option<Time>, Refusal> {
+    match time {
+        None => Ok(None),
+        Some(SetTime::Now) => Ok(Some(now.into())),
+        Some(SetTime::At(time)) => require(time.is_valid(), Refusal::Invalid).map(|()| Some(time)),
+    }
+}

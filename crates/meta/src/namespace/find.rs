@@ -1,0 +1,48 @@
+//! Lookups and listings. None of them changes anything.
+
+use std::ops::Bound;
+
+use protocol::FileId;
+use protocol::namespace::{Cookie, Entry, Inode, Kind, List, MAX_PAGE, Place, Refusal};
+use vault::Tables;
+
+use super::Stop;
+use super::schema::{self, Detail, LISTINGS, Node};
+
+pub fn find(tables: &Tables, place: &Place) -> Result<Inode, Stop> {
+    let directory = || Ok::<_, Stop>(Node::load(tables, place.parent)?.directory()?);
+    let id = match place.name.as_slice() {
+        b"." => directory().map(|_| place.parent)?,
+        b".." => directory()?.parent,
+        _ => schema::child(tables, place)?.ok_or(Refusal::NotFound)?.id,
+    };
+    describe(tables, id)
+}
+
+pub fn describe(tables: &Tables, id: FileId) -> Result<Inode, Stop> {
+    Node::load(tables, id)?.report(tables)
+}
+
+pub fn list(tables: &Tables, call: &List) -> Result<Vec<Entry>, Stop> {
+    let List { directory, after, limit } = *call;
+    let parent = Node::load(tables, directory)?.directory()?.parent;
+    let dots = [(".", directory, Cookie::DOT), ("..", parent, Cookie::DOT_DOT)]
+        .into_iter()
+        .filter(|&(.., cookie)| cookie > after)
+        .map(|(name, id, cookie)| Ok(Entry { name: name.into(), id, kind: Kind::Directory, cookie }));
+    let rest = (Bound::Excluded((directory.0, after.0)), Bound::Excluded((directory.0 + 1, 0)));
+    let children = tables.range(LISTINGS, rest).map(|row| Ok(row?.1));
+    dots.chain(children).take(limit.clamp(1, MAX_PAGE) as usize).collect()
+}
+
+pub fn list_inodes(tables: &Tables, call: &List) -> Result<Vec<(Entry, Inode)>, Stop> {
+    let with_inode = |entry: Entry| describe(tables, entry.id).map(|inode| (entry, inode));
+    list(tables, call)?.into_iter().map(with_inode).collect()
+}
+
+pub fn read_link(tables: &Tables, id: FileId) -> Result<Vec<u8>, Stop> {
+    match Node::load(tables, id)?.detail {
+        Detail::Symlink(target) => Ok(target),
+        _ => Err(Refusal::Invalid.into()),
+    }
+}

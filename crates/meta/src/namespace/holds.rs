@@ -1,0 +1,109 @@
+//! The committed half of leases: which exist, and which files they hold open.
+//!
+//! A hold always belongs to a lease that exists, and names a file that has not been buried.
+
+use protocol::namespace::{
+    BeginLease, Changes, Close, Hold, HoldId, Inode, LeaseId, Open, Refusal, SetAttributes,
+};
+use protocol::{FileId, Timestamp};
+use vault::Tables;
+
+use super::schema::{self, HOLDERS, HOLDS, INODES, LEASES, Node};
+use super::{Edit, Stop, attributes, remove, require};
+
+pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
+    let lease = LeaseId(schema::count(edit.tables, |counts| counts.last_lease += 1)?.last_lease);
+    edit.tables.put(LEASES, &lease.0, &());
+    for (id, file) in call.holds {
+        let hold = Hold { lease, id };
+        let is_file = edit.tables.get(INODES, &file.0)?.is_some_and(|node| node.layout().is_ok());
+        if is_file && is_unused(edit.tables, hold)? {
+            take(edit.tables, hold, file);
+        }
+    }
+    Ok(lease)
+}
+
+pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
+    let rows: Vec<_> =
+        edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
+    for ((_, id), file) in rows {
+        release(edit.tables, Hold { lease, id: HoldId(id) }, file)?;
+    }
+    edit.tables.delete(LEASES, &lease.0);
+    Ok(())
+}
+
+pub fn open(edit: &mut Edit, call: Open) -> Result<Inode, Stop> {
+    let Open { id, truncate, hold } = call;
+    check(edit.tables, hold)?;
+    let node = Node::load(edit.tables, id)?;
+    node.layout()?;
+    take(edit.tables, hold, id);
+    if !truncate {
+        return node.report(edit.tables);
+    }
+    let changes = Changes { size: Some(0), ..Changes::default() };
+    attributes::set(edit, SetAttributes { id, changes, written: Timestamp::default() })
+}
+
+pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {
+    let lease = call.lease;
+    require(exists(edit.tables, lease)?, Refusal::Lapsed)?;
+    for id in call.holds {
+        match edit.tables.get(HOLDS, &(lease.0, id.0))? {
+            Some(Some(file)) => release(edit.tables, Hold { lease, id }, Some(file))?,
+            // The client gave up on an open that may yet arrive. This row refuses it.
+            _ => edit.tables.put(HOLDS, &(lease.0, id.0), &None),
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a hold that could not be taken.
+pub fn check(tables: &Tables, hold: Hold) -> Result<(), Stop> {
+    require(exists(tables, hold.lease)?, Refusal::Lapsed)?;
+    Ok(require(is_unused(tables, hold)?, Refusal::Invalid)?)
+}
+
+pub fn exists(tables: &Tables, lease: LeaseId) -> Result<bool, vault::Error> {
+    Ok(tables.get(LEASES, &lease.0)?.is_some())
+}
+
+pub fn leases(tables: &Tables) -> Result<Vec<LeaseId>, vault::Error> {
+    tables.range(LEASES, ..).map(|row| Ok(LeaseId(row?.0))).collect()
+}
+
+/// Who has what open.
+pub fn all(tables: &Tables) -> Result<Vec<(FileId, LeaseId)>, vault::Error> {
+    tables
+        .range(HOLDERS, ..)
+        .map(|row| row.map(|((file, lease, _), ())| (FileId(file), LeaseId(lease))))
+        .collect()
+}
+
+pub fn is_held(tables: &Tables, file: FileId) -> Result<bool, vault::Error> {
+    let mut holders = tables.range(HOLDERS, (file.0, 0, 0)..=(file.0, u64::MAX, u64::MAX));
+    Ok(holders.next().transpose()?.is_some())
+}
+
+pub fn is_held_by(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, vault::Error> {
+    let mut holders = tables.range(HOLDERS, (file.0, lease.0, 0)..=(file.0, lease.0, u64::MAX));
+    Ok(holders.next().transpose()?.is_some())
+}
+
+fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, vault::Error> {
+    Ok(tables.get(HOLDS, &(hold.lease.0, hold.id.0))?.is_none())
+}
+
+fn take(tables: &mut Tables, hold: Hold, file: FileId) {
+    tables.put(HOLDS, &(hold.lease.0, hold.id.0), &Some(file));
+    tables.put(HOLDERS, &(file.0, hold.lease.0, hold.id.0), &());
+}
+
+fn release(tables: &mut Tables, hold: Hold, file: Option<FileId>) -> Result<(), Stop> {
+    tables.delete(HOLDS, &(hold.lease.0, hold.id.0));
+    let Some(file) = file else { return Ok(()) };
+    tables.delete(HOLDERS, &(file.0, hold.lease.0, hold.id.0));
+    remove::bury_if_dead(tables, file)
+}

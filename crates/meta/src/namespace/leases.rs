@@ -1,0 +1,224 @@
+//! The leader's half of leases: how long each has been silent, and the locks that are held under them.
+//!
+//! Time is counted in ticks, each at least a second long and each ending with proof that this node still leads.
+//! So a leader that was paused or cut off blames no client for it, and one proof serves all renewals.
+//!
+//! A silent lease lapses in three steps, in this order: the groups of every file that it may have locked are
+//! fenced, its end is committed, and its locks go to others. A leader that dies between them has granted
+//! nothing, so its successor may take the client back, or start again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use layout::GroupId;
+use parking_lot::Mutex;
+use protocol::FileId;
+use protocol::namespace::{Declare, EndLease, LEASE_TIME, LeaseId, RenewLease, Setback, Term, Verdict};
+use tokio::sync::watch;
+use vault::Tables;
+
+use super::locks::{Decision, FileLocks};
+use super::schema::{Detail, INODES};
+use super::{Change, Command, holds};
+use crate::{Deposed, Leader, cluster};
+
+const TICK: Duration = Duration::from_secs(1);
+/// One more than a lease lasts, for the first tick after a renewal may come at once.
+const LAPSE_TICKS: u64 = LEASE_TIME.as_secs() / TICK.as_secs() + 1;
+/// How long a renewal waits for its reply. At least 2, so that a whole proof of leadership follows it.
+const RENEWAL_TICKS: u64 = 3;
+
+pub struct Leases {
+    leader: Leader,
+    cluster: Arc<cluster::Service>,
+    ticks: watch::Sender<u64>,
+    /// Taken before the tables, never after.
+    memory: Mutex<Memory>,
+}
+
+#[derive(Default)]
+struct Memory {
+    /// The tick in which each lease was last heard from.
+    heard: BTreeMap<LeaseId, u64>,
+    lapsing: BTreeSet<LeaseId>,
+    files: BTreeMap<FileId, FileLocks>,
+}
+
+impl Leases {
+    pub fn new(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Self, Deposed> {
+        let mut memory = Memory::default();
+        for (file, lease) in leader.peek(holds::all)? {
+            memory.files.entry(file).or_default().expect(lease);
+        }
+        Ok(Self { leader, cluster, ticks: watch::Sender::new(0), memory: Mutex::new(memory) })
+    }
+
+    pub async fn renew(&self, call: RenewLease) -> Result<Result<(), Setback>, Deposed> {
+        let RenewLease { lease, term, reclaim } = call;
+        let mut ticks = self.ticks.subscribe();
+        let now = *ticks.borrow();
+        let admitted = self.admit(lease, term, |memory, tables| {
+            memory.heard.insert(lease, now);
+            let Some(claims) = reclaim else { return Ok(Ok(())) };
+            for claim in claims {
+                if holds::is_held_by(tables, claim.file, lease)? {
+                    memory.files.entry(claim.file).or_default().declare(lease, claim);
+                }
+            }
+            memory.files.values_mut().for_each(|locks| locks.excuse(lease));
+            Ok(Ok(()))
+        });
+        let admitted = admitted.await?;
+        if admitted.is_ok() {
+            ticks.wait_for(|&tick| tick >= now + RENEWAL_TICKS).await.map_err(|_| Deposed)?;
+        }
+        Ok(admitted)
+    }
+
+    /// A grant needs no proof of leadership: a later leader grants nothing on the file before this client has
+    /// declared its claim there, and from then on the client ignores this one.
+    pub async fn declare(&self, call: Declare) -> Result<Result<Option<Verdict>, Setback>, Deposed> {
+        let Declare { lease, term, claim, awaited } = call;
+        let admitted = self.admit(lease, term, |memory, tables| {
+            if !holds::is_held_by(tables, claim.file, lease)? {
+                return Ok(Err(Setback::NotOpen));
+            }
+            let locks = memory.files.entry(claim.file).or_default();
+            locks.declare(lease, claim);
+            Ok(Ok(awaited.and_then(|ticket| locks.decision(lease, ticket))))
+        });
+        Ok(match admitted.await? {
+            Ok(Some(decision)) => Ok(verdict(decision).await),
+            other => other.map(|_| None),
+        })
+    }
+
+    /// Gives up the locks of a lease whose end has been committed.
+    pub fn forget(&self, lease: LeaseId) {
+        let mut memory = self.memory.lock();
+        memory.heard.remove(&lease);
+        memory.lapsing.remove(&lease);
+        memory.files.values_mut().for_each(|locks| locks.forget(lease));
+    }
+
+    /// Counts ticks and ends silent leases, for as long as this node leads.
+    pub async fn keep_time(&self) -> Result<(), Deposed> {
+        let mut lapses = FuturesUnordered::new();
+        let mut tick = Box::pin(self.tick());
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = lapses.next() => ended?,
+                silent = &mut tick => {
+                    lapses.extend(silent?.into_iter().map(|(groups, leases)| self.lapse(groups, leases)));
+                    tick.set(self.tick());
+                }
+            }
+        }
+    }
+
+    /// Does `work` for a client that is in this term and has its lease.
+    async fn admit<T>(
+        &self,
+        lease: LeaseId,
+        term: Term,
+        work: impl FnOnce(&mut Memory, &Tables) -> Result<Result<T, Setback>, vault::Error>,
+    ) -> Result<Result<T, Setback>, Deposed> {
+        let ours = Term(self.leader.term());
+        let admitted = {
+            let mut memory = self.memory.lock();
+            self.leader.peek(|tables| {
+                if term != ours {
+                    Ok(Err(Setback::NewTerm(ours)))
+                } else if memory.lapsing.contains(&lease) || !holds::exists(tables, lease)? {
+                    Ok(Err(Setback::Lapsed))
+                } else {
+                    work(&mut memory, tables)
+                }
+            })?
+        };
+        if admitted.is_err() {
+            // Bad news may be only this node's ignorance of a later leader.
+            self.leader.confirm().await?;
+        }
+        Ok(admitted)
+    }
+
+    /// Waits one tick. Returns the leases that begin to lapse, by the groups that must be fenced first, so
+    /// that a whole job's death costs each group one epoch.
+    async fn tick(&self) -> Result<BTreeMap<Vec<GroupId>, Vec<LeaseId>>, Deposed> {
+        tokio::time::sleep(TICK).await;
+        self.leader.confirm().await?;
+        self.ticks.send_modify(|tick| *tick += 1);
+        let now = *self.ticks.borrow();
+        let mut memory = self.memory.lock();
+        self.leader.peek(|tables| {
+            memory.tick_files(tables)?;
+            let mut silent = BTreeMap::<_, Vec<_>>::new();
+            for lease in memory.newly_silent(holds::leases(tables)?, now) {
+                silent.entry(memory.begin_lapse(tables, lease)?).or_default().push(lease);
+            }
+            Ok(silent)
+        })
+    }
+
+    async fn lapse(&self, groups: Vec<GroupId>, leases: Vec<LeaseId>) -> Result<(), Deposed> {
+        tracing::debug!(rare = "lease lapsed", ?leases, fenced = ?groups);
+        if !groups.is_empty() {
+            self.cluster.fence(&groups).await?;
+        }
+        let end =
+            |&lease| self.leader.propose(None, Command::new(&self.leader, Change::EndLease(EndLease(lease))));
+        try_join_all(leases.iter().map(end)).await?;
+        leases.into_iter().for_each(|lease| self.forget(lease));
+        Ok(())
+    }
+}
+
+impl Memory {
+    /// Also forgets the claims of clients that have closed the file.
+    fn tick_files(&mut self, tables: &Tables) -> Result<(), vault::Error> {
+        for (&file, locks) in &mut self.files {
+            for lease in locks.clients().collect::<Vec<_>>() {
+                if !holds::is_held_by(tables, file, lease)? {
+                    locks.forget(lease);
+                }
+            }
+            locks.tick();
+        }
+        self.files.retain(|_, locks| locks.clients().next().is_some());
+        Ok(())
+    }
+
+    /// A lease that is new to this leader starts with its full time.
+    fn newly_silent(&mut self, leases: Vec<LeaseId>, now: u64) -> Vec<LeaseId> {
+        let heard = |lease| (lease, self.heard.get(&lease).copied().unwrap_or(now));
+        self.heard = leases.into_iter().map(heard).collect();
+        let silent = self.heard.iter().filter(|&(_, &heard)| now > heard + LAPSE_TICKS);
+        silent.map(|(&lease, _)| lease).filter(|lease| !self.lapsing.contains(lease)).collect()
+    }
+
+    /// Grants a lease nothing more. Returns the groups of the files that it may have locked.
+    fn begin_lapse(&mut self, tables: &Tables, lease: LeaseId) -> Result<Vec<GroupId>, vault::Error> {
+        self.lapsing.insert(lease);
+        let mut groups = BTreeSet::new();
+        for (file, locks) in &mut self.files {
+            locks.stop_granting(lease);
+            if locks.may_be_held_by(lease)
+                && let Some(Detail::File { layout, .. }) =
+                    tables.get(INODES, &file.0)?.map(|node| node.detail)
+            {
+                groups.extend(layout.groups);
+            }
+        }
+        Ok(groups.into_iter().collect())
+    }
+}
+
+async fn verdict(mut decision: Decision) -> Option<Verdict> {
+    decision.wait_for(Option::is_some).await.ok()?.clone()
+}

@@ -1,0 +1,141 @@
+//! New inodes and new names: create, mknod, mkdir, symlink and link.
+
+use layout::Layout;
+use protocol::FileId;
+use protocol::namespace::{
+    Attributes, Blueprint, Cookie, Create, Inode, Kind, Link, MAX_LINKS, MAX_TARGET, Make, Open, Opened,
+    Permissions, ROOT, Refusal, Striping,
+};
+use vault::Tables;
+
+use super::attributes::MODE_BITS;
+use super::schema::{self, COUNTS, Detail, Directory, INODES, Node};
+use super::{Edit, Stop, holds, require};
+use crate::cluster;
+
+const SETGID: u16 = 0o2000;
+/// Directories have no bytes, but some programs distrust a size of zero.
+const DIRECTORY_SIZE: u64 = 4096;
+
+/// Makes the root, unless there is one.
+pub fn root(edit: &mut Edit) -> Result<(), Stop> {
+    if edit.tables.get(INODES, &ROOT.0)?.is_none() {
+        let directory =
+            Directory { parent: ROOT, last_cookie: Cookie::DOT_DOT, striping: Striping::default() };
+        let permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
+        add_inode(edit, Kind::Directory, 0, permissions, Detail::Directory(directory))?;
+    }
+    Ok(())
+}
+
+pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
+    let Make { place, permissions, blueprint } = call;
+    require(schema::child(edit.tables, &place)?.is_none(), Refusal::Exists)?;
+    let parent = Node::load(edit.tables, place.parent)?;
+    let (kind, device, detail) = build(edit, &parent, blueprint)?;
+    let node = add_inode(edit, kind, device, inherit(permissions, kind, &parent.attributes), detail)?;
+    edit.attach(&place, node.attributes.id, kind, None)?;
+    node.report(edit.tables)
+}
+
+/// A file that has just been made is not truncated, so the first of many ranks costs no cut.
+pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
+    let Create { place, permissions, options, hold } = call;
+    holds::check(edit.tables, hold)?;
+    let found = schema::child(edit.tables, &place)?;
+    let id = match found {
+        None => {
+            make(edit, Make { place, permissions, blueprint: Blueprint::File(options.striping) })?
+                .attributes
+                .id
+        }
+        Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => child.id,
+        Some(_) => return Err(Refusal::Exists.into()),
+    };
+    let existed = found.is_some();
+    let inode = holds::open(edit, Open { id, truncate: existed && options.truncate, hold })?;
+    Ok(Opened { inode, existed })
+}
+
+pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
+    let mut node = Node::load(edit.tables, call.id)?;
+    let Attributes { kind, links, .. } = node.attributes;
+    require(schema::child(edit.tables, &call.place)?.is_none(), Refusal::Exists)?;
+    require(kind != Kind::Directory, Refusal::LinkToDirectory)?;
+    require(links > 0, Refusal::NotFound)?;
+    require(links < MAX_LINKS, Refusal::TooManyLinks)?;
+
+    edit.attach(&call.place, call.id, kind, None)?;
+    node.attributes.links += 1;
+    node.save_changed(edit);
+    node.report(edit.tables)
+}
+
+/// A layout for the next file to be made, whose id seeds it.
+pub fn choose_layout(tables: &Tables, striping: Striping) -> Result<Layout, Stop> {
+    let seed = tables.get(COUNTS, &())?.unwrap_or_default().last_inode + 1;
+    let layout = cluster::choose_layout(tables, seed, striping.unit, striping.count)?;
+    Ok(layout.map_err(|reason| Refusal::BadStriping(reason.to_string()))?)
+}
+
+/// The kind, device number and detail of a new child of `parent`.
+fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32, Detail), Stop> {
+    let inherited = parent.directory()?.striping;
+    match blueprint {
+        Blueprint::File(striping) => {
+            let layout = choose_layout(edit.tables, striping.or(inherited))?;
+            Ok((Kind::File, 0, Detail::File { layout, mtime_order: edit.now }))
+        }
+        Blueprint::Directory => {
+            let parent = parent.attributes.id;
+            let directory = Directory { parent, last_cookie: Cookie::DOT_DOT, striping: inherited };
+            Ok((Kind::Directory, 0, Detail::Directory(directory)))
+        }
+        Blueprint::Symlink(target) => {
+            require(!target.is_empty(), Refusal::NotFound)?;
+            require(target.len() <= MAX_TARGET, Refusal::NameTooLong)?;
+            Ok((Kind::Symlink, 0, Detail::Symlink(target)))
+        }
+        Blueprint::Special(kind @ (Kind::Fifo | Kind::Socket), _) => Ok((kind, 0, Detail::Special)),
+        Blueprint::Special(kind @ (Kind::CharDevice | Kind::BlockDevice), device) => {
+            Ok((kind, device, Detail::Special))
+        }
+        Blueprint::Special(..) => Err(Refusal::Invalid.into()),
+    }
+}
+
+/// A setgid directory hands down its group, and to subdirectories the bit too.
+fn inherit(mut permissions: Permissions, kind: Kind, parent: &Attributes) -> Permissions {
+    if parent.mode & SETGID != 0 {
+        permissions.gid = parent.gid;
+        if kind == Kind::Directory {
+            permissions.mode |= SETGID;
+        }
+    }
+    permissions
+}
+
+fn add_inode(
+    edit: &mut Edit,
+    kind: Kind,
+    device: u32,
+    permissions: Permissions,
+    detail: Detail,
+) -> Result<Node, Stop> {
+    let counts = schema::count(edit.tables, |counts| {
+        counts.last_inode += 1;
+        counts.live_inodes += 1;
+    })?;
+    let Permissions { mode, uid, gid } = permissions;
+    let (mode, links, size) = match &detail {
+        Detail::Directory(_) => (mode & MODE_BITS, 2, DIRECTORY_SIZE),
+        Detail::Symlink(target) => (0o777, 1, target.len() as u64),
+        Detail::File { .. } | Detail::Special => (mode & MODE_BITS, 1, 0),
+    };
+    let (id, now) = (FileId(counts.last_inode), edit.now.into());
+    let attributes =
+        Attributes { id, kind, mode, links, uid, gid, device, size, atime: now, mtime: now, ctime: now };
+    let node = Node { attributes, detail };
+    node.save(edit.tables);
+    Ok(node)
+}

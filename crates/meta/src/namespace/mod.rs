@@ -1,0 +1,125 @@
+//! The namespace: a deterministic state machine over the replicated tables, and the leader's service of it.
+//!
+//! Every operation makes all its checks before its first change, so a refusal leaves the tables as they were.
+//! The time of day is chosen by the leader and travels in the command.
+//!
+//! An inode lives while it has a name or a hold. The command that takes the last of them buries it.
+
+mod attributes;
+mod find;
+mod holds;
+mod leases;
+mod locks;
+mod make;
+mod remove;
+mod rename;
+mod schema;
+mod service;
+#[cfg(test)]
+mod tests;
+mod xattr;
+
+use bytes::Bytes;
+use protocol::namespace::{
+    Answer, BeginLease, Close, Create, EndLease, Link, Make, Open, Refusal, RemoveDirectory, RemoveXattr,
+    Rename, SetAttributes, SetStriping, SetXattr, Unlink,
+};
+use protocol::{FileId, Generation, Timestamp, wire};
+use serde::{Deserialize, Serialize};
+use vault::Tables;
+
+pub use service::Service;
+
+/// A change to the namespace, as the log holds it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Command {
+    now: Timestamp,
+    change: Change,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Change {
+    MakeRoot,
+    Make(Make),
+    Create(Create),
+    Link(Link),
+    Unlink(Unlink),
+    RemoveDirectory(RemoveDirectory),
+    Rename(Rename),
+    SetAttributes(SetAttributes),
+    SetStriping(SetStriping),
+    SetXattr(SetXattr),
+    RemoveXattr(RemoveXattr),
+    Open(Open),
+    Close(Close),
+    BeginLease(BeginLease),
+    EndLease(EndLease),
+}
+
+/// What a command came to. A retry gets the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The encoded reply.
+    reply: Bytes,
+    /// A truncate that must be complete before the reply leaves.
+    cut: Option<(FileId, Generation)>,
+}
+
+impl crate::Proposal for Command {
+    type Outcome = Outcome;
+}
+
+/// Applies a committed command.
+pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Error> {
+    let edit = &mut Edit { tables, now: command.now, cut: None };
+    let reply = match command.change {
+        Change::MakeRoot => encode(make::root(edit)),
+        Change::Make(call) => encode(make::make(edit, call)),
+        Change::Create(call) => encode(make::create(edit, call)),
+        Change::Link(call) => encode(make::link(edit, call)),
+        Change::Unlink(call) => encode(remove::unlink(edit, &call.0)),
+        Change::RemoveDirectory(call) => encode(remove::directory(edit, &call.0)),
+        Change::Rename(call) => encode(rename::rename(edit, call)),
+        Change::SetAttributes(call) => encode(attributes::set(edit, call)),
+        Change::SetStriping(call) => encode(attributes::set_striping(edit, call)),
+        Change::SetXattr(call) => encode(xattr::set(edit, call)),
+        Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),
+        Change::Open(call) => encode(holds::open(edit, call)),
+        Change::Close(call) => encode(holds::close(edit, call)),
+        Change::BeginLease(call) => encode(holds::begin_lease(edit, call)),
+        Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),
+    }?;
+    Ok(Outcome { reply, cut: edit.cut })
+}
+
+/// One command at work on the tables.
+struct Edit<'a, 'vault> {
+    tables: &'a mut Tables<'vault>,
+    now: Timestamp,
+    cut: Option<(FileId, Generation)>,
+}
+
+/// Why an operation stopped short. A refusal is an answer for the client; a failed vault ends the voter.
+#[derive(Debug, thiserror::Error)]
+enum Stop {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Vault(#[from] vault::Error),
+}
+
+fn require(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+fn answer<T>(result: Result<T, Stop>) -> Result<Answer<T>, vault::Error> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(Stop::Refused(refusal)) => Ok(Err(refusal)),
+        Err(Stop::Vault(error)) => Err(error),
+    }
+}
+
+fn encode<T: Serialize>(result: Result<T, Stop>) -> Result<Bytes, vault::Error> {
+    Ok(wire::encode(&answer(result)?))
+}

@@ -1,0 +1,47 @@
+//! The end of names and inodes: unlink, rmdir and burial.
+
+use protocol::FileId;
+use protocol::namespace::{Place, Refusal};
+use vault::Tables;
+
+use super::schema::{self, Child, INODES, LISTINGS, Node};
+use super::{Edit, Stop, holds, require, xattr};
+use crate::cluster;
+
+pub fn unlink(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
+    let child = schema::child(edit.tables, place)?.ok_or(Refusal::NotFound)?;
+    require(!child.is_directory(), Refusal::IsDirectory)?;
+    take_name(edit, place, child)
+}
+
+pub fn directory(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
+    let child = schema::child(edit.tables, place)?.ok_or(Refusal::NotFound)?;
+    require_empty_directory(edit.tables, child)?;
+    take_name(edit, place, child)
+}
+
+pub fn require_empty_directory(tables: &Tables, child: Child) -> Result<(), Stop> {
+    require(child.is_directory(), Refusal::NotDirectory)?;
+    let first = tables.range(LISTINGS, (child.id.0, 0)..=(child.id.0, u64::MAX)).next().transpose()?;
+    Ok(require(first.is_none(), Refusal::NotEmpty)?)
+}
+
+/// Takes a name from its inode, which must be empty if it is a directory.
+pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Stop> {
+    edit.detach(place, child)?;
+    let mut node = Node::load(edit.tables, child.id)?;
+    node.attributes.links = if child.is_directory() { 0 } else { node.attributes.links - 1 };
+    node.save_changed(edit);
+    bury_if_dead(edit.tables, child.id)
+}
+
+/// Every id that dies gets a grave, even one that had no bytes, so that graves merge into few runs.
+pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
+    if Node::load(tables, id)?.attributes.links > 0 || holds::is_held(tables, id)? {
+        return Ok(());
+    }
+    xattr::remove_all(tables, id)?;
+    tables.delete(INODES, &id.0);
+    schema::count(tables, |counts| counts.live_inodes -= 1)?;
+    Ok(cluster::bury(tables, id)?)
+}

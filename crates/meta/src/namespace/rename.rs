@@ -1,0 +1,68 @@
+//! Rename. It is one command, so it is atomic, and no two renames can together make a loop.
+
+use protocol::FileId;
+use protocol::namespace::{Cookie, Place, ROOT, Refusal, Rename, RenameMode};
+use vault::Tables;
+
+use super::schema::{self, Child, Detail, Node};
+use super::{Edit, Stop, remove, require};
+
+pub fn rename(edit: &mut Edit, call: Rename) -> Result<(), Stop> {
+    let Rename { from, to, mode } = &call;
+    let source = schema::child(edit.tables, from)?.ok_or(Refusal::NotFound)?;
+    let target = schema::child(edit.tables, to)?;
+    match (mode, target) {
+        (RenameMode::NoReplace, Some(_)) => Err(Refusal::Exists.into()),
+        (RenameMode::Exchange, None) => Err(Refusal::NotFound.into()),
+        (_, Some(target)) if target.id == source.id => Ok(()),
+        (RenameMode::Exchange, Some(target)) => exchange(edit, &call, source, target),
+        (_, target) => replace(edit, &call, source, target),
+    }
+}
+
+fn replace(edit: &mut Edit, call: &Rename, source: Child, target: Option<Child>) -> Result<(), Stop> {
+    let Rename { from, to, .. } = call;
+    require_outside(edit.tables, to.parent, source)?;
+    if let Some(target) = target {
+        if source.is_directory() {
+            remove::require_empty_directory(edit.tables, target)?;
+        } else {
+            require(!target.is_directory(), Refusal::IsDirectory)?;
+        }
+        remove::take_name(edit, to, target)?;
+    }
+    edit.detach(from, source)?;
+    // A name that is replaced keeps its place in a listing. So does an entry that stays in its directory,
+    // or a program that renames each entry that it reads would never reach the end.
+    let stays = (from.parent == to.parent).then_some(source);
+    arrive(edit, to, source, target.or(stays).map(|child| child.cookie))
+}
+
+fn exchange(edit: &mut Edit, call: &Rename, source: Child, target: Child) -> Result<(), Stop> {
+    let Rename { from, to, .. } = call;
+    require_outside(edit.tables, to.parent, source)?;
+    require_outside(edit.tables, from.parent, target)?;
+    edit.detach(from, source)?;
+    edit.detach(to, target)?;
+    arrive(edit, to, source, Some(target.cookie))?;
+    arrive(edit, from, target, Some(source.cookie))
+}
+
+fn arrive(edit: &mut Edit, place: &Place, child: Child, freed: Option<Cookie>) -> Result<(), Stop> {
+    edit.attach(place, child.id, child.kind, freed)?;
+    let mut node = Node::load(edit.tables, child.id)?;
+    if let Detail::Directory(directory) = &mut node.detail {
+        directory.parent = place.parent;
+    }
+    node.save_changed(edit);
+    Ok(())
+}
+
+/// Refuses a destination that is the directory being moved, or lies below it.
+fn require_outside(tables: &Tables, mut destination: FileId, moved: Child) -> Result<(), Stop> {
+    while moved.is_directory() && destination != ROOT {
+        require(destination != moved.id, Refusal::IntoItself)?;
+        destination = Node::load(tables, destination)?.directory()?.parent;
+    }
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! The namespace's tables, and the rows of inodes and directory entries.
+//!
+//! Every entry is in both `ENTRIES` and `LISTINGS`, and every hold in both `HOLDS` and `HOLDERS`.
+
+use layout::Layout;
+use protocol::namespace::{
+    Attributes, Body, Contents, Cookie, Entry, Inode, Kind, MAX_NAME, Place, Refusal, Striping,
+};
+use protocol::{FileId, Timestamp};
+use serde::{Deserialize, Serialize};
+use vault::{Table, Tables};
+
+use super::{Edit, Stop, require};
+use crate::cluster;
+
+pub const COUNTS: Table<(), Counts> = Table::new(48);
+/// By inode.
+pub const INODES: Table<u64, Node> = Table::new(49);
+/// By directory and name.
+pub const ENTRIES: Table<(u64, Vec<u8>), Child> = Table::new(50);
+/// By directory and cookie.
+pub const LISTINGS: Table<(u64, u64), Entry> = Table::new(51);
+/// By inode and attribute name.
+pub const XATTRS: Table<(u64, Vec<u8>), Vec<u8>> = Table::new(52);
+/// By lease.
+pub const LEASES: Table<u64, ()> = Table::new(53);
+/// By lease and hold: the file, or `None` for a close that came before its open.
+pub const HOLDS: Table<(u64, u64), Option<FileId>> = Table::new(54);
+/// By file, lease and hold.
+pub const HOLDERS: Table<(u64, u64, u64), ()> = Table::new(55);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub last_inode: u64,
+    pub last_lease: u64,
+    pub live_inodes: u64,
+}
+
+/// Changes the counts, and returns them as they then are.
+pub fn count(tables: &mut Tables, change: impl FnOnce(&mut Counts)) -> Result<Counts, vault::Error> {
+    let mut counts = tables.get(COUNTS, &())?.unwrap_or_default();
+    change(&mut counts);
+    tables.put(COUNTS, &(), &counts);
+    Ok(counts)
+}
+
+/// An inode as it is stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub attributes: Attributes,
+    pub detail: Detail,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Detail {
+    File { layout: Layout, mtime_order: Timestamp },
+    Directory(Directory),
+    Symlink(Vec<u8>),
+    Special,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Directory {
+    /// The root is its own parent.
+    pub parent: FileId,
+    pub last_cookie: Cookie,
+    pub striping: Striping,
+}
+
+impl Node {
+    pub fn load(tables: &Tables, id: FileId) -> Result<Self, Stop> {
+        Ok(tables.get(INODES, &id.0)?.ok_or(Refusal::NotFound)?)
+    }
+
+    pub fn save(&self, tables: &mut Tables) {
+        tables.put(INODES, &self.attributes.id.0, self);
+    }
+
+    /// Saves it with a new ctime.
+    pub fn save_changed(&mut self, edit: &mut Edit) {
+        self.attributes.ctime = edit.now.into();
+        self.save(edit.tables);
+    }
+
+    pub fn directory(&self) -> Result<Directory, Refusal> {
+        match self.detail {
+            Detail::Directory(directory) => Ok(directory),
+            _ => Err(Refusal::NotDirectory),
+        }
+    }
+
+    /// The layout of a regular file.
+    pub fn layout(&self) -> Result<&Layout, Refusal> {
+        match &self.detail {
+            Detail::File { layout, .. } => Ok(layout),
+            Detail::Directory(_) => Err(Refusal::IsDirectory),
+            Detail::Symlink(_) | Detail::Special => Err(Refusal::Invalid),
+        }
+    }
+
+    /// The inode as a client sees it.
+    pub fn report(self, tables: &Tables) -> Result<Inode, Stop> {
+        let body = match self.detail {
+            Detail::File { layout, mtime_order } => {
+                let generation = cluster::generation(tables, self.attributes.id)?;
+                Body::File(Contents { layout, generation, mtime_order })
+            }
+            Detail::Directory(directory) => Body::Directory(directory.striping),
+            Detail::Symlink(_) | Detail::Special => Body::Other,
+        };
+        Ok(Inode { attributes: self.attributes, body })
+    }
+}
+
+/// What a name stands for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Child {
+    pub id: FileId,
+    pub kind: Kind,
+    pub cookie: Cookie,
+}
+
+impl Child {
+    pub fn is_directory(&self) -> bool {
+        self.kind == Kind::Directory
+    }
+}
+
+/// Whatever is at a place. Refuses a place at which nothing could be.
+pub fn child(tables: &Tables, place: &Place) -> Result<Option<Child>, Stop> {
+    let name = place.name.as_slice();
+    require(name.len() <= MAX_NAME, Refusal::NameTooLong)?;
+    require(!matches!(name, b"" | b"." | b".."), Refusal::Invalid)?;
+    require(!name.contains(&b'/') && !name.contains(&0), Refusal::Invalid)?;
+    let child = tables.get(ENTRIES, &(place.parent.0, place.name.clone()))?;
+    if child.is_none() {
+        Node::load(tables, place.parent)?.directory()?;
+    }
+    Ok(child)
+}
+
+impl Edit<'_, '_> {
+    /// Puts an inode at a free place. It is listed last, unless it takes over a cookie that has been freed.
+    pub fn attach(
+        &mut self,
+        place: &Place,
+        id: FileId,
+        kind: Kind,
+        freed: Option<Cookie>,
+    ) -> Result<(), Stop> {
+        let mut parent = Node::load(self.tables, place.parent)?;
+        let mut directory = parent.directory()?;
+        directory.last_cookie.0 += 1;
+        let cookie = freed.unwrap_or(directory.last_cookie);
+        parent.detail = Detail::Directory(directory);
+        parent.attributes.links += u32::from(kind == Kind::Directory);
+        self.save_modified(parent);
+
+        let name = place.name.clone();
+        self.tables.put(ENTRIES, &(place.parent.0, name.clone()), &Child { id, kind, cookie });
+        self.tables.put(LISTINGS, &(place.parent.0, cookie.0), &Entry { name, id, kind, cookie });
+        Ok(())
+    }
+
+    /// Frees a place. The child's own link count is the caller's business.
+    pub fn detach(&mut self, place: &Place, child: Child) -> Result<(), Stop> {
+        let mut parent = Node::load(self.tables, place.parent)?;
+        parent.attributes.links -= u32::from(child.is_directory());
+        self.save_modified(parent);
+
+        self.tables.delete(ENTRIES, &(place.parent.0, place.name.clone()));
+        self.tables.delete(LISTINGS, &(place.parent.0, child.cookie.0));
+        Ok(())
+    }
+
+    fn save_modified(&mut self, mut directory: Node) {
+        directory.attributes.mtime = self.now.into();
+        directory.save_changed(self);
+    }
+}

@@ -1,0 +1,102 @@
+//! The leader's answers to requests about the namespace.
+//!
+//! A question costs one linearizable read, a change costs one commit, and a lock costs neither.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use host::Task;
+use protocol::meta::RequestId;
+use protocol::namespace::{Capacity, Request};
+use protocol::{Timestamp, wire};
+use serde::Serialize;
+use vault::Tables;
+
+use super::leases::Leases;
+use super::schema::COUNTS;
+use super::{Change, Command, Stop, answer, find, xattr};
+use crate::{Deposed, Leader, cluster};
+
+/// Serves the namespace for one term.
+pub struct Service {
+    leader: Leader,
+    cluster: Arc<cluster::Service>,
+    leases: Arc<Leases>,
+    _timekeeper: Task<Result<(), Deposed>>,
+}
+
+impl Command {
+    pub(super) fn new(leader: &Leader, change: Change) -> Self {
+        Self { now: Timestamp(leader.host().wall_nanos()), change }
+    }
+}
+
+impl Service {
+    /// Takes over, once everything that earlier leaders committed has been applied.
+    pub fn start(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Arc<Self>, Deposed> {
+        let leases = Arc::new(Leases::new(leader.clone(), cluster.clone())?);
+        let timed = leases.clone();
+        let _timekeeper = leader.host().spawn(async move { timed.keep_time().await });
+        Ok(Arc::new(Self { leader, cluster, leases, _timekeeper }))
+    }
+
+    /// Makes the root directory, unless there is one.
+    pub async fn format(&self) -> Result<(), Deposed> {
+        self.leader.propose(None, Command::new(&self.leader, Change::MakeRoot)).await.map(drop)
+    }
+
+    /// Serves a request, and encodes the reply.
+    pub async fn handle(self: &Arc<Self>, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
+        let change = match request {
+            Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
+            Request::Describe(call) => return self.ask(|tables| find::describe(tables, call.0)).await,
+            Request::List(call) => return self.ask(|tables| find::list(tables, &call)).await,
+            Request::ListInodes(call) => return self.ask(|tables| find::list_inodes(tables, &call.0)).await,
+            Request::ReadLink(call) => return self.ask(|tables| find::read_link(tables, call.0)).await,
+            Request::GetXattr(call) => return self.ask(|tables| xattr::get(tables, call)).await,
+            Request::ListXattrs(call) => return self.ask(|tables| xattr::list(tables, call.0)).await,
+            Request::StatFs(_) => return Ok(wire::encode(&self.capacity()?)),
+            Request::RenewLease(call) => return Ok(wire::encode(&self.leases.renew(call).await?)),
+            Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
+            Request::EndLease(call) => {
+                let lease = call.0;
+                return self.commit(id, Change::EndLease(call)).await.inspect(|_| self.leases.forget(lease));
+            }
+            Request::Make(call) => Change::Make(call),
+            Request::Create(call) => Change::Create(call),
+            Request::Link(call) => Change::Link(call),
+            Request::Unlink(call) => Change::Unlink(call),
+            Request::RemoveDirectory(call) => Change::RemoveDirectory(call),
+            Request::Rename(call) => Change::Rename(call),
+            Request::SetAttributes(call) => Change::SetAttributes(call),
+            Request::SetStriping(call) => Change::SetStriping(call),
+            Request::SetXattr(call) => Change::SetXattr(call),
+            Request::RemoveXattr(call) => Change::RemoveXattr(call),
+            Request::Open(call) => Change::Open(call),
+            Request::Close(call) => Change::Close(call),
+            Request::BeginLease(call) => Change::BeginLease(call),
+        };
+        self.commit(id, change).await
+    }
+
+    async fn ask<T: Serialize + Send>(
+        &self,
+        question: impl FnOnce(&Tables) -> Result<T, Stop> + Send,
+    ) -> Result<Bytes, Deposed> {
+        Ok(wire::encode(&self.leader.read(|tables| answer(question(tables))).await?))
+    }
+
+    async fn commit(&self, id: RequestId, change: Change) -> Result<Bytes, Deposed> {
+        let outcome = self.leader.propose(Some(id), Command::new(&self.leader, change)).await?;
+        if let Some((file, generation)) = outcome.cut {
+            self.cluster.await_cut(file, generation).await?;
+        }
+        Ok(outcome.reply)
+    }
+
+    fn capacity(&self) -> Result<Capacity, Deposed> {
+        let cluster::Capacity { total, free } = self.cluster.capacity();
+        let counts = self.leader.peek(|tables| tables.get(COUNTS, &()))?.unwrap_or_default();
+        Ok(Capacity { total, free, files: counts.live_inodes })
+    }
+}

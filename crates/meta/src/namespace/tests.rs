@@ -1,0 +1,290 @@
+//! The state machine, driven by commands as the log would deliver them.
+
+use host::Host;
+use layout::Code;
+use protocol::cluster::{Register, Space};
+use protocol::namespace::*;
+use protocol::{Boot, FileId, ServerId, Timestamp, wire};
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+use vault::Vault;
+
+use super::{Change, Command, Outcome, answer, apply, find, xattr};
+use crate::cluster;
+
+struct Tree {
+    vault: Vault,
+    clock: u64,
+    _directory: TempDir,
+}
+
+fn at(parent: FileId, name: &str) -> Place {
+    Place::new(parent, name.as_bytes())
+}
+
+impl Tree {
+    async fn new() -> Self {
+        let directory = TempDir::new().unwrap();
+        let vault = Vault::open(&Host::real(), directory.path(), vault::Options::default()).await.unwrap();
+        let servers: Vec<_> = (1..=3).map(ServerId).collect();
+        for &server in &servers {
+            let address = server.to_string();
+            let request = Register { server, boot: Boot(1), address, domain: None, space: Space::default() };
+            cluster::apply(&mut vault.lock(), cluster::Command::Register { request, settlers: Vec::new() })
+                .unwrap();
+        }
+        let found =
+            cluster::Command::Found { code: Code::COPIES, unit: 4096, chunk: None, groups: vec![servers] };
+        cluster::apply(&mut vault.lock(), found).unwrap();
+        let mut tree = Self { vault, clock: 0, _directory: directory };
+        tree.outcome(Change::MakeRoot);
+        tree
+    }
+
+    fn outcome(&mut self, change: Change) -> Outcome {
+        self.clock += 1;
+        apply(&mut self.vault.lock(), Command { now: Timestamp(self.clock), change }).unwrap()
+    }
+
+    /// Also checks that a refusal changes nothing.
+    fn change<T: DeserializeOwned>(&mut self, change: Change) -> Answer<T> {
+        let before = self.vault.lock().lsn();
+        let reply: Answer<T> = wire::decode(&self.outcome(change).reply).unwrap();
+        assert!(reply.is_ok() || self.vault.lock().lsn() == before);
+        reply
+    }
+
+    fn make(&mut self, place: Place, blueprint: Blueprint) -> Answer<FileId> {
+        let make = Make { place, permissions: Permissions::default(), blueprint };
+        self.change(Change::Make(make)).map(|inode: Inode| inode.attributes.id)
+    }
+
+    fn file(&mut self, parent: FileId, name: &str) -> FileId {
+        self.make(at(parent, name), Blueprint::File(Striping::default())).unwrap()
+    }
+
+    fn directory(&mut self, parent: FileId, name: &str) -> FileId {
+        self.make(at(parent, name), Blueprint::Directory).unwrap()
+    }
+
+    fn rename(&mut self, from: Place, to: Place, mode: RenameMode) -> Answer<()> {
+        self.change(Change::Rename(Rename { from, to, mode }))
+    }
+
+    fn unlink(&mut self, place: Place) -> Answer<()> {
+        self.change(Change::Unlink(Unlink(place)))
+    }
+
+    fn set(&mut self, id: FileId, changes: Changes, written: u64) -> Answer<Inode> {
+        self.change(Change::SetAttributes(SetAttributes { id, changes, written: Timestamp(written) }))
+    }
+
+    fn lease(&mut self) -> LeaseId {
+        self.change(Change::BeginLease(BeginLease { holds: Vec::new() })).unwrap()
+    }
+
+    fn open(&mut self, id: FileId, lease: LeaseId, hold: u64) -> Answer<Inode> {
+        self.change(Change::Open(Open { id, truncate: false, hold: Hold { lease, id: HoldId(hold) } }))
+    }
+
+    fn close(&mut self, lease: LeaseId, hold: u64) {
+        self.change(Change::Close(Close { lease, holds: vec![HoldId(hold)] })).unwrap()
+    }
+
+    fn inode(&self, id: FileId) -> Answer<Inode> {
+        answer(find::describe(&self.vault.lock(), id)).unwrap()
+    }
+
+    fn links(&self, id: FileId) -> Answer<u32> {
+        self.inode(id).map(|inode| inode.attributes.links)
+    }
+
+    fn find(&self, place: Place) -> Answer<FileId> {
+        answer(find::find(&self.vault.lock(), &place)).unwrap().map(|inode| inode.attributes.id)
+    }
+
+    fn list(&self, directory: FileId, after: Cookie, limit: u32) -> Vec<Entry> {
+        find::list(&self.vault.lock(), &List { directory, after, limit }).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn bad_names_and_places_are_refused() {
+    let mut tree = Tree::new().await;
+    let file = tree.file(ROOT, &"n".repeat(MAX_NAME));
+    let cases = [
+        (at(ROOT, &"n".repeat(MAX_NAME)), Refusal::Exists),
+        (at(ROOT, &"n".repeat(MAX_NAME + 1)), Refusal::NameTooLong),
+        (at(ROOT, ""), Refusal::Invalid),
+        (at(ROOT, ".."), Refusal::Invalid),
+        (at(ROOT, "a/b"), Refusal::Invalid),
+        (at(file, "a"), Refusal::NotDirectory),
+        (at(FileId(u64::MAX), "a"), Refusal::NotFound),
+    ];
+    for (place, refusal) in cases {
+        assert_eq!(tree.make(place, Blueprint::Directory), Err(refusal));
+    }
+}
+
+#[tokio::test]
+async fn a_file_lives_until_its_last_name_goes() {
+    let mut tree = Tree::new().await;
+    let id = tree.file(ROOT, "a");
+    tree.change::<Inode>(Change::Link(Link { id, place: at(ROOT, "b") })).unwrap();
+    assert_eq!(tree.links(id), Ok(2));
+    tree.rename(at(ROOT, "a"), at(ROOT, "b"), RenameMode::Replace).unwrap();
+    assert_eq!(tree.find(at(ROOT, "a")), Ok(id), "renaming a file onto itself does nothing");
+    tree.unlink(at(ROOT, "a")).unwrap();
+    assert_eq!(tree.links(id), Ok(1));
+    tree.unlink(at(ROOT, "b")).unwrap();
+    assert_eq!(tree.links(id), Err(Refusal::NotFound));
+    assert!(tree.file(ROOT, "a") > id, "ids are not reused");
+}
+
+#[tokio::test]
+async fn a_rename_that_would_lose_or_loop_a_tree_is_refused() {
+    use RenameMode::{Exchange, NoReplace, Replace};
+    let mut tree = Tree::new().await;
+    let outer = tree.directory(ROOT, "outer");
+    let inner = tree.directory(outer, "inner");
+    tree.directory(ROOT, "empty");
+    tree.file(ROOT, "file");
+    let cases = [
+        (at(ROOT, "outer"), at(inner, "x"), Replace, Refusal::IntoItself),
+        (at(outer, "inner"), at(ROOT, "outer"), Exchange, Refusal::IntoItself),
+        (at(ROOT, "empty"), at(ROOT, "outer"), Replace, Refusal::NotEmpty),
+        (at(ROOT, "empty"), at(ROOT, "file"), Replace, Refusal::NotDirectory),
+        (at(ROOT, "file"), at(ROOT, "empty"), Replace, Refusal::IsDirectory),
+        (at(ROOT, "outer"), at(ROOT, "empty"), NoReplace, Refusal::Exists),
+        (at(ROOT, "file"), at(ROOT, "none"), Exchange, Refusal::NotFound),
+    ];
+    for (from, to, mode, refusal) in cases {
+        assert_eq!(tree.rename(from, to, mode), Err(refusal));
+    }
+    let remove = Change::RemoveDirectory(RemoveDirectory(at(ROOT, "outer")));
+    assert_eq!(tree.change::<()>(remove), Err(Refusal::NotEmpty));
+}
+
+#[tokio::test]
+async fn a_moved_directory_takes_its_parent_and_link_count_along() {
+    let mut tree = Tree::new().await;
+    let (left, right) = (tree.directory(ROOT, "left"), tree.directory(ROOT, "right"));
+    let (moved, file) = (tree.directory(left, "a"), tree.file(right, "b"));
+    tree.rename(at(left, "a"), at(right, "b"), RenameMode::Exchange).unwrap();
+    assert_eq!((tree.find(at(left, "a")), tree.find(at(moved, ".."))), (Ok(file), Ok(right)));
+    assert_eq!((tree.links(left), tree.links(right)), (Ok(2), Ok(3)));
+
+    let replaced = tree.directory(left, "c");
+    tree.rename(at(right, "b"), at(left, "c"), RenameMode::Replace).unwrap();
+    assert_eq!(
+        (tree.links(left), tree.links(right), tree.links(replaced)),
+        (Ok(3), Ok(2), Err(Refusal::NotFound))
+    );
+}
+
+#[tokio::test]
+async fn a_listing_shows_each_entry_once_while_they_are_renamed_and_removed() {
+    let mut tree = Tree::new().await;
+    let made: Vec<_> = (0..50).map(|index| tree.file(ROOT, &format!("{index}"))).collect();
+    let (mut seen, mut after) = (Vec::new(), Cookie::DOT_DOT);
+    while let page @ [.., last] = tree.list(ROOT, after, 7).as_slice() {
+        for entry in page {
+            let place = Place::new(ROOT, &entry.name);
+            match entry.id.0 % 2 {
+                0 => tree.unlink(place).unwrap(),
+                _ => tree.rename(place, at(ROOT, &format!("z{}", entry.id)), RenameMode::NoReplace).unwrap(),
+            }
+            seen.push(entry.id);
+        }
+        after = last.cookie;
+    }
+    assert_eq!(seen, made);
+    assert_eq!(tree.list(ROOT, Cookie::START, 100).len(), 2 + 25);
+}
+
+#[tokio::test]
+async fn a_directory_hands_down_its_group_and_striping() {
+    let mut tree = Tree::new().await;
+    let directory = tree.directory(ROOT, "shared");
+    tree.set(directory, Changes { mode: Some(0o2775), gid: Some(50), ..Changes::default() }, 0).unwrap();
+    let unit = |unit| {
+        Change::SetStriping(SetStriping { directory, striping: Striping { unit: Some(unit), count: None } })
+    };
+    assert!(matches!(tree.change::<()>(unit(0)), Err(Refusal::BadStriping(_))));
+    tree.change::<()>(unit(65536)).unwrap();
+
+    let below = tree.directory(directory, "below");
+    let file = tree.file(below, "file");
+    let Inode { attributes, body: Body::File(contents) } = tree.inode(file).unwrap() else { panic!() };
+    assert_eq!((attributes.gid, attributes.mode, contents.layout.unit), (50, 0o644, 65536));
+}
+
+#[tokio::test]
+async fn only_a_file_that_existed_is_truncated_by_its_create() {
+    let mut tree = Tree::new().await;
+    let lease = tree.lease();
+    let create = |hold, exclusive| {
+        let options = OpenOptions { exclusive, truncate: true, ..OpenOptions::default() };
+        let hold = Hold { lease, id: HoldId(hold) };
+        Change::Create(Create { place: at(ROOT, "a"), permissions: Permissions::default(), options, hold })
+    };
+    assert_eq!(tree.outcome(create(1, true)).cut, None);
+    assert!(matches!(tree.change::<Opened>(create(2, true)), Err(Refusal::Exists)));
+    assert!(tree.outcome(create(3, false)).cut.is_some());
+}
+
+#[tokio::test]
+async fn a_set_mtime_stands_until_a_later_write() {
+    let mut tree = Tree::new().await;
+    let id = tree.file(ROOT, "a");
+    let old = Time { seconds: -5, nanos: 0 };
+    let inode = tree.set(id, Changes { mtime: Some(SetTime::At(old)), ..Changes::default() }, 1000).unwrap();
+    let Body::File(contents) = &inode.body else { panic!() };
+    let mtime = |written| contents.measured(inode.attributes, 1, Timestamp(written)).mtime;
+    assert_eq!((mtime(1000), mtime(1001)), (old, Timestamp(1001).into()));
+}
+
+#[tokio::test]
+async fn an_unlinked_file_lives_until_every_hold_is_closed_or_lapses() {
+    let mut tree = Tree::new().await;
+    let (id, first, second) = (tree.file(ROOT, "a"), tree.lease(), tree.lease());
+    tree.open(id, first, 1).unwrap();
+    tree.open(id, second, 1).unwrap();
+    tree.unlink(at(ROOT, "a")).unwrap();
+    tree.close(first, 1);
+    assert_eq!(tree.links(id), Ok(0));
+    assert_eq!(tree.change::<Inode>(Change::Link(Link { id, place: at(ROOT, "b") })), Err(Refusal::NotFound));
+
+    tree.change::<()>(Change::EndLease(EndLease(second))).unwrap();
+    assert_eq!(tree.links(id), Err(Refusal::NotFound));
+    let other = tree.file(ROOT, "c");
+    assert_eq!(tree.open(other, second, 2), Err(Refusal::Lapsed));
+}
+
+#[tokio::test]
+async fn an_open_that_its_close_overtook_holds_nothing() {
+    let mut tree = Tree::new().await;
+    let (id, lease) = (tree.file(ROOT, "a"), tree.lease());
+    tree.close(lease, 1);
+    assert!(tree.open(id, lease, 1).is_err());
+    tree.unlink(at(ROOT, "a")).unwrap();
+    assert_eq!(tree.links(id), Err(Refusal::NotFound));
+}
+
+#[tokio::test]
+async fn extended_attributes_obey_their_modes_and_die_with_the_inode() {
+    let mut tree = Tree::new().await;
+    let id = tree.file(ROOT, "a");
+    let set =
+        |size, mode| Change::SetXattr(SetXattr { id, name: b"user.x".to_vec(), value: vec![7; size], mode });
+    assert_eq!(tree.change::<()>(set(1, XattrMode::Replace)), Err(Refusal::NoXattr));
+    assert_eq!(tree.change(set(1, XattrMode::Create)), Ok(()));
+    assert_eq!(tree.change::<()>(set(2, XattrMode::Create)), Err(Refusal::Exists));
+    assert_eq!(tree.change::<()>(set(MAX_XATTR + 1, XattrMode::Any)), Err(Refusal::XattrTooLong));
+    assert_eq!(tree.change(set(3, XattrMode::Replace)), Ok(()));
+    assert_eq!(xattr::get(&tree.vault.lock(), GetXattr { id, name: b"user.x".to_vec() }).unwrap(), [7; 3]);
+    assert_eq!(xattr::list(&tree.vault.lock(), id).unwrap(), [b"user.x"]);
+
+    tree.unlink(at(ROOT, "a")).unwrap();
+    assert_eq!(tree.vault.lock().range(super::schema::XATTRS, ..).count(), 0);
+}

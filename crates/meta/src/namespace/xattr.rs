@@ -1,0 +1,63 @@
+//! Extended attributes. Names are opaque here: which namespaces a user may touch is the kernel's business.
+
+use protocol::FileId;
+use protocol::namespace::{GetXattr, MAX_NAME, MAX_XATTR, Refusal, RemoveXattr, SetXattr, XattrMode};
+use vault::Tables;
+
+use super::schema::{Node, XATTRS};
+use super::{Edit, Stop, require};
+
+/// The most bytes of names and values on one inode. It bounds what a listing or a burial reads.
+const MAX_TOTAL: usize = 1 << 20;
+
+pub fn get(tables: &Tables, call: GetXattr) -> Result<Vec<u8>, Stop> {
+    Node::load(tables, call.id)?;
+    Ok(tables.get(XATTRS, &(call.id.0, call.name))?.ok_or(Refusal::NoXattr)?)
+}
+
+pub fn list(tables: &Tables, id: FileId) -> Result<Vec<Vec<u8>>, Stop> {
+    Node::load(tables, id)?;
+    Ok(sizes(tables, id)?.into_iter().map(|(name, _)| name).collect())
+}
+
+pub fn set(edit: &mut Edit, call: SetXattr) -> Result<(), Stop> {
+    let SetXattr { id, name, value, mode } = call;
+    let mut node = Node::load(edit.tables, id)?;
+    require(!name.is_empty() && !name.contains(&0), Refusal::Invalid)?;
+    require(name.len() <= MAX_NAME && value.len() <= MAX_XATTR, Refusal::XattrTooLong)?;
+
+    let mut all = sizes(edit.tables, id)?;
+    let replaced = all.extract_if(.., |(other, _)| *other == name).count() > 0;
+    require(!replaced || mode != XattrMode::Create, Refusal::Exists)?;
+    require(replaced || mode != XattrMode::Replace, Refusal::NoXattr)?;
+    all.push((name.clone(), value.len()));
+    let names: usize = all.iter().map(|(name, _)| name.len() + 1).sum();
+    let values: usize = all.iter().map(|(_, size)| size).sum();
+    require(names <= MAX_XATTR && names + values <= MAX_TOTAL, Refusal::TooManyXattrs)?;
+
+    edit.tables.put(XATTRS, &(id.0, name), &value);
+    node.save_changed(edit);
+    Ok(())
+}
+
+pub fn remove(edit: &mut Edit, call: RemoveXattr) -> Result<(), Stop> {
+    let mut node = Node::load(edit.tables, call.id)?;
+    let key = (call.id.0, call.name);
+    require(edit.tables.get(XATTRS, &key)?.is_some(), Refusal::NoXattr)?;
+    edit.tables.delete(XATTRS, &key);
+    node.save_changed(edit);
+    Ok(())
+}
+
+pub fn remove_all(tables: &mut Tables, id: FileId) -> Result<(), vault::Error> {
+    for (name, _) in sizes(tables, id)? {
+        tables.delete(XATTRS, &(id.0, name));
+    }
+    Ok(())
+}
+
+/// Each attribute's name, and the size of its value.
+fn sizes(tables: &Tables, id: FileId) -> Result<Vec<(Vec<u8>, usize)>, vault::Error> {
+    let rows = tables.range(XATTRS, (id.0, Vec::new())..(id.0 + 1, Vec::new()));
+    rows.map(|row| row.map(|((_, name), value)| (name, value.len()))).collect()
+}
