@@ -1,5 +1,7 @@
 //! What storage servers and administrators ask of the metadata service.
 
+use std::ops::AddAssign;
+
 use layout::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +72,8 @@ pub struct Heartbeat {
     pub freeing: bool,
     /// What it has done in this run.
     pub traffic: Traffic,
+    /// What it has done since its last heartbeat for the busiest client machines, by address.
+    pub clients: Vec<(String, Traffic)>,
 }
 
 /// How one seat is doing.
@@ -121,6 +125,22 @@ pub struct Traffic {
     pub rotten: u64,
     /// Chunks compacted.
     pub compactions: u64,
+}
+
+impl AddAssign for Traffic {
+    fn add_assign(&mut self, more: Self) {
+        let add = |counter: &mut u64, more| *counter = counter.saturating_add(more);
+        add(&mut self.writes, more.writes);
+        add(&mut self.written_bytes, more.written_bytes);
+        add(&mut self.write_micros, more.write_micros);
+        add(&mut self.reads, more.reads);
+        add(&mut self.read_bytes, more.read_bytes);
+        add(&mut self.read_micros, more.read_micros);
+        add(&mut self.healed, more.healed);
+        add(&mut self.healed_bytes, more.healed_bytes);
+        add(&mut self.rotten, more.rotten);
+        add(&mut self.compactions, more.compactions);
+    }
 }
 
 /// The reply to a heartbeat.
@@ -225,7 +245,9 @@ pub enum Objection {
         width: usize,
     },
     /// The other servers' disks are too full.
-    #[error("it holds {needed} bytes, and the other servers have room for {room}; add a server or delete files")]
+    #[error(
+        "it holds {needed} bytes, and the other servers have room for {room}; add a server or delete files"
+    )]
     NoRoom {
         /// The bytes that would move.
         needed: u64,

@@ -29,6 +29,7 @@ crate::calls! {
         Settle => (),
         Fill => (),
         Discard => (),
+        ListChunks => Chunks,
     }
 }
 
@@ -337,4 +338,24 @@ pub struct Discard {
     pub at: At,
     /// The records.
     pub headers: Vec<Header>,
+}
+
+/// For `fsck`: asks which chunks a member has records in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListChunks {
+    /// The group.
+    pub group: GroupId,
+    /// The file, and the offset in it, at which to start.
+    pub from: (FileId, u64),
+}
+
+/// A page of a member's chunks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunks {
+    /// The member's standing.
+    pub standing: Standing,
+    /// Each one's file and offset, in order.
+    pub chunks: Vec<(FileId, u64)>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<(FileId, u64)>,
 }

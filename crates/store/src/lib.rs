@@ -10,6 +10,7 @@
 mod book;
 mod chores;
 mod fragments;
+mod meter;
 mod pace;
 mod seats;
 mod serve;

@@ -8,8 +8,8 @@ use futures::{FutureExt, StreamExt, stream};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::quorum::Standing;
 use protocol::store::{
-    Ack, Announce, Answer, Extent, Fetch, Found, Learn, Lookup, Marks, Measure, Poll, Polled, Priority,
-    Refusal, Request, Write,
+    Ack, Announce, Answer, Chunks, Extent, Fetch, Found, Learn, ListChunks, Lookup, Marks, Measure, Poll,
+    Polled, Priority, Refusal, Request, Write,
 };
 use protocol::{At, FileId, Header, Mark, wire};
 use serde::Serialize;
@@ -53,7 +53,7 @@ impl Server {
         bulk: Bytes,
     ) -> BoxFuture<'static, Message> {
         match request {
-            Request::Write(call) => async move { reply(self.write(call, bulk).await) }.boxed(),
+            Request::Write(call) => async move { reply(self.write(&caller, call, bulk).await) }.boxed(),
             Request::Marks(Marks(marks)) => async move { reply(self.mark(&marks).await) }.boxed(),
             Request::Lookup(call) => {
                 async move { reply_with_bulk(self.look_up(&caller, call).await) }.boxed()
@@ -71,11 +71,12 @@ impl Server {
             }
             Request::Settle(call) => async move { reply(self.settle(call).await) }.boxed(),
             Request::Fill(call) => async move { reply(self.fill(call, bulk).await) }.boxed(),
+            Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
             Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
         }
     }
 
-    async fn write(&self, write: Write, fragment: Bytes) -> Answer<Ack> {
+    async fn write(&self, caller: &Caller, write: Write, fragment: Bytes) -> Answer<Ack> {
         let (began, bytes) = (Instant::now(), fragment.len());
         self.queue(write.priority, bytes).await;
         self.mark(&write.marks).await?;
@@ -90,10 +91,7 @@ impl Server {
         });
         let ack = self.answer(stored).await?;
         if write.priority == Priority::Client {
-            let mut traffic = self.traffic.lock();
-            traffic.writes += 1;
-            traffic.written_bytes += bytes as u64;
-            traffic.write_micros += began.elapsed().as_micros() as u64;
+            self.count_write(caller, bytes, began);
         }
         Ok(ack)
     }
@@ -136,7 +134,7 @@ impl Server {
         let last = bulk.pop().map(|last| room.attach(last));
         bulk.extend(last);
         if lookup.floor.is_none() {
-            self.count_read(bytes, began);
+            self.count_read(caller, bytes, began);
         }
         Ok((found, bulk))
     }
@@ -154,7 +152,7 @@ impl Server {
         let sealed =
             self.read_blocks(tenure, &fetch.header, fragment, fetch.blocks).await.ok_or(Refusal::Missing)?;
         if fetch.priority == Priority::Client {
-            self.count_read(bytes, began);
+            self.count_read(caller, bytes, began);
         }
         Ok(((), vec![room.attach(sealed)]))
     }
@@ -186,6 +184,11 @@ impl Server {
             Ok(Ok(Polled { standing: member.standing, votes }))
         });
         self.answer(polled).await
+    }
+
+    /// Nothing rests on the answer, so it need not wait for the disk.
+    fn list_chunks(&self, ListChunks { group, from }: ListChunks) -> Answer<Chunks> {
+        self.in_group(group, |member, book| book.chunks(from, member.standing)).map(|seen| seen.value)
     }
 
     /// A step on a file that has not been deleted.
@@ -220,13 +223,6 @@ impl Server {
             Priority::Client => self.pace.note(bytes),
             Priority::Background => self.pace.admit(bytes).await,
         }
-    }
-
-    fn count_read(&self, bytes: usize, began: Instant) {
-        let mut traffic = self.traffic.lock();
-        traffic.reads += 1;
-        traffic.read_bytes += bytes as u64;
-        traffic.read_micros += began.elapsed().as_micros() as u64;
     }
 }
 

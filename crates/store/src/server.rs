@@ -11,6 +11,7 @@ use vault::{Lsn, Vault};
 
 use crate::Config;
 use crate::book::{Book, Result};
+use crate::meter::Clients;
 use crate::pace::Pace;
 use crate::seats::{Member, Seats};
 
@@ -30,6 +31,7 @@ pub(crate) struct Server {
     pub(crate) peers: Servers,
     pub(crate) pace: Pace,
     pub(crate) traffic: Mutex<Traffic>,
+    pub(crate) clients: Mutex<Clients>,
     pub(crate) disk_reads: Semaphore,
     pub(crate) decoding: Semaphore,
     /// Wakes the chore that frees what was deleted or cut.
@@ -50,6 +52,7 @@ impl Server {
             peers: Servers::new(host, config.key.clone().into(), options),
             pace: Pace::new(),
             traffic: Mutex::default(),
+            clients: Mutex::default(),
             disk_reads: Semaphore::new(DISK_READS),
             decoding: Semaphore::new(DECODING),
             garbage: Notify::new(),

@@ -22,6 +22,9 @@ const BUSY_BYTES: u64 = 100 << 10;
 /// The most sentences of one kind.
 const MOST_NAMED: usize = 8;
 
+/// What there is to say of one kind about a server.
+type Remark<'a> = &'a dyn Fn(&ServerStatus) -> Option<String>;
+
 /// How a server falls short of its peers.
 #[derive(Clone, Copy, Debug)]
 pub enum Slowness {
@@ -79,7 +82,7 @@ pub fn of(status: &Status, survey: &Survey, chronicle: &Chronicle) -> Vec<String
         ));
     }
     let slow_now = slow_servers(survey);
-    let remarks: [&dyn Fn(&ServerStatus) -> Option<String>; 5] = [
+    let remarks: [Remark; 5] = [
         &|server| down(server, survey),
         &|server| survey.live(server.id).filter(|pulse| pulse.is_failing()).map(|_| FAILING.to_owned()),
         &|server| {

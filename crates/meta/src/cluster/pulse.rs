@@ -1,5 +1,6 @@
 //! What a server's heartbeats say about it. This lives only in the leader's memory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ const MOST_FALSE_STARTS: u32 = 10;
 /// A failing server is given no seats for this many graces.
 const GRACES_OF_DISTRUST: u32 = 60;
 
+type ByClient = BTreeMap<String, Traffic>;
+
+/// Surveys copy these, so the bulky parts are shared.
 #[derive(Clone)]
 pub struct Pulse {
     /// The latest.
@@ -35,10 +39,13 @@ pub struct Pulse {
     /// It has not been down since.
     pub up_since: Instant,
     pub rates: Rates,
+    /// What it did for each of its busiest clients in the time over which `rates` were taken.
+    pub clients: Arc<(Duration, ByClient)>,
     /// The bytes that it has healed under this leader, across its restarts.
     pub healed_bytes: u64,
     /// The report from which the next rates will be taken.
     baseline: (Instant, Arc<Heartbeat>),
+    clients_since_baseline: Arc<ByClient>,
     /// The fragments that it lacked when that last fell or was nothing.
     least_debt: (Instant, u64),
     false_starts: u32,
@@ -52,6 +59,8 @@ impl Pulse {
             heard: now,
             up_since: now,
             rates: Rates::default(),
+            clients: Arc::default(),
+            clients_since_baseline: Arc::default(),
             healed_bytes: 0,
             baseline: (now, report.clone()),
             least_debt: (now, 0),
@@ -95,9 +104,14 @@ impl Pulse {
     }
 
     fn measure(&mut self, now: Instant) {
+        for (client, traffic) in &self.report.clients {
+            *Arc::make_mut(&mut self.clients_since_baseline).entry(client.clone()).or_default() += *traffic;
+        }
         let (since, before) = &self.baseline;
         if now - *since >= RATE_WINDOW {
             self.rates = rates(&before.traffic, &self.report.traffic, now - *since);
+            let clients = Arc::unwrap_or_clone(std::mem::take(&mut self.clients_since_baseline));
+            self.clients = Arc::new((now - *since, clients));
             self.baseline = (now, self.report.clone());
         }
     }

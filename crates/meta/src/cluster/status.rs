@@ -3,23 +3,27 @@
 //! Health is "ok" only if two roll calls in a row find nothing wrong. One is not enough: news of a missed
 //! write passes from its holders to the member that lacks it, and could slip between their two reports.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use protocol::ServerId;
+use protocol::cluster::Traffic;
 use protocol::quorum::Standing;
-use protocol::status::{Bandwidth, Health, Rates, Rebuild, ServerState, ServerStatus, Status};
+use protocol::status::{Bandwidth, ClientStatus, Health, Rates, Rebuild, ServerState, ServerStatus, Status};
 use tokio::time::Instant;
 
 use super::Service;
 use super::findings::{self, Slowness};
-use super::pulse::Pulse;
+use super::pulse::{self, Pulse};
 use super::survey::{NEARLY_FULL, Survey};
 use super::tables::{Duty, Server};
 use crate::Deposed;
 
 /// How many seconds of bandwidth are kept.
 const HISTORY: usize = 600;
+
+const MOST_CLIENTS: usize = 100;
 
 /// How long a slow server is remembered: the time from one checkpoint to the next.
 const SLOWNESS_KEPT: Duration = Duration::from_secs(20 * 60);
@@ -100,7 +104,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, seats_waiting: usize, vo
         unavailable_groups: groups_that_are(Health::Unavailable),
         rebuild: rebuild(survey, chronicle, seats_waiting),
         servers,
-        clients: Vec::new(),
+        clients: busiest_clients(survey),
         history: chronicle.history.iter().copied().collect(),
         leader: String::new(),
         voters: Vec::new(),
@@ -166,6 +170,26 @@ fn bandwidth(survey: &Survey) -> Bandwidth {
         read_bytes: sum(|rates| rates.read_bytes),
         heal_bytes: sum(|rates| rates.heal_bytes),
     }
+}
+
+/// Each server measures over a window of its own. They differ little, so the mean window stands for all.
+fn busiest_clients(survey: &Survey) -> Vec<ClientStatus> {
+    let (mut totals, mut windows) = (BTreeMap::<&str, Traffic>::new(), Vec::new());
+    for (window, clients) in
+        live(survey).map(|pulse| &*pulse.clients).filter(|(_, clients)| !clients.is_empty())
+    {
+        windows.push(*window);
+        clients.iter().for_each(|(address, traffic)| *totals.entry(address).or_default() += *traffic);
+    }
+    let window = windows.iter().sum::<Duration>() / windows.len().max(1) as u32;
+    let client = |(address, traffic): (&str, Traffic)| ClientStatus {
+        address: address.to_owned(),
+        rates: pulse::rates(&Traffic::default(), &traffic, window),
+    };
+    let mut clients: Vec<ClientStatus> = totals.into_iter().map(client).collect();
+    clients.sort_by_key(|client| Reverse(client.rates.write_bytes.saturating_add(client.rates.read_bytes)));
+    clients.truncate(MOST_CLIENTS);
+    clients
 }
 
 fn healed(survey: &Survey) -> u64 {

@@ -6,11 +6,11 @@ use std::ops::Range;
 use layout::MAX_CHUNK;
 use protocol::quorum::Standing;
 use protocol::size::Reach;
-use protocol::store::{Extent, Found, Lookup, Share, Vote};
+use protocol::store::{Chunks, Extent, Found, Lookup, Share, Vote};
 use protocol::{Fact, FileId, Header, Ranges};
 use vault::Blob;
 
-use super::schema::{RECORDS, RecordKey, UNMARKED, object_key};
+use super::schema::{CHUNKS, RECORDS, RecordKey, UNMARKED, object_key};
 use super::{Book, Entry, Result, is_buried};
 
 /// Blocks of a fragment that a reader is likely to need.
@@ -67,6 +67,17 @@ impl Book<'_, '_> {
             );
         }
         Ok(Extent { standing, outline, beyond })
+    }
+
+    /// A page of the chunks that it has records in, from this file and offset on.
+    pub(crate) fn chunks(&self, (file, offset): (FileId, u64), standing: Standing) -> Result<Chunks> {
+        let keys = (object_key(self.tenure, file), offset)..=((self.tenure, u64::MAX), u64::MAX);
+        let rows = self.tables.range(CHUNKS, keys).take(self.tuning.page_limit + 1);
+        let mut chunks: Vec<_> = rows
+            .map(|row| row.map(|(((_, file), offset), _)| (FileId(file), offset)))
+            .collect::<Result<_>>()?;
+        let next = if chunks.len() > self.tuning.page_limit { chunks.pop() } else { None };
+        Ok(Chunks { standing, chunks, next })
     }
 
     pub(crate) fn vote(&self, header: &Header) -> Result<Vote> {

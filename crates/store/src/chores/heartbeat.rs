@@ -73,6 +73,7 @@ fn heartbeat(server: &Server) -> Result<Heartbeat> {
         graves: book::graves(&tables)?.read,
         freeing: book::has_garbage(&tables),
         traffic,
+        clients: server.clients.lock().take(),
     })
 }
 
