@@ -5,22 +5,13 @@ use std::sync::Arc;
 
 use consensus::{Deposed, Tenure};
 use host::Host;
-use parking_lot::Mutex;
-use protocol::meta::{ClusterId, RequestId, Voter};
+use protocol::meta::{Answer, ClusterId, Directory, Question, RequestId, Voter};
 use protocol::wire;
 use transport::ClusterKey;
 use vault::Tables;
 
 use crate::Proposal;
-
-/// What a node's part of the service has, whoever leads.
-pub(crate) struct Context {
-    pub host: Host,
-    pub key: ClusterKey,
-    pub node: Voter,
-    /// The requests that this process has served, by kind.
-    pub requests: Mutex<BTreeMap<&'static str, u64>>,
-}
+use crate::context::Context;
 
 /// A cheap handle on one tenure. Everything that it does fails with [`Deposed`] once that is over, and only then.
 #[derive(Clone)]
@@ -33,6 +24,15 @@ pub struct Leader {
 impl Leader {
     pub(crate) fn new(tenure: Tenure, context: Arc<Context>, cluster: ClusterId) -> Self {
         Self { tenure, context, cluster }
+    }
+
+    pub(crate) fn directory(&self) -> Directory {
+        let (version, voters) = self.tenure.voters();
+        Directory { cluster: self.cluster, version, voters }
+    }
+
+    pub(crate) async fn ask(&self, address: &str, question: Question) -> Option<Answer> {
+        self.context.ask(&self.context.link_to(address), question).await.ok()
     }
 
     /// Commits a command and gives its outcome. With a request id it takes effect once, and a retry gets the

@@ -79,6 +79,12 @@ impl Field {
         chosen
     }
 
+    /// Whether a node is running, whatever has become of its voter.
+    pub fn is_up(&self, node: &Voter) -> bool {
+        let beats = |it: &Candidate| it.standing == Standing::Up && it.node() == *node;
+        !self.shunned.contains(&node.address) && (self.volunteers.contains(node) || self.candidates.iter().any(beats))
+    }
+
     fn metadata_nodes(&self) -> Vec<Voter> {
         let sitting = self.answering.iter().filter(|node| node.server.is_none());
         let volunteers = self.volunteers.iter().filter(|node| !self.shunned.contains(&node.address));

@@ -1,5 +1,197 @@
-//! Chooses the voters, and replaces them when they are lost.
+//! Keeps the right nodes voting, and the right one leading.
+//!
+//! Once a second the leader compares the members with those that `choice` wants. A newcomer learns first, and
+//! the voters change only when every newcomer has caught up and most of the new set answers.
 
 mod choice;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::{Member, VoterId};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use protocol::meta::{Question, Verdict, Voter};
+use protocol::wire;
+use tokio::time::{Instant, sleep};
+
+use crate::{Deposed, Leader};
+use choice::Field;
 pub use choice::{Candidate, Standing};
+
+/// How long a voter may be silent before its seat is offered to another. A restart takes less.
+const GRACE: Duration = Duration::from_secs(10);
+/// A member that has answered within this time is up now.
+const FRESH: Duration = Duration::from_secs(1);
+/// A member that lacks no more entries than this has caught up.
+const NEAR: u64 = 512;
+/// How long a node is passed over after no voter could be started on it.
+const SHUN: Duration = Duration::from_secs(5);
+/// The pause between rounds while the voters are right, and while they are changing.
+const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(100));
+
+/// The metadata nodes that have asked to vote, and when each last did.
+#[derive(Default)]
+pub(crate) struct Volunteers(Mutex<BTreeMap<String, Instant>>);
+
+impl Volunteers {
+    pub fn note(&self, address: String) {
+        self.0.lock().insert(address, Instant::now());
+    }
+
+    fn current(&self) -> Vec<Voter> {
+        let mut volunteers = self.0.lock();
+        volunteers.retain(|_, asked| asked.elapsed() < GRACE / 2);
+        volunteers.keys().map(|address| Voter { address: address.clone(), server: None }).collect()
+    }
+}
+
+/// The leader's care of the voters, for one tenure.
+pub(crate) struct Whip {
+    leader: Leader,
+    volunteers: Arc<Volunteers>,
+    /// When each member was first seen in this tenure.
+    met: BTreeMap<VoterId, Instant>,
+    /// When each address was last given up on.
+    shunned: BTreeMap<String, Instant>,
+    /// When this leader last asked another to take over, or took over itself.
+    began: Instant,
+}
+
+impl Whip {
+    pub fn new(leader: Leader, volunteers: Arc<Volunteers>) -> Self {
+        Self { leader, volunteers, met: BTreeMap::new(), shunned: BTreeMap::new(), began: Instant::now() }
+    }
+
+    /// Takes one step toward the right voters, and says whether they were right already.
+    pub async fn step(&mut self, candidates: Vec<Candidate>) -> Result<bool, Deposed> {
+        let members = self.leader.tenure.members();
+        self.met.retain(|id, _| members.iter().any(|member| member.id == *id));
+        for member in &members {
+            self.met.entry(member.id).or_insert_with(Instant::now);
+        }
+        self.shunned.retain(|_, since| since.elapsed() < SHUN);
+        let field = self.field(&members, candidates);
+        let wanted = field.choose();
+        let holders: Vec<_> = wanted.iter().filter_map(|node| self.holder(&members, node)).collect();
+        let is_up = |node: &&Voter| field.is_up(node);
+        let doubtful = wanted.iter().filter(is_up).filter(|node| !holders.iter().any(|it| it.node == **node && is_fresh(it)));
+        if self.recruit(doubtful.collect(), &members).await? {
+            return Ok(false);
+        }
+        let right = self.appoint(&holders, wanted.len(), &members).await?;
+        self.release(&holders, &members).await?;
+        if right {
+            self.defer(&members).await;
+        }
+        Ok(right)
+    }
+
+    /// Waits until the next step is due.
+    pub async fn rest(right: bool) {
+        sleep(if right { PAUSES.0 } else { PAUSES.1 }).await;
+    }
+
+    fn answers(&self, member: &Member) -> bool {
+        let since_met = || self.met.get(&member.id).map(Instant::elapsed).unwrap_or_default();
+        member.silence.unwrap_or_else(since_met) < GRACE
+    }
+
+    fn field(&self, members: &[Member], candidates: Vec<Candidate>) -> Field {
+        let nodes = |votes, answers| {
+            let those = members.iter().filter(move |it| it.votes == votes && self.answers(it) == answers);
+            those.map(|member| member.node.clone())
+        };
+        Field {
+            answering: nodes(true, true).chain(nodes(false, true)).collect(),
+            silent: nodes(true, false).collect(),
+            volunteers: self.volunteers.current(),
+            candidates,
+            shunned: self.shunned.keys().cloned().collect(),
+        }
+    }
+
+    /// The member that stands for a node. A node that was wiped has two for a while, one of them dead.
+    fn holder<'a>(&self, members: &'a [Member], node: &Voter) -> Option<&'a Member> {
+        let on_node = members.iter().filter(|member| member.node == *node && (member.votes || self.answers(member)));
+        on_node.min_by_key(|member| (member.silence.unwrap_or(Duration::MAX), member.votes))
+    }
+
+    /// Has each node start a voter, or name the one it has, and admits those that are new or have moved.
+    /// Returns whether any was.
+    async fn recruit(&mut self, nodes: Vec<&Voter>, members: &[Member]) -> Result<bool, Deposed> {
+        let ids = join_all(nodes.iter().map(|node| self.enlist(node))).await;
+        let mut admitted = false;
+        for (node, id) in nodes.into_iter().zip(ids) {
+            match id {
+                Some(id) if members.iter().any(|it| it.id == id && it.node == *node) => {}
+                Some(id) => {
+                    tracing::info!(voter = %id, address = node.address, "sending the log to a new voter");
+                    self.leader.tenure.admit(id, node.clone()).await?;
+                    admitted = true;
+                }
+                None => drop(self.shunned.insert(node.address.clone(), Instant::now())),
+            }
+        }
+        Ok(admitted)
+    }
+
+    async fn enlist(&self, node: &Voter) -> Option<VoterId> {
+        let answer = self.leader.ask(&node.address, Question::Enlist).await?;
+        let (there, id): (Voter, VoterId) = wire::decode(&answer.reply).ok()?;
+        (answer.verdict == Verdict::Answered && there == *node).then_some(id)
+    }
+
+    /// Makes `holders` the voters if that is safe, and says whether they were already.
+    async fn appoint(&self, holders: &[&Member], seats: usize, members: &[Member]) -> Result<bool, Deposed> {
+        let ids: BTreeSet<_> = holders.iter().map(|member| member.id).collect();
+        let sitting: BTreeSet<_> = members.iter().filter(|member| member.votes).map(|member| member.id).collect();
+        let complete = holders.len() == seats;
+        if ids == sitting && !self.leader.tenure.is_changing() {
+            return Ok(complete);
+        }
+        let ready = holders.iter().all(|member| member.votes || has_caught_up(member));
+        if complete && ready && holders.iter().filter(|member| is_fresh(member)).count() * 2 > seats {
+            let addresses: Vec<_> = holders.iter().map(|member| &member.node.address).collect();
+            tracing::info!(?addresses, "changing the voters");
+            self.leader.tenure.appoint(ids).await?;
+        }
+        Ok(false)
+    }
+
+    /// Lets go of learners that are not wanted or do not answer.
+    async fn release(&mut self, holders: &[&Member], members: &[Member]) -> Result<(), Deposed> {
+        let idle = members.iter().filter(|it| !it.votes && !holders.iter().any(|holder| holder.id == it.id));
+        let mut ids = BTreeSet::new();
+        for learner in idle {
+            if !self.answers(learner) {
+                self.shunned.insert(learner.node.address.clone(), Instant::now());
+            }
+            ids.insert(learner.id);
+        }
+        if ids.is_empty() { Ok(()) } else { self.leader.tenure.release(ids).await }
+    }
+
+    /// A storage server leads only while no metadata node can. Each hand-over stalls the service for a moment,
+    /// so they are kept a few seconds apart.
+    async fn defer(&mut self, members: &[Member]) {
+        let mut metadata_nodes = members.iter().filter(|member| member.votes && member.node.server.is_none());
+        if self.began.elapsed() < GRACE / 5 || metadata_nodes.clone().any(|member| member.leads) {
+            return;
+        }
+        if let Some(successor) = metadata_nodes.find(|member| has_caught_up(member)) {
+            tracing::info!(address = successor.node.address, "handing the lead to a metadata node");
+            self.began = Instant::now();
+            self.leader.tenure.hand_over(successor.id).await;
+        }
+    }
+}
+
+fn is_fresh(member: &Member) -> bool {
+    member.silence.is_some_and(|silence| silence < FRESH)
+}
+
+fn has_caught_up(member: &Member) -> bool {
+    is_fresh(member) && member.lag.is_some_and(|lag| lag <= NEAR)
+}

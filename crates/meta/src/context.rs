@@ -1,0 +1,58 @@
+//! What the parts of one node's metadata service share, whoever leads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use client::MetaLink;
+use host::Host;
+use parking_lot::Mutex;
+use protocol::meta::{Answer, Ask, Directory, Greeting, Question, Voter};
+use protocol::wire;
+use tokio::time::timeout;
+use transport::{ClusterKey, Link, Message, Service};
+
+/// How long another node has to answer.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Context {
+    pub host: Host,
+    pub key: ClusterKey,
+    pub node: Voter,
+    pub domain: Option<String>,
+    /// This node's own link to the service. Its directory says which cluster the node belongs to.
+    pub link: MetaLink,
+    /// The requests that this process has served, by kind.
+    pub requests: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+/// Why another node gave no answer.
+pub(crate) enum NoAnswer {
+    /// It will never give one: the key or the version is wrong.
+    Refused(transport::Error),
+    Silent,
+}
+
+impl Context {
+    pub fn directory(&self) -> Option<Directory> {
+        self.link.directory().borrow().clone()
+    }
+
+    pub fn greeting(&self) -> Question {
+        let (from, domain) = (self.node.clone(), self.domain.clone());
+        Question::Greet(Greeting { from, domain, directory: self.directory() })
+    }
+
+    pub fn link_to(&self, address: &str) -> Link {
+        Link::new(&self.host, address, Service::Meta, self.key.clone().into())
+    }
+
+    /// Asks one node, which need not lead.
+    pub async fn ask(&self, link: &Link, question: Question) -> Result<Answer, NoAnswer> {
+        let ask = Ask { knows: self.directory().as_ref().map(Directory::edition), question };
+        match timeout(PATIENCE, link.call(Message::new(wire::encode(&ask)))).await {
+            Ok(Ok(reply)) => wire::decode(&reply.head).map_err(|_| NoAnswer::Silent),
+            Ok(Err(error)) if error.is_permanent() => Err(NoAnswer::Refused(error)),
+            _ => Err(NoAnswer::Silent),
+        }
+    }
+}

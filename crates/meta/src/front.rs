@@ -1,0 +1,150 @@
+//! Answers the metadata port. The leader serves requests, and every other node says where to look.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use consensus::{Deposed, Replica};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use protocol::meta::{
+    Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, Question, Request, RequestId, Verdict,
+    Waiting,
+};
+use protocol::wire;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use transport::{Caller, Handler, Message};
+
+use crate::context::Context;
+use crate::format;
+use crate::lobby::Lobby;
+use crate::office::Office;
+
+/// The largest request. With its envelope it must fit in one of Raft's messages.
+const MAX_REQUEST: usize = 2 << 20;
+/// How long a founder waits to lead its cluster of one before it says that it is still at work.
+const FOUNDING: Duration = Duration::from_secs(2);
+
+pub(crate) struct Front {
+    pub context: Arc<Context>,
+    pub replica: Replica,
+    pub lobby: Mutex<Lobby>,
+    /// The services, while this node leads.
+    pub office: Mutex<Option<Arc<Office>>>,
+    /// Raised when a format has begun here.
+    pub chartered: Notify,
+}
+
+type Reply = (Verdict, Bytes);
+
+impl Handler for Front {
+    fn handle(self: Arc<Self>, _: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
+        Box::pin(async move { Message::new(wire::encode(&self.answer(&request.head).await)) })
+    }
+}
+
+impl Front {
+    /// Notes that a node of some cluster is about.
+    pub fn met_member(&self, address: &str, directory: Directory) {
+        self.lobby.lock().met_member(address, directory.cluster);
+        self.context.link.hear_of(directory);
+    }
+
+    async fn answer(&self, request: &[u8]) -> Answer {
+        let refusal = |verdict| Answer { directory: None, verdict, reply: Bytes::new() };
+        if request.len() > MAX_REQUEST {
+            return refusal(Verdict::Rejected(format!("a request may have at most {MAX_REQUEST} bytes")));
+        }
+        let Ask { knows, question } = match wire::decode(request) {
+            Ok(ask) => ask,
+            Err(error) => return refusal(Verdict::Rejected(error.to_string())),
+        };
+        let directory = self.context.link.directory();
+        let own = directory.borrow().as_ref().map(|own| own.cluster);
+        if let Some(own) = own.filter(|&own| knows.is_some_and(|theirs| theirs.cluster != own)) {
+            return refusal(Verdict::Foreign(own));
+        }
+        let reply = match question {
+            Question::Locate => self.office().map(|_| (Verdict::Leading, Bytes::new())),
+            Question::Greet(greeting) => self.greet(greeting),
+            Question::Enlist if own.is_some() => self.enlist().await,
+            Question::Enlist => None,
+            Question::Format(format) => self.format(format).await,
+            Question::Call(id, request) => self.call(id, request).await,
+        };
+        let (verdict, reply) = reply.unwrap_or_else(|| (self.redirect(), Bytes::new()));
+        let is_news = |own: &&Directory| knows.is_none_or(|theirs| theirs.version < own.version);
+        let directory = directory.borrow().as_ref().filter(is_news).cloned();
+        Answer { directory, verdict, reply }
+    }
+
+    fn office(&self) -> Option<Arc<Office>> {
+        self.office.lock().clone().filter(|office| !office.leader.tenure.is_over())
+    }
+
+    fn redirect(&self) -> Verdict {
+        match self.context.directory() {
+            Some(_) => Verdict::Elsewhere { leader: self.replica.leader().or_else(|| self.context.link.leader()) },
+            None => Verdict::Blank { founder: self.lobby.lock().witnessed_founder() },
+        }
+    }
+
+    fn greet(&self, greeting: Greeting) -> Option<Reply> {
+        match greeting.directory {
+            Some(directory) => self.met_member(&greeting.from.address, directory),
+            None if self.context.directory().is_none() => self.lobby.lock().met_blank(greeting),
+            None => {}
+        }
+        None
+    }
+
+    async fn enlist(&self) -> Option<Reply> {
+        Some((Verdict::Answered, wire::encode(&(&self.context.node, self.replica.enlist().await))))
+    }
+
+    async fn call(&self, id: RequestId, request: Request) -> Option<Reply> {
+        let office = self.office()?;
+        tokio::select! {
+            biased;
+            reply = office.serve(id, request) => Some((Verdict::Leading, reply.ok()?)),
+            () = office.leader.tenure.ended() => None,
+        }
+    }
+
+    async fn format(&self, format: Format) -> Option<Reply> {
+        let progress: FormatProgress = match self.context.directory() {
+            None => self.found(format).await?,
+            Some(own) if own.cluster == format.cluster => {
+                let progress: FormatProgress = Ok((!self.office()?.is_formatted()).then_some(Waiting::Forming));
+                return Some((Verdict::Leading, wire::encode(&progress)));
+            }
+            Some(own) => {
+                Err(FormatError::Belongs { address: self.context.node.address.clone(), cluster: own.cluster })
+            }
+        };
+        Some((Verdict::Answered, wire::encode(&progress)))
+    }
+
+    /// Begins a format here, if this is the node to do it and the time has come.
+    async fn found(&self, format: Format) -> Option<FormatProgress> {
+        let node = &self.context.node;
+        let review = Some(self.lobby.lock()).filter(|lobby| lobby.founder().as_ref() == Some(&node.address))?.review(&format);
+        if review != Ok(None) {
+            return Some(review);
+        }
+        let begin = async {
+            if !self.replica.found(node.clone()).await {
+                return Ok(false);
+            }
+            let command = crate::command::Command::from(format::Command::Begin(format));
+            self.replica.next_tenure().await.propose(None, wire::encode(&command)).await?;
+            self.chartered.notify_one();
+            Ok::<_, Deposed>(true)
+        };
+        Some(match timeout(FOUNDING, begin).await {
+            Ok(Ok(false)) => Err(FormatError::Impossible(format!("{} holds another file system's log", node.address))),
+            _ => Ok(Some(Waiting::Forming)),
+        })
+    }
+}

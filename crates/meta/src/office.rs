@@ -1,0 +1,116 @@
+//! The services that run while this node leads, and the leader's own chores: to finish a format, to keep the
+//! right voters, and to say who they are.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use protocol::meta::{Format, Request, RequestId, ServiceRequest};
+use protocol::wire;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::context::Context;
+use crate::format::{self, Charter};
+use crate::voters::{Standing, Volunteers, Whip};
+use crate::{Deposed, Leader, cluster, namespace};
+
+/// How often the leader greets the servers that are silent.
+const SUMMONS: Duration = Duration::from_secs(5);
+
+pub(crate) struct Office {
+    pub leader: Leader,
+    context: Arc<Context>,
+    cluster: Arc<cluster::Service>,
+    namespace: Arc<namespace::Service>,
+    volunteers: Arc<Volunteers>,
+    formatted: watch::Sender<bool>,
+}
+
+impl Office {
+    pub fn open(leader: Leader, context: Arc<Context>, tuning: cluster::Tuning, charter: &Charter) -> Result<Self, Deposed> {
+        let cluster = cluster::Service::start(leader.clone(), tuning)?;
+        let namespace = namespace::Service::start(leader.clone(), cluster.clone())?;
+        let formatted = watch::Sender::new(charter.finished);
+        Ok(Self { leader, context, cluster, namespace, volunteers: Arc::default(), formatted })
+    }
+
+    pub fn is_formatted(&self) -> bool {
+        *self.formatted.borrow()
+    }
+
+    /// Serves one request, and encodes the reply.
+    pub async fn serve(&self, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
+        match request {
+            Request::Service(ServiceRequest::Volunteer(volunteer)) => {
+                self.volunteers.note(volunteer.0);
+                Ok(wire::encode(&()))
+            }
+            Request::Service(ServiceRequest::Counters(_)) => Ok(wire::encode(&self.leader.requests())),
+            Request::Cluster(request) => {
+                self.count(request.name());
+                self.cluster.handle(id, request).await
+            }
+            Request::Namespace(request) => {
+                self.count(request.name());
+                if !self.is_formatted() {
+                    drop(self.formatted.subscribe().wait_for(|formatted| *formatted).await);
+                }
+                self.namespace.handle(id, request).await
+            }
+        }
+    }
+
+    fn count(&self, kind: &'static str) {
+        *self.context.requests.lock().entry(kind).or_default() += 1;
+    }
+
+    /// Does the leader's chores until the tenure ends.
+    pub async fn work(&self, format: Format) -> Result<Infallible, Deposed> {
+        if !self.is_formatted() {
+            self.lay_foundations(format).await?;
+        }
+        tokio::select! {
+            biased;
+            deposed = self.keep_voters() => deposed,
+            never = self.summon() => Ok(never),
+        }
+    }
+
+    /// Each part is harmless to repeat, for a new leader starts from the top.
+    async fn lay_foundations(&self, format: Format) -> Result<(), Deposed> {
+        while let Err(reason) = self.cluster.format(format.servers as usize, format.code).await? {
+            tracing::warn!("cannot make the groups yet: {reason}");
+            sleep(Duration::from_secs(1)).await;
+        }
+        self.namespace.format().await
+    }
+
+    async fn keep_voters(&self) -> Result<Infallible, Deposed> {
+        let mut whip = Whip::new(self.leader.clone(), self.volunteers.clone());
+        loop {
+            let right = whip.step(self.cluster.candidates()).await?;
+            let directory = self.leader.directory();
+            let replicated = directory.voters.len() > 1;
+            self.context.link.adopt(directory);
+            if right && replicated && !self.is_formatted() {
+                self.leader.propose(None, format::Command::Finish).await?;
+                tracing::info!(cluster = %self.leader.cluster_id(), "the file system is formatted");
+                self.formatted.send_replace(true);
+            }
+            Whip::rest(right && self.is_formatted()).await;
+        }
+    }
+
+    /// A silent server may be running, with a new or an old disk, and know of no voter that is left.
+    async fn summon(&self) -> Infallible {
+        loop {
+            sleep(SUMMONS).await;
+            let candidates = self.cluster.candidates();
+            let silent = candidates.iter().filter(|it| it.standing != Standing::Up && !it.address.is_empty());
+            join_all(silent.map(|it| self.leader.ask(&it.address, self.context.greeting()))).await;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! One node's part in the metadata service. Every node has one, whether or not it votes.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::MetaLink;
+use consensus::{Replica, Tenure};
+use host::{Host, Task};
+use parking_lot::Mutex;
+use protocol::meta::{Volunteer, Voter};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+use transport::{ClusterKey, Handler};
+
+use crate::context::Context;
+use crate::front::Front;
+use crate::greeter::{self, WrongCluster};
+use crate::lobby::Lobby;
+use crate::office::Office;
+use crate::{Deposed, Leader, cluster, command, format};
+
+/// How often a metadata node tells the leader that it is up.
+const VOLUNTEER_EVERY: Duration = Duration::from_secs(1);
+/// How long a voter that was left out hears from no leader before its vault is wiped.
+const RETIREMENT: Duration = Duration::from_secs(30);
+
+/// What a node's part in the service needs.
+pub struct Config {
+    /// The directory for its voter.
+    pub dir: PathBuf,
+    /// Who and where it is.
+    pub node: Voter,
+    /// Its failure domain, if it shares one.
+    pub domain: Option<String>,
+    /// The addresses that it was given.
+    pub seeds: Vec<String>,
+    /// The cluster key.
+    pub key: ClusterKey,
+    /// The node's link to the service, whose directory the node keeps on disk.
+    pub link: MetaLink,
+    /// The voter's settings.
+    pub voter: consensus::Tuning,
+    /// The leader's settings.
+    pub cluster: cluster::Tuning,
+}
+
+/// One node's part in the metadata service.
+pub struct MetaService {
+    front: Arc<Front>,
+    duties: Task<WrongCluster>,
+}
+
+impl MetaService {
+    /// Starts it. It answers nobody until its handlers are served.
+    pub fn start(host: &Host, config: Config) -> Self {
+        let Config { dir, node, domain, seeds, key, link, voter, cluster } = config;
+        let address = node.address.clone();
+        let replica = consensus::Config { dir, address, key: key.clone(), apply: command::apply, tuning: voter };
+        let front = Arc::new(Front {
+            replica: Replica::start(host, replica),
+            lobby: Mutex::new(Lobby::new(node.clone())),
+            context: Arc::new(Context { host: host.clone(), key, node, domain, link, requests: Mutex::default() }),
+            office: Mutex::default(),
+            chartered: Notify::new(),
+        });
+        let duties = host.spawn(run(front.clone(), seeds, cluster));
+        Self { front, duties }
+    }
+
+    /// What the node's port must serve.
+    pub fn handlers(&self) -> Vec<(transport::Service, Arc<dyn Handler>)> {
+        vec![(transport::Service::Meta, self.front.clone()), (transport::Service::Raft, self.front.replica.handler())]
+    }
+
+    /// Resolves if the node turns out to have been started among strangers.
+    pub async fn failed(&mut self) -> WrongCluster {
+        (&mut self.duties).await
+    }
+
+    /// Hands over the lead if it has it, and closes the voter.
+    pub async fn stop(self) {
+        self.front.replica.stop().await;
+    }
+}
+
+async fn run(front: Arc<Front>, seeds: Vec<String>, tuning: cluster::Tuning) -> WrongCluster {
+    tokio::select! {
+        biased;
+        wrong = greeter::greet(&front, &seeds) => wrong,
+        never = lead(&front, &tuning) => match never {},
+        never = volunteer(&front.context), if front.context.node.server.is_none() => match never {},
+        never = retire(&front) => match never {},
+    }
+}
+
+/// Keeps an office open during each tenure.
+async fn lead(front: &Front, tuning: &cluster::Tuning) -> Infallible {
+    loop {
+        let tenure = front.replica.next_tenure().await;
+        tokio::select! {
+            biased;
+            () = tenure.ended() => {}
+            Err(Deposed) = hold_office(front, &tenure, tuning) => tenure.ended().await,
+        }
+        *front.office.lock() = None;
+    }
+}
+
+async fn hold_office(front: &Front, tenure: &Tenure, tuning: &cluster::Tuning) -> Result<Infallible, Deposed> {
+    let charter = loop {
+        match tenure.peek(format::charter)? {
+            Some(charter) => break charter,
+            None => drop(tokio::time::timeout(VOLUNTEER_EVERY, front.chartered.notified()).await),
+        }
+    };
+    let leader = Leader::new(tenure.clone(), front.context.clone(), charter.format.cluster);
+    front.context.link.adopt(leader.directory());
+    let office = Arc::new(Office::open(leader, front.context.clone(), tuning.clone(), &charter)?);
+    *front.office.lock() = Some(office.clone());
+    office.work(charter.format).await
+}
+
+async fn volunteer(context: &Context) -> Infallible {
+    let link = context.link.with_deadline(None);
+    loop {
+        // A refusal is the greeter's to report.
+        drop(link.call(Volunteer(context.node.address.clone())).await);
+        sleep(VOLUNTEER_EVERY).await;
+    }
+}
+
+/// Gives back the disk and the memory of a voter that is no longer one.
+async fn retire(front: &Front) -> Infallible {
+    loop {
+        sleep(RETIREMENT / 2).await;
+        let address = &front.context.node.address;
+        let elsewhere = |voters: &[Voter]| voters.iter().all(|voter| voter.address != *address);
+        if let Some(directory) = front.context.directory().filter(|directory| elsewhere(&directory.voters)) {
+            front.replica.retire(directory.version, RETIREMENT);
+        }
+    }
+}
