@@ -69,12 +69,10 @@ impl Office {
 
     /// Does the leader's chores until the tenure ends.
     pub async fn work(&self, format: Format) -> Result<Infallible, Deposed> {
-        if !self.is_formatted() {
-            self.lay_foundations(format).await?;
-        }
         tokio::select! {
             biased;
-            deposed = self.keep_voters() => deposed,
+            () = self.cluster.run() => Err(Deposed),
+            deposed = self.keep_voters(format) => deposed,
             never = self.summon() => Ok(never),
         }
     }
@@ -88,7 +86,10 @@ impl Office {
         self.namespace.format().await
     }
 
-    async fn keep_voters(&self) -> Result<Infallible, Deposed> {
+    async fn keep_voters(&self, format: Format) -> Result<Infallible, Deposed> {
+        if !self.is_formatted() {
+            self.lay_foundations(format).await?;
+        }
         let mut whip = Whip::new(self.leader.clone(), self.volunteers.clone());
         loop {
             let right = whip.step(self.cluster.candidates()).await?;
