@@ -178,14 +178,25 @@ async fn next_change(raft: &Raft, won: Option<Vote>) -> Result<Option<Vote>, Fai
 }
 
 async fn hold(raft: &Raft, vault: &Vault, published: &watch::Sender<Option<Tenure>>) {
-    let Ok(begun) = raft.client_write(Step::Begin).await else { return sleep(RETRY * 4).await };
-    let number = begun.log_id.index;
+    let number = begin(raft).await;
     let spell = Spell { raft: raft.clone(), vault: vault.clone(), number, over: watch::Sender::new(false) };
     let holder = Holder { tenure: Tenure(Arc::new(spell)), published };
     tracing::info!(tenure = number, "leads the metadata service");
     published.send_replace(Some(holder.tenure.clone()));
     while !holder.tenure.is_over() && has_majority(raft) {
         sleep(WATCH).await;
+    }
+}
+
+/// Raft refuses writes until a majority has answered: for a moment after an election, or for long when cut off.
+async fn begin(raft: &Raft) -> u64 {
+    let mut pause = Duration::from_millis(2);
+    loop {
+        if let Ok(begun) = raft.client_write(Step::Begin).await {
+            return begun.log_id.index;
+        }
+        sleep(pause).await;
+        pause = (pause * 2).min(WATCH / 2);
     }
 }
 

@@ -8,8 +8,8 @@ use consensus::{Deposed, Replica};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use protocol::meta::{
-    Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, Question, Request, RequestId, Verdict,
-    Waiting,
+    Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, Question, Request, RequestId,
+    Verdict, Waiting,
 };
 use protocol::wire;
 use tokio::sync::Notify;
@@ -85,7 +85,9 @@ impl Front {
 
     fn redirect(&self) -> Verdict {
         match self.context.directory() {
-            Some(_) => Verdict::Elsewhere { leader: self.replica.leader().or_else(|| self.context.link.leader()) },
+            Some(_) => {
+                Verdict::Elsewhere { leader: self.replica.leader().or_else(|| self.context.link.leader()) }
+            }
             None => Verdict::Blank { founder: self.lobby.lock().witnessed_founder() },
         }
     }
@@ -116,7 +118,8 @@ impl Front {
         let progress: FormatProgress = match self.context.directory() {
             None => self.found(format).await?,
             Some(own) if own.cluster == format.cluster => {
-                let progress: FormatProgress = Ok((!self.office()?.is_formatted()).then_some(Waiting::Forming));
+                let progress: FormatProgress =
+                    Ok((!self.office()?.is_formatted()).then_some(Waiting::Forming));
                 return Some((Verdict::Leading, wire::encode(&progress)));
             }
             Some(own) => {
@@ -129,7 +132,9 @@ impl Front {
     /// Begins a format here, if this is the node to do it and the time has come.
     async fn found(&self, format: Format) -> Option<FormatProgress> {
         let node = &self.context.node;
-        let review = Some(self.lobby.lock()).filter(|lobby| lobby.founder().as_ref() == Some(&node.address))?.review(&format);
+        let review = Some(self.lobby.lock())
+            .filter(|lobby| lobby.founder().as_ref() == Some(&node.address))?
+            .review(&format);
         if review != Ok(None) {
             return Some(review);
         }
@@ -143,7 +148,9 @@ impl Front {
             Ok::<_, Deposed>(true)
         };
         Some(match timeout(FOUNDING, begin).await {
-            Ok(Ok(false)) => Err(FormatError::Impossible(format!("{} holds another file system's log", node.address))),
+            Ok(Ok(false)) => {
+                Err(FormatError::Impossible(format!("{} holds another file system's log", node.address)))
+            }
             _ => Ok(Some(Waiting::Forming)),
         })
     }

@@ -9,16 +9,17 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::meta::{Answer, ClusterId, Verdict};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use transport::Link;
 
 use crate::context::NoAnswer;
 use crate::front::Front;
 
-/// How often a voter greets.
+/// How often a voter greets, and any node that is out of touch with its leader.
 pub(crate) const OFTEN: Duration = Duration::from_secs(1);
-/// How often a blank node does, and a node that does not vote.
+/// How often a blank node does.
 const EAGERLY: Duration = Duration::from_millis(300);
+/// How often the rest do, who may be a thousand.
 const RARELY: Duration = Duration::from_secs(20);
 
 /// This node's directory is from one file system, and the addresses that it was given are another's.
@@ -37,18 +38,14 @@ pub struct WrongCluster {
 pub(crate) async fn greet(front: &Front, seeds: &[String]) -> WrongCluster {
     let mut greeter = Greeter { front, links: BTreeMap::new(), at_home: false, complained: false };
     loop {
-        let pause = match front.context.directory() {
-            None => EAGERLY,
-            Some(directory) if directory.voters.contains(&front.context.node) => OFTEN,
-            Some(_) if !greeter.at_home => OFTEN * 3,
-            Some(_) => RARELY,
-        };
-        let (round, ()) = tokio::join!(biased; greeter.round(seeds), sleep(EAGERLY));
-        if let Err(wrong) = round {
+        let began = Instant::now();
+        if let Err(wrong) = greeter.round(seeds).await {
             return wrong;
         }
-        // A node that has just become a voter must not sleep on.
-        drop(timeout(pause - EAGERLY, front.context.link.directory().changed()).await);
+        sleep_until(began + EAGERLY).await;
+        while began.elapsed() < greeter.interval() {
+            sleep(OFTEN.min(greeter.interval().saturating_sub(began.elapsed()))).await;
+        }
     }
 }
 
@@ -62,19 +59,31 @@ struct Greeter<'a> {
 }
 
 impl Greeter<'_> {
+    fn interval(&self) -> Duration {
+        let context = &self.front.context;
+        match context.directory() {
+            None => EAGERLY,
+            Some(directory) if directory.voters.contains(&context.node) => OFTEN,
+            Some(_) if context.link.leader().is_none() => OFTEN,
+            Some(_) => RARELY,
+        }
+    }
+
     async fn round(&mut self, seeds: &[String]) -> Result<(), WrongCluster> {
         let context = &self.front.context;
         let own = context.directory().map(|directory| directory.cluster);
         let founder = self.front.lobby.lock().founder().filter(|it| own.is_none() && !seeds.contains(it));
         let mut links = std::mem::take(&mut self.links);
         let others = seeds.iter().chain(&founder).filter(|address| **address != context.node.address);
-        let links: Vec<_> = others.map(|it| links.remove(it).unwrap_or_else(|| context.link_to(it))).collect();
+        let links: Vec<_> =
+            others.map(|it| links.remove(it).unwrap_or_else(|| context.link_to(it))).collect();
         let answers = join_all(links.iter().map(|link| context.ask(link, context.greeting()))).await;
         let mut foreign = None;
         for (link, answer) in links.into_iter().zip(answers) {
             match answer {
                 Ok(answer) => {
-                    foreign = self.heed(link.address(), answer).map(|other| (other, link.clone())).or(foreign);
+                    foreign =
+                        self.heed(link.address(), answer).map(|other| (other, link.clone())).or(foreign);
                     self.links.insert(link.address().into(), link);
                 }
                 Err(NoAnswer::Refused(error)) if !self.complained => {

@@ -65,7 +65,9 @@ impl Lobby {
 
     /// What still stands in the way of a format.
     pub fn review(&self, format: &Format) -> FormatProgress {
-        if let Some((address, cluster, _)) = self.member.clone().filter(|(.., heard)| heard.elapsed() < MEMORY) {
+        if let Some((address, cluster, _)) =
+            self.member.clone().filter(|(.., heard)| heard.elapsed() < MEMORY)
+        {
             return Err(FormatError::Belongs { address, cluster });
         }
         check(format.code, format.servers as usize, "storage servers")?;
@@ -73,7 +75,8 @@ impl Lobby {
         if servers.len() < format.servers as usize {
             return Ok(Some(Waiting::Servers { seen: servers.len() as u32, wanted: format.servers }));
         }
-        let domains: BTreeSet<_> = servers.iter().map(|it| it.domain.as_ref().unwrap_or(&it.from.address)).collect();
+        let domains: BTreeSet<_> =
+            servers.iter().map(|it| it.domain.as_ref().unwrap_or(&it.from.address)).collect();
         check(format.code, domains.len(), "failure domains")?;
         Ok((self.opened.elapsed() < OFTEN * 3 / 2).then_some(Waiting::Forming))
     }
@@ -89,7 +92,9 @@ fn check(code: Option<Code>, count: usize, what: &str) -> Result<(), FormatError
         _ => (Code::COPIES.n(), "a file system".into()),
     };
     if count < needed {
-        return Err(FormatError::Impossible(format!("{purpose} needs at least {needed} {what}, not {count}")));
+        return Err(FormatError::Impossible(format!(
+            "{purpose} needs at least {needed} {what}, not {count}"
+        )));
     }
     Ok(())
 }

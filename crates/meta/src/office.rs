@@ -30,7 +30,12 @@ pub(crate) struct Office {
 }
 
 impl Office {
-    pub fn open(leader: Leader, context: Arc<Context>, tuning: cluster::Tuning, charter: &Charter) -> Result<Self, Deposed> {
+    pub fn open(
+        leader: Leader,
+        context: Arc<Context>,
+        tuning: cluster::Tuning,
+        charter: &Charter,
+    ) -> Result<Self, Deposed> {
         let cluster = cluster::Service::start(leader.clone(), tuning)?;
         let namespace = namespace::Service::start(leader.clone(), cluster.clone())?;
         let formatted = watch::Sender::new(charter.finished);

@@ -57,11 +57,19 @@ impl MetaService {
     pub fn start(host: &Host, config: Config) -> Self {
         let Config { dir, node, domain, seeds, key, link, voter, cluster } = config;
         let address = node.address.clone();
-        let replica = consensus::Config { dir, address, key: key.clone(), apply: command::apply, tuning: voter };
+        let replica =
+            consensus::Config { dir, address, key: key.clone(), apply: command::apply, tuning: voter };
         let front = Arc::new(Front {
             replica: Replica::start(host, replica),
             lobby: Mutex::new(Lobby::new(node.clone())),
-            context: Arc::new(Context { host: host.clone(), key, node, domain, link, requests: Mutex::default() }),
+            context: Arc::new(Context {
+                host: host.clone(),
+                key,
+                node,
+                domain,
+                link,
+                requests: Mutex::default(),
+            }),
             office: Mutex::default(),
             chartered: Notify::new(),
         });
@@ -71,7 +79,10 @@ impl MetaService {
 
     /// What the node's port must serve.
     pub fn handlers(&self) -> Vec<(transport::Service, Arc<dyn Handler>)> {
-        vec![(transport::Service::Meta, self.front.clone()), (transport::Service::Raft, self.front.replica.handler())]
+        vec![
+            (transport::Service::Meta, self.front.clone()),
+            (transport::Service::Raft, self.front.replica.handler()),
+        ]
     }
 
     /// Resolves if the node turns out to have been started among strangers.
@@ -108,7 +119,11 @@ async fn lead(front: &Front, tuning: &cluster::Tuning) -> Infallible {
     }
 }
 
-async fn hold_office(front: &Front, tenure: &Tenure, tuning: &cluster::Tuning) -> Result<Infallible, Deposed> {
+async fn hold_office(
+    front: &Front,
+    tenure: &Tenure,
+    tuning: &cluster::Tuning,
+) -> Result<Infallible, Deposed> {
     let charter = loop {
         match tenure.peek(format::charter)? {
             Some(charter) => break charter,

@@ -113,9 +113,10 @@ impl MetaLink {
         self.shared.hear_of(directory);
     }
 
-    /// The address of the node that last answered as the leader.
+    /// The address of the node that has answered as the leader in the last few seconds.
     pub fn leader(&self) -> Option<String> {
-        self.shared.map.lock().leader.as_ref().map(|leader| leader.address.to_string())
+        let leader = self.shared.map.lock().leader.clone()?;
+        (leader.heard.elapsed() < SUSPICION * 4).then(|| leader.address.to_string())
     }
 
     async fn deliver(&self, question: Question) -> Result<Bytes, MetaError> {

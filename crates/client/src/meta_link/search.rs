@@ -26,7 +26,7 @@ const MAX_PROBES: usize = 256;
 pub(super) struct Leader {
     pub address: Arc<str>,
     pub link: Link,
-    heard: Instant,
+    pub heard: Instant,
 }
 
 /// What is known of where the service is.

@@ -49,7 +49,8 @@ pub struct Cluster {
 async fn boot(machine: &Node) -> Process {
     let host = machine.boot();
     let (key, address) = (ClusterKey::from_bytes([1; 32]), format!("{}:1", machine.name()));
-    let tuning = Tuning { vault: vault::Options::tiny(), snapshot_every: 32, message_bytes: 64, ..Tuning::default() };
+    let tuning =
+        Tuning { vault: vault::Options::tiny(), snapshot_every: 32, message_bytes: 64, ..Tuning::default() };
     let config = Config { dir: "/voter".into(), address: address.clone(), key: key.clone(), apply, tuning };
     let replica = Arc::new(Replica::start(&host, config));
     let port = transport::serve(&host, &address, key, vec![(Service::Raft, replica.handler())]).await;
@@ -112,7 +113,9 @@ impl Cluster {
     /// Appends a number through whoever leads, trying until it has its position.
     pub async fn append(&self, number: u64) -> u64 {
         loop {
-            if let Ok(Ok(position)) = timeout(Duration::from_secs(5), append(&self.leader().await.1, number)).await {
+            if let Ok(Ok(position)) =
+                timeout(Duration::from_secs(5), append(&self.leader().await.1, number)).await
+            {
                 return position;
             }
         }

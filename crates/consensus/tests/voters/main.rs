@@ -36,7 +36,9 @@ fn a_lost_leader_is_replaced_within_three_seconds_and_a_retry_gets_its_first_ans
 fn a_stray_copy_of_an_old_request_does_nothing() {
     scenario(3, async |cluster| {
         let (_, tenure) = cluster.leader().await;
-        let propose = |sequence| tenure.propose(Some(RequestId { client: 1, slot: 0, sequence }), wire::encode(&sequence));
+        let propose = |sequence| {
+            tenure.propose(Some(RequestId { client: 1, slot: 0, sequence }), wire::encode(&sequence))
+        };
         assert!(propose(1).await.is_ok() && propose(2).await.is_ok());
         assert_eq!(propose(1).await, Err(Deposed));
         assert_eq!(cluster.list().await, [1, 2]);

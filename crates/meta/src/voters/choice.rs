@@ -82,7 +82,8 @@ impl Field {
     /// Whether a node is running, whatever has become of its voter.
     pub fn is_up(&self, node: &Voter) -> bool {
         let beats = |it: &Candidate| it.standing == Standing::Up && it.node() == *node;
-        !self.shunned.contains(&node.address) && (self.volunteers.contains(node) || self.candidates.iter().any(beats))
+        !self.shunned.contains(&node.address)
+            && (self.volunteers.contains(node) || self.candidates.iter().any(beats))
     }
 
     fn metadata_nodes(&self) -> Vec<Voter> {

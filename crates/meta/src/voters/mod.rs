@@ -76,7 +76,10 @@ impl Whip {
         let wanted = field.choose();
         let holders: Vec<_> = wanted.iter().filter_map(|node| self.holder(&members, node)).collect();
         let is_up = |node: &&Voter| field.is_up(node);
-        let doubtful = wanted.iter().filter(is_up).filter(|node| !holders.iter().any(|it| it.node == **node && is_fresh(it)));
+        let doubtful = wanted
+            .iter()
+            .filter(is_up)
+            .filter(|node| !holders.iter().any(|it| it.node == **node && is_fresh(it)));
         if self.recruit(doubtful.collect(), &members).await? {
             return Ok(false);
         }
@@ -114,7 +117,8 @@ impl Whip {
 
     /// The member that stands for a node. A node that was wiped has two for a while, one of them dead.
     fn holder<'a>(&self, members: &'a [Member], node: &Voter) -> Option<&'a Member> {
-        let on_node = members.iter().filter(|member| member.node == *node && (member.votes || self.answers(member)));
+        let on_node =
+            members.iter().filter(|member| member.node == *node && (member.votes || self.answers(member)));
         on_node.min_by_key(|member| (member.silence.unwrap_or(Duration::MAX), member.votes))
     }
 
@@ -146,7 +150,8 @@ impl Whip {
     /// Makes `holders` the voters if that is safe, and says whether they were already.
     async fn appoint(&self, holders: &[&Member], seats: usize, members: &[Member]) -> Result<bool, Deposed> {
         let ids: BTreeSet<_> = holders.iter().map(|member| member.id).collect();
-        let sitting: BTreeSet<_> = members.iter().filter(|member| member.votes).map(|member| member.id).collect();
+        let sitting: BTreeSet<_> =
+            members.iter().filter(|member| member.votes).map(|member| member.id).collect();
         let complete = holders.len() == seats;
         if ids == sitting && !self.leader.tenure.is_changing() {
             return Ok(complete);
