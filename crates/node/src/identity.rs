@@ -1,0 +1,185 @@
+//! A node's identity, kept in its directory, which stays locked for as long as the node runs.
+//!
+//! There are two copies, each replaced by a rename, and either is enough. A copy is
+//! `magic, format (u32), identity, CRC-32C of all that`, and only the identity may differ in a later format.
+
+use std::fmt;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use host::{Access, Disk, Host};
+use protocol::meta::Directory;
+use protocol::{ServerId, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const MAGIC: &[u8; 16] = b"stripeline node\n";
+const FORMAT: u32 = 1;
+/// In the order in which they are written, so the first is never the older.
+const COPIES: [&str; 2] = ["identity", "identity.spare"];
+const DRAFT: &str = "identity.new";
+const MAX_BYTES: usize = 64 << 10;
+
+/// What a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// A metadata node.
+    Metadata,
+    /// A storage server.
+    Storage,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Metadata => "metadata node",
+            Self::Storage => "storage server",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub role: Role,
+    pub server: ServerId,
+    /// The cluster that it belongs to, and the voters when it last heard.
+    pub directory: Option<Directory>,
+}
+
+/// What one copy holds.
+#[derive(Debug, PartialEq, Eq)]
+enum Copy {
+    Intact(Identity),
+    Newer(u32),
+    Damaged,
+}
+
+/// A node's directory.
+pub(crate) struct Home {
+    host: Host,
+    disk: Arc<dyn Disk>,
+    identity: Identity,
+}
+
+impl Home {
+    /// Locks a directory and reads its identity, or gives it one if it is new.
+    pub async fn open(host: &Host, dir: &Path, role: Role) -> Result<Self, Error> {
+        let (machine, dir) = (host.clone(), dir.to_owned());
+        host.unblock(move || Self::load(machine, dir, role)).await
+    }
+
+    fn load(host: Host, dir: PathBuf, role: Role) -> Result<Self, Error> {
+        let trouble = |error: io::Error| match error.kind() {
+            io::ErrorKind::WouldBlock => Error::InUse(dir.clone()),
+            _ => Error::Disk { dir: dir.clone(), error },
+        };
+        let disk = host.open_disk(&dir).map_err(trouble)?;
+        let copies = read(&*disk).map_err(trouble)?;
+        let identity = match copies.iter().find(|copy| **copy != Copy::Damaged) {
+            Some(Copy::Intact(identity)) => identity.clone(),
+            Some(&Copy::Newer(found)) => return Err(Error::NewerFormat { dir, found }),
+            _ if copies.is_empty() => Identity { role, server: ServerId(host.random()), directory: None },
+            _ => return Err(Error::Nameless(dir)),
+        };
+        if identity.role != role {
+            return Err(Error::WrongRole { dir, found: identity.role });
+        }
+        let sound = copies.iter().filter(|copy| matches!(copy, Copy::Intact(it) if *it == identity)).count();
+        if sound < COPIES.len() {
+            // A node that has a name can do without the spare until its disk takes writes again.
+            write(&*disk, &identity)
+                .or_else(|error| if sound == 0 { Err(trouble(error)) } else { Ok(()) })?;
+        }
+        Ok(Self { host, disk, identity })
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Stores where the voters are, if that has changed.
+    pub async fn remember(&mut self, directory: Option<Directory>) -> io::Result<()> {
+        if directory != self.identity.directory {
+            let (disk, identity) = (self.disk.clone(), Identity { directory, ..self.identity.clone() });
+            self.identity = self.host.unblock(move || write(&*disk, &identity).map(|()| identity)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// The copies that exist.
+fn read(disk: &dyn Disk) -> io::Result<Vec<Copy>> {
+    let names = disk.list()?;
+    let read_copy = |name| {
+        let mut bytes = vec![0; MAX_BYTES];
+        let length = disk.open(name, Access::Cached).and_then(|file| file.read_at(0, &mut bytes));
+        length.ok().and_then(|length| decode(&bytes[..length])).unwrap_or(Copy::Damaged)
+    };
+    Ok(COPIES.into_iter().filter(|name| names.iter().any(|it| it == name)).map(read_copy).collect())
+}
+
+fn write(disk: &dyn Disk, identity: &Identity) -> io::Result<()> {
+    let bytes = encode(FORMAT, identity);
+    for name in COPIES {
+        let draft = disk.open(DRAFT, Access::Cached)?;
+        draft.set_length(0)?;
+        draft.write_at(0, &bytes)?;
+        draft.sync()?;
+        disk.rename(DRAFT, name)?;
+        disk.sync()?;
+    }
+    Ok(())
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    crc_fast::crc32_iscsi(bytes).to_le_bytes()
+}
+
+fn encode(format: u32, identity: &Identity) -> Vec<u8> {
+    let body = [&MAGIC[..], &format.to_le_bytes(), &wire::encode(identity)].concat();
+    [&body[..], &checksum(&body)].concat()
+}
+
+fn decode(bytes: &[u8]) -> Option<Copy> {
+    let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum)?;
+    let (format, identity) = body.strip_prefix(MAGIC)?.split_first_chunk()?;
+    match u32::from_le_bytes(*format) {
+        FORMAT => wire::decode(identity).ok().map(Copy::Intact),
+        other => Some(Copy::Newer(other)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn open(dir: &Path, role: Role) -> Result<Identity, Error> {
+        Ok(Home::open(&Host::real(), dir, role).await?.identity)
+    }
+
+    #[tokio::test]
+    async fn either_copy_is_enough_and_mends_the_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = open(dir.path(), Role::Storage).await.unwrap();
+        for name in COPIES {
+            std::fs::write(dir.path().join(name), "rot").unwrap();
+            assert_eq!(open(dir.path(), Role::Storage).await.unwrap(), first);
+        }
+        COPIES.iter().for_each(|name| std::fs::write(dir.path().join(name), "rot").unwrap());
+        assert!(matches!(open(dir.path(), Role::Storage).await, Err(Error::Nameless(_))));
+    }
+
+    #[tokio::test]
+    async fn a_directory_in_use_or_of_another_role_or_a_newer_format_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = Home::open(&Host::real(), dir.path(), Role::Storage).await.unwrap();
+        assert!(matches!(open(dir.path(), Role::Storage).await, Err(Error::InUse(_))));
+        let identity = home.identity().clone();
+        drop(home);
+        assert!(matches!(open(dir.path(), Role::Metadata).await, Err(Error::WrongRole { .. })));
+        std::fs::write(dir.path().join(COPIES[0]), encode(FORMAT + 1, &identity)).unwrap();
+        assert!(matches!(open(dir.path(), Role::Storage).await, Err(Error::NewerFormat { .. })));
+    }
+}

@@ -1,0 +1,177 @@
+//! A whole metadata node or storage server, on a real or a simulated machine.
+//!
+//! A node owns one directory and one port:
+//!
+//! ```text
+//!  identity, identity.spare   who it is, and where the voters were last seen
+//!  voter/                     its share of the metadata service, if it votes
+//!  records/                   a storage server's fragments
+//! ```
+//!
+//! Dropping a node is like killing its process. `stop` is the clean way.
+
+mod daemon;
+mod identity;
+mod keeper;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use host::Host;
+use protocol::ServerId;
+use transport::{ClusterKey, Service};
+
+use daemon::Daemon;
+pub use identity::Role;
+use keeper::{Door, Keeper};
+
+/// What any node needs.
+#[derive(Clone)]
+pub struct Config {
+    /// Its directory, which is made if need be.
+    pub dir: PathBuf,
+    /// Where it listens.
+    pub listen: String,
+    /// Where others reach it.
+    pub advertise: String,
+    /// The addresses of any other nodes, from which it finds the rest.
+    pub meta: Vec<String>,
+    /// The cluster key.
+    pub key: ClusterKey,
+    /// Sizes and times.
+    pub tuning: Tuning,
+}
+
+/// Sizes and times. The defaults suit a real cluster.
+#[derive(Clone, Debug, Default)]
+pub struct Tuning {
+    /// A storage server's.
+    pub store: store::Tuning,
+    /// A voter's.
+    pub voter: consensus::Tuning,
+    /// The leader's. Any node may come to lead.
+    pub cluster: meta::cluster::Tuning,
+}
+
+/// Why a node cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Another process has the directory.
+    #[error("{} is in use by another process; stop that one, or choose another --dir", .0.display())]
+    InUse(PathBuf),
+    /// The directory is the other kind of node's.
+    #[error("{} belongs to a {found}; start it as one, or choose another --dir", dir.display())]
+    WrongRole {
+        /// The directory.
+        dir: PathBuf,
+        /// Whose it is.
+        found: Role,
+    },
+    /// A later release wrote the directory.
+    #[error("{} is in format {found}, which is newer than this release can read; upgrade it", dir.display())]
+    NewerFormat {
+        /// The directory.
+        dir: PathBuf,
+        /// Its format.
+        found: u32,
+    },
+    /// Both copies of the identity are damaged.
+    #[error("the identity files in {} are damaged; empty the directory to join as a new node", .0.display())]
+    Nameless(PathBuf),
+    /// The directory is another cluster's.
+    #[error(transparent)]
+    WrongCluster(#[from] meta::WrongCluster),
+    /// The directory cannot be read or written.
+    #[error("cannot use {}: {error}", dir.display())]
+    Disk {
+        /// The directory.
+        dir: PathBuf,
+        /// What went wrong.
+        error: io::Error,
+    },
+    /// The port cannot be had.
+    #[error("cannot listen on {address}: {error}")]
+    Listen {
+        /// The address.
+        address: String,
+        /// What went wrong.
+        error: io::Error,
+    },
+    /// The records cannot be opened.
+    #[error("cannot open the records: {0}")]
+    Store(store::Error),
+}
+
+/// A running metadata node.
+pub struct MetaNode(Daemon);
+
+impl MetaNode {
+    /// Starts one. With an empty directory, it waits to be formatted or taken into the running cluster.
+    pub async fn start(host: &Host, config: Config) -> Result<Self, Error> {
+        let home = identity::Home::open(host, &config.dir, Role::Metadata).await?;
+        let link = daemon::link(host, &config, &home);
+        Ok(Self(Daemon::start(host, config, home, link, None, Vec::new()).await?))
+    }
+
+    /// Resolves if the node cannot go on.
+    pub async fn stopped(&mut self) -> Error {
+        self.0.failed().await
+    }
+
+    /// Stops cleanly, and releases the port and the directory.
+    pub async fn stop(self) {
+        self.0.stop().await;
+    }
+}
+
+/// A running storage server.
+pub struct StorageNode {
+    daemon: Daemon,
+    keeper: Keeper,
+    id: ServerId,
+}
+
+impl StorageNode {
+    /// Starts one. With an empty directory it is a new server. Without a `domain` it is a domain by itself.
+    pub async fn start(host: &Host, config: Config, domain: Option<String>) -> Result<Self, Error> {
+        let home = identity::Home::open(host, &config.dir, Role::Storage).await?;
+        let link = daemon::link(host, &config, &home);
+        let id = home.identity().server;
+        let store = store::Config {
+            dir: config.dir.join("records"),
+            server: id,
+            address: config.advertise.clone(),
+            domain: domain.clone(),
+            key: config.key.clone(),
+            meta: link.clone(),
+            tuning: config.tuning.store.clone(),
+        };
+        let door = Arc::new(Door::default());
+        let daemon =
+            Daemon::start(host, config, home, link, domain, vec![(Service::Store, door.clone())]).await?;
+        // Only with the port its own may it register, for that displaces whoever had its address.
+        match Keeper::start(host, store, door).await {
+            Ok(keeper) => Ok(Self { daemon, keeper, id }),
+            Err(error) => {
+                daemon.stop().await;
+                Err(Error::Store(error))
+            }
+        }
+    }
+
+    /// Which server it is.
+    pub fn id(&self) -> ServerId {
+        self.id
+    }
+
+    /// Resolves if the node cannot go on. A failing disk is no such case: it is tried again.
+    pub async fn stopped(&mut self) -> Error {
+        self.daemon.failed().await
+    }
+
+    /// Stops cleanly, and releases the port and the directory.
+    pub async fn stop(self) {
+        tokio::join!(biased; self.daemon.stop(), self.keeper.stop());
+    }
+}

@@ -1,0 +1,168 @@
+//! The service goes on, and mends itself, when its nodes are lost.
+
+use futures::future::join_all;
+use protocol::cluster::{GetStatus, Retire, Retirement};
+use protocol::meta::Counters;
+use simhost::World;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::site::{Running, await_leader, await_voters, count, make, make_all, scenario, seconds, voters};
+
+#[test]
+fn the_metadata_node_and_a_voter_are_lost_together_and_an_empty_one_is_taken_in() {
+    scenario(async |site| {
+        let link = site.cluster(7).await;
+        make_all(&link, 0..100).await;
+        let lost = voters(&link).await.remove(1);
+        site.power_off(&format!("m0 {lost}"));
+        timeout(seconds(4), make(&link, 100)).await.unwrap();
+        await_voters(&link, |voters| voters.len() == 5 && !voters.contains(&lost) && voters[0] != "m0").await;
+        site.wipe("m0");
+        site.start("m0").await;
+        timeout(seconds(15), await_leader(&link, "m0")).await.unwrap();
+        assert_eq!(count(&link).await, 101);
+    });
+}
+
+#[test]
+fn requests_in_flight_take_effect_once_whatever_becomes_of_the_leader() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let (leader, client) = (site.world.node("m0"), link.clone());
+        for round in 0..6 {
+            await_leader(&link, "m0").await;
+            let requests =
+                join_all((0..10).map(|task| round * 100 + task * 10).map(|n| make_all(&client, n..n + 10)));
+            let fault = async {
+                sleep(site.world.dice().millis(5..=40)).await;
+                match round % 3 {
+                    0 => leader.kill(),
+                    1 => leader.power_off(),
+                    _ => leader.pause(),
+                }
+            };
+            timeout(seconds(5), async { tokio::join!(requests, fault) }).await.unwrap();
+            if leader.is_running() { leader.resume() } else { site.start("m0").await }
+        }
+        assert_eq!(count(&link).await, 600);
+    });
+}
+
+#[test]
+fn a_client_leaves_a_leader_that_has_lost_its_voters() {
+    scenario(async |site| {
+        let link = site.cluster(4).await;
+        make(&link, 0).await;
+        let partition = |change: fn(&World, &simhost::Node, &simhost::Node)| {
+            let servers = ["s0", "s1", "s2", "s3"].map(|name| site.world.node(name));
+            servers.iter().for_each(|server| change(&site.world, &site.world.node("m0"), server));
+        };
+        partition(World::cut);
+        timeout(seconds(4), make(&link, 1)).await.unwrap();
+        partition(World::mend);
+        await_leader(&link, "m0").await;
+        assert_eq!(count(&link).await, 2);
+    });
+}
+
+#[test]
+fn a_leader_that_is_stopped_cleanly_hands_over_at_once() {
+    scenario(async |site| {
+        let link = site.cluster(4).await;
+        make(&link, 0).await;
+        let began = Instant::now();
+        site.stop("m0").await;
+        make(&link, 1).await;
+        assert!(began.elapsed() < seconds(1), "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn servers_that_were_told_only_of_a_lost_metadata_node_come_back_from_a_power_cut() {
+    scenario(async |site| {
+        let link = site.cluster(6).await;
+        make_all(&link, 0..50).await;
+        site.power_off("m0 s0 s1 s2 s3 s4 s5");
+        site.start("s0 s1 s2 s3 s4 s5").await;
+        assert_eq!(timeout(seconds(10), count(&link)).await, Ok(50));
+        for name in ["s0", "s1", "s2", "s3", "s4", "s5"] {
+            assert_eq!(count(&site.link(name)).await, 50);
+        }
+    });
+}
+
+#[test]
+fn a_wiped_server_that_was_told_only_of_a_lost_metadata_node_is_found_and_votes_again() {
+    scenario(async |site| {
+        let link = site.cluster(4).await;
+        make_all(&link, 0..50).await;
+        site.wipe("m0 s0");
+        site.start("s0").await;
+        let Running::Storage(server) = &site.nodes["s0"] else { unreachable!() };
+        let votes = || {
+            link.directory()
+                .borrow()
+                .iter()
+                .flat_map(|it| &it.voters)
+                .any(|it| it.server == Some(server.id()))
+        };
+        await_voters(&link, |_| votes()).await;
+        site.power_off("s1");
+        assert_eq!(count(&link).await, 50);
+    });
+}
+
+#[test]
+fn a_voter_whose_vault_rots_returns_as_a_new_one() {
+    scenario(async |site| {
+        let link = site.cluster(3).await;
+        make_all(&link, 0..50).await;
+        site.stop("s0").await;
+        for _ in 0..2000 {
+            site.world.node("s0").rot(|path| path.contains("voter"));
+        }
+        site.start("s0").await;
+        sleep(seconds(20)).await;
+        site.power_off("s1");
+        assert_eq!(timeout(seconds(5), count(&link)).await, Ok(50));
+    });
+}
+
+#[test]
+fn a_metadata_node_with_an_old_disk_leads_only_with_every_name() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let old = site.world.node("m0").snapshot();
+        make_all(&link, 0..100).await;
+        site.world.node("m0").restore(old);
+        site.start("m0").await;
+        assert_eq!(count(&link).await, 100);
+        await_leader(&link, "m0").await;
+        assert_eq!(count(&link).await, 100);
+    });
+}
+
+#[test]
+fn a_drained_server_hands_over_its_vote_and_frees_its_vault() {
+    scenario(async |site| {
+        let link = site.cluster(6).await;
+        let leaver = voters(&link).await.remove(1);
+        let Running::Storage(server) = &site.nodes[&leaver] else { unreachable!() };
+        link.call(Retire { server: server.id(), how: Retirement::Drain }).await.unwrap().unwrap();
+        await_voters(&link, |voters| voters.len() == 5 && !voters.contains(&leaver)).await;
+        while site.world.node(&leaver).files().iter().any(|(path, _)| path.contains("voter")) {
+            sleep(seconds(1)).await;
+        }
+    });
+}
+
+#[test]
+fn requests_are_counted_by_kind() {
+    scenario(async |site| {
+        let link = site.cluster(4).await;
+        make_all(&link, 0..3).await;
+        link.call(GetStatus).await.unwrap();
+        let counters = link.call(Counters).await.unwrap();
+        assert_eq!((counters["Make"], counters["GetStatus"]), (3, 1));
+    });
+}

@@ -1,0 +1,5 @@
+//! The metadata service as its clients see it, on simulated machines. Times here are simulated, so they are exact.
+
+mod failover;
+mod format;
+mod site;

@@ -1,0 +1,159 @@
+//! Whole nodes on simulated machines. A name that starts with `m` is a metadata node's, and any other is a
+//! storage server's. Unless it is told otherwise, every node and client knows only of `m0`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use client::{MetaError, MetaLink};
+use protocol::meta::Formatted;
+use protocol::namespace::{Blueprint, Cookie, List, MAX_PAGE, Make, Permissions, Place, ROOT};
+use simhost::{Tracing, World};
+use stripeline_node::{Config, Error, MetaNode, StorageNode, Tuning};
+use tokio::time::{sleep, timeout};
+use transport::ClusterKey;
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Runs a scenario from each of several seeds. `SEEDS=N` runs more, and `SEED=N` traces one.
+pub fn scenario(test: impl AsyncFn(&mut Site)) {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().expect("a number"));
+    let (seeds, tracing) = match number("SEED") {
+        Some(seed) => (seed..seed + 1, Tracing::Debug),
+        None => (0..number("SEEDS").unwrap_or(3), Tracing::Off),
+    };
+    for seed in seeds {
+        println!("seed {seed}");
+        let run = simhost::run(seed, tracing, async |world| {
+            let mut site = Site { world, nodes: BTreeMap::new(), clients: 0 };
+            timeout(seconds(600), test(&mut site)).await.expect("the scenario got stuck");
+        });
+        run.outcome.expect("the scenario ran to its end");
+    }
+}
+
+pub enum Running {
+    Meta(MetaNode),
+    Storage(StorageNode),
+}
+
+pub struct Site {
+    pub world: World,
+    pub nodes: BTreeMap<String, Running>,
+    clients: u32,
+}
+
+fn key() -> ClusterKey {
+    ClusterKey::from_bytes([1; 32])
+}
+
+fn addresses(names: &str) -> Vec<String> {
+    names.split_whitespace().map(|name| format!("{name}:1")).collect()
+}
+
+impl Site {
+    pub async fn start(&mut self, names: &str) {
+        self.start_knowing(names, "m0").await;
+    }
+
+    pub async fn start_knowing(&mut self, names: &str, known: &str) {
+        for name in names.split_whitespace() {
+            let (host, address) = (self.world.node(name).boot(), format!("{name}:1"));
+            let mut tuning = Tuning::default();
+            tuning.voter.vault = vault::Options::tiny();
+            tuning.voter.snapshot_every = 32;
+            tuning.store.vault = vault::Options::tiny();
+            let (listen, meta) = (address.clone(), addresses(known));
+            let config = Config { dir: "/node".into(), listen, advertise: address, meta, key: key(), tuning };
+            let node = match name.starts_with('m') {
+                true => MetaNode::start(&host, config).await.map(Running::Meta),
+                false => StorageNode::start(&host, config, None).await.map(Running::Storage),
+            };
+            self.nodes.insert(name.into(), node.expect("the node starts"));
+        }
+    }
+
+    pub fn power_off(&self, names: &str) {
+        names.split_whitespace().for_each(|name| self.world.node(name).power_off());
+    }
+
+    pub fn wipe(&self, names: &str) {
+        names.split_whitespace().for_each(|name| self.world.node(name).wipe());
+    }
+
+    pub async fn stop(&mut self, name: &str) {
+        match self.nodes.remove(name).expect("it runs") {
+            Running::Meta(node) => node.stop().await,
+            Running::Storage(node) => node.stop().await,
+        }
+    }
+
+    pub async fn stopped(&mut self, name: &str) -> Error {
+        match self.nodes.get_mut(name).expect("it runs") {
+            Running::Meta(node) => node.stopped().await,
+            Running::Storage(node) => node.stopped().await,
+        }
+    }
+
+    pub fn link(&mut self, known: &str) -> MetaLink {
+        self.link_with(known, key())
+    }
+
+    pub fn link_with(&mut self, known: &str, key: ClusterKey) -> MetaLink {
+        self.clients += 1;
+        MetaLink::new(&self.world.node(&format!("client{}", self.clients)).boot(), addresses(known), key)
+    }
+
+    pub async fn format(&mut self, known: &str, servers: u32) -> Result<Formatted, MetaError> {
+        self.link(known).format(servers, None, |_| {}).await
+    }
+
+    /// Starts and formats `m0` and servers `s0` and on, and gives a client's link.
+    pub async fn cluster(&mut self, servers: u32) -> MetaLink {
+        self.start("m0").await;
+        for server in 0..servers {
+            self.start(&format!("s{server}")).await;
+        }
+        self.format("m0", servers).await.expect("it formats");
+        self.link("m0")
+    }
+}
+
+/// Makes a directory. A second attempt that took effect would be refused, for the name exists.
+pub async fn make(link: &MetaLink, name: u32) {
+    let place = Place::new(ROOT, name.to_string().as_bytes());
+    let permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
+    let made = link.call(Make { place, permissions, blueprint: Blueprint::Directory }).await;
+    made.expect("the service answers").expect("the name is free");
+}
+
+pub async fn make_all(link: &MetaLink, names: std::ops::Range<u32>) {
+    for name in names {
+        make(link, name).await;
+    }
+}
+
+pub async fn count(link: &MetaLink) -> usize {
+    let listed = link.call(List { directory: ROOT, after: Cookie::DOT_DOT, limit: MAX_PAGE }).await;
+    listed.expect("the service answers").expect("the root is there").len()
+}
+
+/// The voters' names, as of now.
+pub async fn voters(link: &MetaLink) -> Vec<String> {
+    count(link).await;
+    let voters = link.directory().borrow().clone().expect("a leader has answered").voters;
+    let mut names: Vec<_> = voters.into_iter().map(|voter| voter.address.replace(":1", "")).collect();
+    names.sort();
+    names
+}
+
+pub async fn await_leader(link: &MetaLink, name: &str) {
+    await_voters(link, |_| link.leader() == Some(format!("{name}:1"))).await;
+}
+
+pub async fn await_voters(link: &MetaLink, right: impl Fn(&[String]) -> bool) {
+    while !right(&voters(link).await) {
+        sleep(seconds(1) / 4).await;
+    }
+}
