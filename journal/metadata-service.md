@@ -1,0 +1,88 @@
+# The replicated core of the metadata service
+
+`crates/consensus` is Raft and what we add to it. `crates/meta` decides who votes and how a cluster is formed.
+`client::MetaLink` follows the leader, and `crates/node` ties them to a directory and a port.
+
+## One vault for the log and the state
+
+Raft is `openraft` 0.10.2, with pre-vote. Its tasks and its randomness go through `Host`, so the simulator runs it
+unchanged. The log and the state machine share a vault, whose changes reach the disk in order. That removes every
+ordering question between them, and only a vote or an append waits for a sync. Two vaults would have let a snapshot
+be installed by swapping directories, but the state could then be ahead of a log with a conflicting tail, which
+`openraft` refuses to start from. That was read in its source, not built.
+
+## Snapshots
+
+The tables are their own snapshot, so cutting the log costs nothing. To send one, the leader reads 256 KiB pages
+from a frozen view of the vault. The receiver stages them as rows, commits one marker, and then copies them over its
+tables; after a crash it copies again. The log is not cut while a snapshot is on its way, or a busy leader would
+always be further ahead than the log reaches.
+
+The alternative was to dump the tables with the state machine paused, which would have stopped the service for
+the length of the dump. We asked the vault for a frozen view instead.
+
+## A retried request
+
+An id is (client, slot, sequence), as in NFSv4.1 sessions, and the state keeps one answer for each slot. The usual
+"all answers above the client's lowest open request" was rejected on paper: one blocked lock holds that floor down
+for as long as it waits. Answers are swept 2^24 entries later, a slice of the client ids at a time, so the sweep has
+no cursor to replicate.
+
+## Tenures
+
+A leader's services live for one *tenure*, which begins with an entry of its own and ends at a change of vote or
+after 2.2 s without a majority. Commands carry its number and are ignored under any other. `openraft` refuses writes
+whenever its lease lapses; if that came back as an error, a background task would end while its node still led. So
+a tenure retries inside, and `Deposed` means only that it is over.
+
+Reads use read-index, never the lease, so no clock decides what a reader sees.
+
+## A voter that restarts
+
+The design says that such a voter does not *vote* until it has caught up or asked around. That is not quite enough:
+if it acknowledges entries meanwhile, a disk that has forgotten a later term gives a deposed leader its majority
+back (`an_old_disk_gives_a_deposed_leader_no_majority`). So it takes no part in Raft until a majority plus one have
+answered, leader or no leader, which is also one path instead of two. The cost: with three voters of which one is
+dead, restarting a second stalls the service for 30 s.
+
+With the inquiry switched off, that test, `an_old_disk_elects_nobody_who_lacks_what_it_had_acknowledged` and
+`a_bare_majority_that_restarts_waits_before_it_goes_on` fail, as they should.
+
+Not covered: a disk that goes back in the instant between granting a vote or acknowledging an entry and that
+election or commit completing elsewhere. The voters that it asks may not have heard yet either.
+
+A voter's id is drawn when its vault is made, and every message names the id that it is for. A wiped voter
+therefore cannot be mistaken for its predecessor, and `allow_log_reversion` is needed only for old disks.
+
+## Forming a cluster, once
+
+`format` draws the cluster's id itself. That lets it follow its own work through a crash or a change of leader, and
+refuse anything else. A wiped metadata node usually knows only its own address, so the others must come to it: voters
+greet the addresses that they were given every second, and a blank node listens for 1.5 s before it founds anything.
+What it hears is kept in memory only. Had it adopted the first cluster that greeted it, one forgotten server would
+have claimed a whole new site.
+
+First guess, wrong: nodes that do not vote need greet only every 20 s. A test that wiped all but one server just after
+a format formed a second cluster, because the survivor had not yet learnt that it was a voter. Now any node that is
+out of touch with its leader greets every second.
+
+## Who votes
+
+`voters/choice.rs` is a pure function. A voter silent for 10 s loses its seat only if somebody can take it. While
+there is no metadata node a fifth storage server takes its seat, since four voters survive no more than three do.
+
+## Figures
+
+Five voters in one process on loopback, with one shared disk, on a machine busy with other builds (load about 19).
+
+| | one at a time | 512 at once |
+|---|---|---|
+| create | 0.97 ms median | 25,400 a second, 14 ms median |
+| lookup | 0.21 ms median | 60,500 a second, 5 ms median |
+
+With 1,050,000 files in one directory, creates ran at 23,700 a second, and a voter's directory held 330 MB. A wiped
+metadata node led again 9.4 s after it started: 597 pages were sent in 3.4 s and installed in about as long. Creates
+went on meanwhile, and none took more than 15 ms.
+
+In the simulator a leader that loses power is replaced, and a request answered, in under 3 s on each of 150 seeds.
+With up to 50 ms of delay each way (150 ms for one message in twenty) and syncs of up to 500 ms, there was no election.
