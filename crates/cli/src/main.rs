@@ -6,6 +6,7 @@
 mod access;
 mod admin;
 mod benchmark;
+mod daemon;
 mod demo;
 mod format;
 mod key;
@@ -50,6 +51,10 @@ enum Command {
     Local(local::Local),
     /// Make a cluster key
     Keygen(key::Keygen),
+    /// Run a metadata node
+    Meta(daemon::Daemon),
+    /// Run a storage server
+    Store(daemon::Store),
     /// Create the file system, once, on daemons that are waiting for it
     Format(format::Format),
     /// Mount the file system, and serve the mount
@@ -81,6 +86,8 @@ impl Command {
             Command::Demo(demo) => demo.run(),
             Command::Local(local) => local.run(),
             Command::Keygen(keygen) => keygen.run(),
+            Command::Meta(meta) => meta.run(),
+            Command::Store(store) => store.run(),
             Command::Format(format) => format.run(),
             Command::Mount(mount) => mount.run(),
             Command::Status(status) => status.run(),

@@ -1,0 +1,88 @@
+//! `meta` and `store`: the two daemons that keep data. They stay in the foreground until SIGTERM.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use host::Host;
+use node::{Config, MetaNode, StorageNode, Tuning};
+
+use crate::access::{Access, Entrance};
+use crate::process::{self, Threads};
+use crate::{Usage, values};
+
+/// Few, for many daemons may share a machine, and disk work has threads of its own.
+const USUAL_THREADS: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Daemon {
+    /// Where it keeps its data. An empty directory makes a new node
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where it listens
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    listen: String,
+    /// Where others reach it [default: where it listens]
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    advertise: Option<String>,
+    /// How long a storage server may be silent before it is rebuilt elsewhere. Give every daemon the
+    /// same, for any may come to lead [default: 60s]
+    #[arg(long, value_name = "TIME", value_parser = values::duration)]
+    grace: Option<Duration>,
+    #[command(flatten)]
+    threads: Threads,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(clap::Args)]
+pub struct Store {
+    /// Its failure domain, such as a rack: servers that may fail together [default: one of its own]
+    #[arg(long, value_name = "NAME")]
+    domain: Option<String>,
+    #[command(flatten)]
+    daemon: Daemon,
+}
+
+impl Daemon {
+    /// Runs a metadata node.
+    pub fn run(self) -> Result<()> {
+        let config = self.config()?;
+        self.threads.serve(USUAL_THREADS, async {
+            let terminated = process::termination()?;
+            let mut node = MetaNode::start(&Host::real(), config).await?;
+            tokio::select! {
+                error = node.stopped() => return Err(error.into()),
+                () = terminated => node.stop().await,
+            }
+            Ok(())
+        })
+    }
+
+    fn config(&self) -> Result<Config> {
+        let advertise = self.advertise.clone().unwrap_or_else(|| self.listen.clone());
+        if advertise.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified()) {
+            return Err(Usage(format!("others cannot reach {advertise}; give --advertise HOST:PORT")).into());
+        }
+        let Entrance { meta, key } = self.access.resolve()?;
+        let mut tuning = Tuning::default();
+        tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);
+        Ok(Config { dir: self.dir.clone(), listen: self.listen.clone(), advertise, meta, key, tuning })
+    }
+}
+
+impl Store {
+    pub fn run(self) -> Result<()> {
+        let config = self.daemon.config()?;
+        self.daemon.threads.serve(USUAL_THREADS, async {
+            let terminated = process::termination()?;
+            let mut node = StorageNode::start(&Host::real(), config, self.domain).await?;
+            tokio::select! {
+                error = node.stopped() => return Err(error.into()),
+                () = terminated => node.stop().await,
+            }
+            Ok(())
+        })
+    }
+}
