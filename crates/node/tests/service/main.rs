@@ -2,4 +2,6 @@
 
 mod failover;
 mod format;
+mod locks;
+mod opens;
 mod site;

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use client::{MetaError, MetaLink};
+use client::{Client, MetaError, MetaLink};
 use protocol::meta::Formatted;
 use protocol::namespace::{Blueprint, Cookie, List, MAX_PAGE, Make, Permissions, Place, ROOT};
 use simhost::{Tracing, World};
@@ -103,6 +103,14 @@ impl Site {
     pub fn link_with(&mut self, known: &str, key: ClusterKey) -> MetaLink {
         self.clients += 1;
         MetaLink::new(&self.world.node(&format!("client{}", self.clients)).boot(), addresses(known), key)
+    }
+
+    /// A client with a lease, on a machine of this name.
+    pub async fn client(&self, name: &str) -> Client {
+        let host = self.world.node(name).boot();
+        Client::connect(&host, &addresses("m0"), key(), client::Options::default())
+            .await
+            .expect("it connects")
     }
 
     pub async fn format(&mut self, known: &str, servers: u32) -> Result<Formatted, MetaError> {

@@ -1,0 +1,118 @@
+//! Opens, leases and attributes, between clients on different machines.
+
+use client::namespace::{Changes, OpenOptions, ROOT, Refusal, SetTime, Time};
+use client::{Client, Error};
+use futures::future::try_join_all;
+use protocol::FileId;
+use protocol::meta::Counters;
+use protocol::namespace::LEASE_TIME;
+use tokio::time::sleep;
+
+use crate::site::{scenario, seconds};
+
+async fn await_burial(client: &Client, id: FileId) {
+    while !matches!(client.describe(id).await, Err(Error::Refused(Refusal::NotFound))) {
+        sleep(seconds(1) / 4).await;
+    }
+}
+
+#[test]
+fn a_file_unlinked_elsewhere_lives_through_a_failover_until_it_is_closed() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (opener, remover) = (site.client("a").await, site.client("b").await);
+        let handle = opener.create_path("f", OpenOptions::default()).await.unwrap();
+        handle.write(0, b"still here").await.unwrap();
+        remover.remove_path("f").await.unwrap();
+
+        site.power_off("m0");
+        sleep(LEASE_TIME * 3).await;
+        assert_eq!(handle.read(0, 100).await.unwrap(), "still here");
+        let id = handle.id();
+        assert_eq!(remover.stat(id).await.map(|stat| (stat.links, stat.size)).unwrap(), (0, 10));
+        drop(handle);
+        await_burial(&remover, id).await;
+    });
+}
+
+#[test]
+fn a_client_that_outlives_its_lease_keeps_the_files_that_still_have_names() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (sleeper, other) = (site.client("a").await, site.client("b").await);
+        let doomed = sleeper.create_path("doomed", OpenOptions::default()).await.unwrap();
+        let kept = sleeper.create_path("kept", OpenOptions::default()).await.unwrap();
+        other.remove_path("doomed").await.unwrap();
+        site.world.node("a").pause();
+        await_burial(&other, doomed.id()).await;
+
+        site.world.node("a").resume();
+        sleeper.create_path("new", OpenOptions::default()).await.unwrap();
+        other.remove_path("kept").await.unwrap();
+        sleep(LEASE_TIME * 2).await;
+        kept.write(0, b"held again").await.unwrap();
+        assert_eq!(other.stat(kept.id()).await.unwrap().size, 10);
+        assert!(matches!(doomed.write(0, b"x").await, Err(Error::Stale)));
+    });
+}
+
+#[test]
+fn many_ranks_create_one_file_at_once_and_one_of_them_makes_it() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let clients = [site.client("a").await, site.client("b").await, site.client("c").await];
+        let options = OpenOptions { truncate: true, ..OpenOptions::default() };
+        let ranks = clients.iter().cycle().take(96);
+        let created =
+            try_join_all(ranks.map(|client| client.create(ROOT, b"f", Default::default(), options)));
+        let created = created.await.unwrap();
+        assert_eq!(created.iter().filter(|created| !created.existed).count(), 1);
+
+        let writes = created.iter().zip(0..).map(|(created, rank)| created.handle.write(rank, b"x"));
+        try_join_all(writes).await.unwrap();
+        assert_eq!(clients[0].lookup(ROOT, b"f").await.unwrap().size, 96);
+    });
+}
+
+#[test]
+fn the_service_hears_nothing_of_reads_writes_or_a_second_open() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let client = site.client("a").await;
+        let first = client.create_path("f", OpenOptions::default()).await.unwrap();
+        let requests = async || {
+            let mut counts = link.call(Counters).await.unwrap();
+            counts.retain(|kind, _| !["RenewLease", "Heartbeat", "Counters"].contains(&kind.as_str()));
+            counts
+        };
+        let before = requests().await;
+        let second = client.open(first.id()).await.unwrap();
+        second.write(1 << 30, b"far").await.unwrap();
+        second.sync().await.unwrap();
+        assert_eq!(first.read((1 << 30) - 1, 9).await.unwrap(), "\0far");
+        drop(second);
+        sleep(seconds(5)).await;
+        assert_eq!(requests().await, before);
+    });
+}
+
+#[test]
+fn the_latest_of_a_write_and_a_utimens_sets_the_mtime_whatever_the_clocks_say() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        site.world.node("ahead").set_clock_error(3_600_000);
+        site.world.node("behind").set_clock_error(-3_600_000);
+        let (ahead, behind) = (site.client("ahead").await, site.client("behind").await);
+        let handle = ahead.create_path("f", OpenOptions::default()).await.unwrap();
+        handle.write(0, b"x").await.unwrap();
+
+        let (id, old) = (handle.id(), Time { seconds: 1000, nanos: 1 });
+        behind
+            .set_attributes(id, Changes { mtime: Some(SetTime::At(old)), ..Changes::default() })
+            .await
+            .unwrap();
+        assert_eq!(ahead.stat(id).await.unwrap().mtime, old);
+        behind.open(id).await.unwrap().write(1, b"y").await.unwrap();
+        assert!(ahead.stat(id).await.unwrap().mtime > old);
+    });
+}
