@@ -10,6 +10,7 @@ use node::{Config, MetaNode, StorageNode, Tuning};
 
 use crate::access::{Access, Entrance};
 use crate::process::{self, Threads};
+use crate::web::Web;
 use crate::{Usage, values};
 
 /// Few, for many daemons may share a machine, and disk work has threads of its own.
@@ -31,6 +32,8 @@ pub struct Daemon {
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     grace: Option<Duration>,
     #[command(flatten)]
+    web: Web,
+    #[command(flatten)]
     threads: Threads,
     #[command(flatten)]
     access: Access,
@@ -51,7 +54,9 @@ impl Daemon {
         let config = self.config()?;
         self.threads.serve(USUAL_THREADS, async {
             let terminated = process::termination()?;
+            let site = self.web.listen(&config.meta, &config.key).await?;
             let mut node = MetaNode::start(&Host::real(), config).await?;
+            site.serve_node(node.meter());
             tokio::select! {
                 error = node.stopped() => return Err(error.into()),
                 () = terminated => node.stop().await,
@@ -77,7 +82,9 @@ impl Store {
         let config = self.daemon.config()?;
         self.daemon.threads.serve(USUAL_THREADS, async {
             let terminated = process::termination()?;
+            let site = self.daemon.web.listen(&config.meta, &config.key).await?;
             let mut node = StorageNode::start(&Host::real(), config, self.domain).await?;
+            site.serve_node(node.meter());
             tokio::select! {
                 error = node.stopped() => return Err(error.into()),
                 () = terminated => node.stop().await,

@@ -17,6 +17,7 @@ mod progress;
 mod soak;
 mod stripes;
 mod values;
+mod web;
 
 use std::process::ExitCode;
 
@@ -72,6 +73,8 @@ enum Command {
     /// Take a storage server out of service
     #[command(subcommand)]
     Server(admin::server::Server),
+    /// Check names against objects, and fragments against checksums and parity
+    Fsck(admin::fsck::Fsck),
     /// Measure the main job
     #[command(subcommand)]
     Bench(benchmark::Bench),
@@ -96,6 +99,7 @@ impl Command {
             Command::Df(df) => df.run(),
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),
+            Command::Fsck(fsck) => fsck.run(),
             Command::Bench(bench) => bench.run(),
             Command::Soak(soak) => soak.run(),
         }

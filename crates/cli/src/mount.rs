@@ -10,6 +10,7 @@ use client::{Client, MetaError};
 use crate::access::{Access, Entrance};
 use crate::process::{self, Threads};
 use crate::values;
+use crate::web::Web;
 
 const USUAL_THREADS: usize = 4;
 const RETRY: Duration = Duration::from_millis(500);
@@ -28,6 +29,8 @@ pub struct Mount {
     #[arg(long)]
     keep_page_limit: bool,
     #[command(flatten)]
+    web: Web,
+    #[command(flatten)]
     threads: Threads,
     #[command(flatten)]
     access: Access,
@@ -38,10 +41,12 @@ impl Mount {
         let entrance = self.access.resolve()?;
         self.threads.serve(USUAL_THREADS, async {
             let mut terminated = pin!(process::termination()?);
+            let site = self.web.listen(&entrance.meta, &entrance.key).await?;
             let client = tokio::select! {
                 client = self.await_cluster(&entrance) => client?,
                 () = &mut terminated => return Ok(()),
             };
+            site.serve_mount(client.servers().clone());
             let served = self.serve(&client, terminated).await;
             client.shutdown().await;
             served

@@ -33,6 +33,10 @@ pub(crate) enum NoAnswer {
 }
 
 impl Context {
+    pub fn requests(&self) -> BTreeMap<String, u64> {
+        self.requests.lock().iter().map(|(kind, count)| (kind.to_string(), *count)).collect()
+    }
+
     pub fn directory(&self) -> Option<Directory> {
         self.link.directory().borrow().clone()
     }

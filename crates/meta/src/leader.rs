@@ -74,7 +74,7 @@ impl Leader {
 
     /// How many requests of each kind this process has served.
     pub fn requests(&self) -> BTreeMap<String, u64> {
-        self.context.requests.lock().iter().map(|(kind, count)| (kind.to_string(), *count)).collect()
+        self.context.requests()
     }
 
     /// The file system.

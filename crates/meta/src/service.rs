@@ -1,5 +1,6 @@
 //! One node's part in the metadata service. Every node has one, whether or not it votes.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -83,6 +84,12 @@ impl MetaService {
             (transport::Service::Meta, self.front.clone()),
             (transport::Service::Raft, self.front.replica.handler()),
         ]
+    }
+
+    /// A way to read how many requests of each kind this node has served.
+    pub fn requests(&self) -> impl Fn() -> BTreeMap<String, u64> + Send + Sync + use<> {
+        let context = self.front.context.clone();
+        move || context.requests()
     }
 
     /// Resolves if the node turns out to have been started among strangers.

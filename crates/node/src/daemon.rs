@@ -12,7 +12,8 @@ use tokio::time::sleep;
 use transport::{Handler, Service};
 
 use crate::identity::Home;
-use crate::{Config, Error, Role};
+use crate::keeper::Door;
+use crate::{Config, Counters, Error, Role};
 
 /// The pause after the identity could not be written.
 const RETRY: Duration = Duration::from_secs(2);
@@ -67,6 +68,11 @@ impl Daemon {
         tracing::info!(id = %identity.server, "{} listening on {}", identity.role, config.listen);
         let (stop_scribe, stop) = oneshot::channel();
         Ok(Self { port, meta, scribe: host.spawn(remember_voters(home, link, stop)), stop_scribe })
+    }
+
+    pub fn meter(&self, door: Arc<Door>) -> impl Fn() -> Counters + Send + Sync + use<> {
+        let requests = self.meta.requests();
+        move || Counters { requests: requests(), store: door.meter.lock().read() }
     }
 
     pub async fn failed(&mut self) -> Error {

@@ -19,11 +19,14 @@ const BACK_OFF: (Duration, Duration) = (Duration::from_millis(250), Duration::fr
 
 /// Passes requests to the store that is open.
 #[derive(Default)]
-pub(crate) struct Door(Mutex<Option<Arc<dyn Handler>>>);
+pub(crate) struct Door {
+    handler: Mutex<Option<Arc<dyn Handler>>>,
+    pub meter: Mutex<store::Meter>,
+}
 
 impl Handler for Door {
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
-        let store = self.0.lock().clone();
+        let store = self.handler.lock().clone();
         match store {
             Some(store) => store.handle(caller, request),
             None => Box::pin(async { Message::new(wire::encode(&Err::<(), _>(Refusal::NotReady))) }),
@@ -80,13 +83,14 @@ async fn keep(
 
 /// Serves until the store fails or the node stops, and closes it.
 async fn serve(store: Store, door: &Door, stop: &mut watch::Receiver<()>) -> Option<store::Error> {
-    *door.0.lock() = Some(store.handler());
+    *door.handler.lock() = Some(store.handler());
+    *door.meter.lock() = store.meter();
     let failure = tokio::select! {
         biased;
         _ = stop.changed() => None,
         error = store.failed() => Some(error),
     };
-    *door.0.lock() = None;
+    *door.handler.lock() = None;
     store.close().await;
     failure
 }

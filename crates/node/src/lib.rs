@@ -14,12 +14,14 @@ mod daemon;
 mod identity;
 mod keeper;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use host::Host;
 use protocol::ServerId;
+use protocol::cluster::{Space, Traffic};
 use transport::{ClusterKey, Service};
 
 use daemon::Daemon;
@@ -103,6 +105,14 @@ pub enum Error {
     Store(store::Error),
 }
 
+/// What a node has done, for its metrics.
+pub struct Counters {
+    /// The metadata requests that it has served as leader, by kind.
+    pub requests: BTreeMap<String, u64>,
+    /// A storage server's traffic and disk, while its records are open.
+    pub store: Option<(Traffic, Space)>,
+}
+
 /// A running metadata node.
 pub struct MetaNode(Daemon);
 
@@ -112,6 +122,11 @@ impl MetaNode {
         let home = identity::Home::open(host, &config.dir, Role::Metadata).await?;
         let link = daemon::link(host, &config, &home);
         Ok(Self(Daemon::start(host, config, home, link, None, Vec::new()).await?))
+    }
+
+    /// A way to read its counters.
+    pub fn meter(&self) -> impl Fn() -> Counters + Send + Sync + use<> {
+        self.0.meter(Arc::default())
     }
 
     /// Resolves if the node cannot go on.
@@ -129,6 +144,7 @@ impl MetaNode {
 pub struct StorageNode {
     daemon: Daemon,
     keeper: Keeper,
+    door: Arc<Door>,
     id: ServerId,
 }
 
@@ -151,8 +167,8 @@ impl StorageNode {
         let daemon =
             Daemon::start(host, config, home, link, domain, vec![(Service::Store, door.clone())]).await?;
         // Only with the port its own may it register, for that displaces whoever had its address.
-        match Keeper::start(host, store, door).await {
-            Ok(keeper) => Ok(Self { daemon, keeper, id }),
+        match Keeper::start(host, store, door.clone()).await {
+            Ok(keeper) => Ok(Self { daemon, keeper, door, id }),
             Err(error) => {
                 daemon.stop().await;
                 Err(Error::Store(error))
@@ -163,6 +179,11 @@ impl StorageNode {
     /// Which server it is.
     pub fn id(&self) -> ServerId {
         self.id
+    }
+
+    /// A way to read its counters.
+    pub fn meter(&self) -> impl Fn() -> Counters + Send + Sync + use<> {
+        self.daemon.meter(self.door.clone())
     }
 
     /// Resolves if the node cannot go on. A failing disk is no such case: it is tried again.

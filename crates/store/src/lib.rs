@@ -23,11 +23,11 @@ use std::time::Duration;
 use client::MetaLink;
 use host::{Host, Task};
 use protocol::ServerId;
-use protocol::cluster::Traffic;
 use transport::{ClusterKey, Handler};
 pub use vault::Error;
 use vault::Vault;
 
+pub use meter::Meter;
 use server::Server;
 
 /// Who a storage server is, and where.
@@ -116,9 +116,9 @@ impl Store {
         self.server.clone()
     }
 
-    /// What it has done since it started.
-    pub fn traffic(&self) -> Traffic {
-        *self.server.traffic.lock()
+    /// A way to read its counters.
+    pub fn meter(&self) -> Meter {
+        Meter(Arc::downgrade(&self.server))
     }
 
     /// Resolves when its disk fails or is found corrupt. It must then be closed, and opened again.

@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Weak;
 
-use protocol::cluster::Traffic;
+use protocol::cluster::{Space, Traffic};
 use tokio::time::Instant;
 use transport::Caller;
 
@@ -12,6 +13,19 @@ use crate::server::Server;
 /// The most machines that are counted between two heartbeats, and the most that one of them names.
 const MOST_COUNTED: usize = 4096;
 const MOST_REPORTED: usize = 64;
+
+/// Reads a store's counters, without keeping it open.
+#[derive(Clone, Default)]
+pub struct Meter(pub(crate) Weak<Server>);
+
+impl Meter {
+    /// What it has done since it was opened, and its disk. `None` once it is closed.
+    pub fn read(&self) -> Option<(Traffic, Space)> {
+        let server = self.0.upgrade()?;
+        let traffic = *server.traffic.lock();
+        Some((traffic, server.space()))
+    }
+}
 
 /// What each client machine has done since the last heartbeat.
 #[derive(Default)]
@@ -37,6 +51,11 @@ impl Clients {
 }
 
 impl Server {
+    pub(crate) fn space(&self) -> Space {
+        let vault::Usage { used, free, total } = self.vault.space();
+        Space { used, free, total }
+    }
+
     pub(crate) fn count_write(&self, caller: &Caller, bytes: usize, began: Instant) {
         let (written_bytes, write_micros) = (bytes as u64, began.elapsed().as_micros() as u64);
         self.count(caller, Traffic { writes: 1, written_bytes, write_micros, ..Traffic::default() });

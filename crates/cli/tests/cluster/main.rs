@@ -4,6 +4,7 @@
 
 #![allow(clippy::unwrap_used, reason = "the functions that tests share fail as tests do")]
 
+mod admin;
 mod bad_input;
 mod checkpoint;
 mod coherence;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::cluster::{Heartbeat, Orders, Register, SeatReport, Space};
+use protocol::cluster::{Heartbeat, Orders, Register, SeatReport};
 use tokio::time::sleep;
 use vault::Tables;
 
@@ -25,7 +25,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
     loop {
         let (address, domain) = (config.address.clone(), config.domain.clone());
         let register =
-            Register { server: config.server, boot: server.boot, address, domain, space: space(server) };
+            Register { server: config.server, boot: server.boot, address, domain, space: server.space() };
         match config.meta.with_deadline(None).call(register).await {
             Ok(groups) => return server.vault.durable(server.take_seats(groups)?).await,
             Err(error) => tracing::warn!("cannot register: {error}"),
@@ -61,7 +61,7 @@ async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
 }
 
 fn heartbeat(server: &Server) -> Result<Heartbeat> {
-    let (space, traffic) = (space(server), *server.traffic.lock());
+    let (space, traffic) = (server.space(), *server.traffic.lock());
     let seats = server.seats.lock();
     let tables = server.vault.lock();
     Ok(Heartbeat {
@@ -91,9 +91,4 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
             .filter(|seat| term.collected[seat.index()] < *term.news[seat.index()].borrow())
             .collect(),
     })
-}
-
-fn space(server: &Server) -> Space {
-    let vault::Usage { used, free, total } = server.vault.space();
-    Space { used, free, total }
 }

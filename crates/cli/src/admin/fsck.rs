@@ -1,0 +1,85 @@
+//! `fsck`: names against objects, and fragments against checksums and parity. It changes nothing.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use fsck::{Progress, Report};
+use serde_json::json;
+
+use super::Admin;
+use super::table::bytes;
+use crate::{process, progress};
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  stripeline fsck\n  stripeline fsck /mnt/scratch/run7")]
+pub struct Fsck {
+    /// A file or directory: its path in a mount, or else from the root of the file system
+    #[arg(default_value = "/")]
+    path: PathBuf,
+    #[command(flatten)]
+    admin: Admin,
+}
+
+impl Fsck {
+    pub fn run(self) -> Result<()> {
+        let path = within_mount(&self.path).unwrap_or_else(|| self.path.clone());
+        let path = path.to_str().context("the path is not UTF-8; check its directory instead")?;
+        let report = process::block_on(self.check(path))?;
+        self.admin.print(|| json!(report), || summary(&report));
+        ensure!(report.problems.is_empty(), "{}", advice(&report));
+        Ok(())
+    }
+
+    async fn check(&self, path: &str) -> Result<Report> {
+        let entrance = self.admin.access.resolve()?;
+        let options = client::Options { deadline: self.admin.timeout, ..client::Options::default() };
+        let client = entrance.connect(options).await?;
+        let bar = progress::counter(0, "");
+        let show = |progress| {
+            let (done, total, what) = match progress {
+                Progress::Names(files) => (0, files, "files found"),
+                Progress::Chunks(done, total) => (done, total, "chunks"),
+            };
+            bar.set_length(total as u64);
+            bar.set_position(done as u64);
+            bar.set_message(what);
+        };
+        let report = fsck::check(&client, path, show).await;
+        client.shutdown().await;
+        report.with_context(|| format!("cannot check {path}"))
+    }
+}
+
+/// The part of a path that lies below its mount point, if that is one of ours.
+fn within_mount(path: &Path) -> Option<PathBuf> {
+    let path = path.canonicalize().ok()?;
+    let device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
+    let root = path.ancestors().take_while(|ancestor| device(ancestor) == device(&path)).last()?;
+    fuse::striping::get(root).ok()?;
+    path.strip_prefix(root).ok().map(Path::to_owned)
+}
+
+fn summary(report: &Report) -> String {
+    let Report { files, records, .. } = report;
+    let mut lines: Vec<String> = report.problems.iter().map(ToString::to_string).collect();
+    lines.push(format!("Checked {files} files: {} in {records} records.", bytes(report.bytes)));
+    let notes = [
+        (report.weakened_records, "records lack a fragment, and can still be read; the servers heal them"),
+        (report.undecided_records, "records were being written, or were abandoned by their writers"),
+        (report.unfreed_files, "deleted files still hold space; the servers free it"),
+    ];
+    lines
+        .extend(notes.iter().filter(|(count, _)| *count > 0).map(|(count, note)| format!("{count} {note}.")));
+    lines.extend(report.silent_servers.iter().map(|address| format!("{address} did not answer.")));
+    lines.extend(report.problems.is_empty().then(|| "Nothing is lost.".to_owned()));
+    lines.join("\n") + "\n"
+}
+
+fn advice(report: &Report) -> String {
+    let remedy = match report.silent_servers[..] {
+        [] => "restore or delete those files",
+        _ => "bring back the servers that did not answer, and check again",
+    };
+    format!("found {} problems; {remedy}", report.problems.len())
+}

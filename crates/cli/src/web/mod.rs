@@ -1,0 +1,169 @@
+//! What a daemon serves over HTTP: its own metrics, the cluster's, and the status page.
+//!
+//! All of it is read-only, and none of it names a file. There is no authentication, so nothing listens
+//! unless `--http` says where; and however many ask, the metadata service is asked once a second at most.
+
+mod cluster;
+mod metrics;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use client::{MetaError, MetaLink, Servers};
+use host::Host;
+use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use protocol::cluster::GetStatus;
+use protocol::status::Status;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
+use transport::ClusterKey;
+
+use self::metrics::Metrics;
+use crate::{admin, values};
+
+const MOST_CONNECTIONS: usize = 32;
+const MOST_REQUEST_BYTES: usize = 16 << 10;
+const CONNECTION_LIFE: Duration = Duration::from_secs(15);
+const STATUS_DEADLINE: Duration = Duration::from_secs(5);
+const STATUS_LIFE: Duration = Duration::from_secs(1);
+
+/// The flag that turns it on.
+#[derive(clap::Args)]
+pub struct Web {
+    /// Serve Prometheus metrics and the status page here, to anyone who can reach it [default: nowhere]
+    #[arg(long, env = "STRIPELINE_HTTP", value_name = "HOST:PORT", value_parser = values::address)]
+    http: Option<String>,
+}
+
+/// A port that is bound, if one was asked for. A daemon binds it first, so that a mistake stops it early.
+pub struct Port(Option<(TcpListener, MetaLink)>);
+
+type Latest = (Instant, Arc<Result<Status, MetaError>>);
+
+struct Site {
+    own_metrics: Box<dyn Fn(&mut Metrics) + Send + Sync>,
+    link: MetaLink,
+    latest: Mutex<Option<Latest>>,
+}
+
+impl Web {
+    pub async fn listen(&self, meta: &[String], key: &ClusterKey) -> Result<Port> {
+        let Some(address) = &self.http else { return Ok(Port(None)) };
+        let listener =
+            TcpListener::bind(address).await.with_context(|| format!("cannot serve HTTP at {address}"))?;
+        tracing::info!("the status page is at http://{address}/");
+        let link = MetaLink::new(&Host::real(), meta.to_vec(), key.clone());
+        Ok(Port(Some((listener, link.with_deadline(Some(STATUS_DEADLINE))))))
+    }
+}
+
+impl Port {
+    /// Serves for a metadata node or a storage server, until the process ends.
+    pub fn serve_node(self, meter: impl Fn() -> node::Counters + Send + Sync + 'static) {
+        self.serve(move |metrics| metrics.add_node(meter()));
+    }
+
+    /// Serves for a mount, until the process ends.
+    pub fn serve_mount(self, servers: Servers) {
+        self.serve(move |metrics| {
+            metrics.counter(
+                "client_skipped_fragments",
+                "Fragments left to healing",
+                servers.skipped() as f64,
+            );
+        });
+    }
+
+    fn serve(self, own_metrics: impl Fn(&mut Metrics) + Send + Sync + 'static) {
+        if let Some((listener, link)) = self.0 {
+            let site = Site { own_metrics: Box::new(own_metrics), link, latest: Mutex::default() };
+            tokio::spawn(accept(listener, Arc::new(site)));
+        }
+    }
+}
+
+async fn accept(listener: TcpListener, site: Arc<Site>) {
+    let slots = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    while let Ok(slot) = slots.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(Duration::from_secs(1)).await;
+            continue;
+        };
+        let site = site.clone();
+        tokio::spawn(async move {
+            _ = timeout(CONNECTION_LIFE, site.converse(stream)).await;
+            drop(slot);
+        });
+    }
+}
+
+impl Site {
+    async fn converse(&self, stream: TcpStream) -> hyper::Result<()> {
+        let service = service_fn(|request| async move {
+            Ok::<_, Infallible>(self.respond(request.method(), request.uri().path()).await)
+        });
+        let mut http = http1::Builder::new();
+        http.keep_alive(false)
+            .max_buf_size(MOST_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(stream), service)
+            .await
+    }
+
+    async fn respond(&self, method: &Method, path: &str) -> Response<String> {
+        if !matches!(*method, Method::GET | Method::HEAD) {
+            return refusal(StatusCode::METHOD_NOT_ALLOWED);
+        }
+        match path {
+            "/" => document("text/html; charset=utf-8", include_str!("page.html")),
+            "/page.css" => document("text/css", include_str!("page.css")),
+            "/page.js" => document("text/javascript; charset=utf-8", include_str!("page.js")),
+            "/status.json" => {
+                let status = self.status().await;
+                let json =
+                    status.as_ref().as_ref().map_or_else(admin::status::unreachable_json, admin::status_json);
+                document("application/json", json.to_string())
+            }
+            "/metrics" => {
+                let mut metrics = Metrics::of_this_process();
+                (self.own_metrics)(&mut metrics);
+                document(metrics::CONTENT_TYPE, metrics.encode())
+            }
+            "/metrics/cluster" => {
+                let status = self.status().await;
+                document(metrics::CONTENT_TYPE, cluster::metrics(status.as_ref().as_ref().ok()).encode())
+            }
+            _ => refusal(StatusCode::NOT_FOUND),
+        }
+    }
+
+    async fn status(&self) -> Arc<Result<Status, MetaError>> {
+        let mut latest = self.latest.lock().await;
+        if let Some((_, status)) = latest.as_ref().filter(|(when, _)| when.elapsed() < STATUS_LIFE) {
+            return status.clone();
+        }
+        let status = Arc::new(self.link.call(GetStatus).await);
+        *latest = Some((Instant::now(), status.clone()));
+        status
+    }
+}
+
+fn document(kind: &'static str, body: impl Into<String>) -> Response<String> {
+    let mut response = Response::new(body.into());
+    let headers =
+        [(CONTENT_TYPE, kind), (CACHE_CONTROL, "no-store"), (CONTENT_SECURITY_POLICY, "default-src 'self'")];
+    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}
+
+fn refusal(code: StatusCode) -> Response<String> {
+    let mut response = document("text/plain", format!("{code}\n"));
+    *response.status_mut() = code;
+    response
+}

@@ -1,0 +1,49 @@
+//! Checks a running file system: names against objects, and fragments against checksums and parity.
+//!
+//! It only reads. Files may be written and deleted meanwhile, so whatever looks lost is looked at twice.
+//!
+//! 1. `names` walks the tree.
+//! 2. `objects` lists the chunks that each group's members have, and matches them to files.
+//! 3. `records` fetches every fragment of every live record in those chunks.
+
+mod members;
+mod names;
+mod objects;
+mod records;
+mod report;
+
+use client::{Client, Result};
+use futures::{StreamExt, stream};
+
+use members::Members;
+pub use report::{Problem, Report};
+
+/// How many chunks are checked at a time.
+const CHUNKS_AT_ONCE: usize = 8;
+
+/// How far a check has come.
+#[derive(Clone, Copy, Debug)]
+pub enum Progress {
+    /// This many files have been found so far.
+    Names(usize),
+    /// This many chunks have been checked, of so many.
+    Chunks(usize, usize),
+}
+
+/// Checks everything at or under `path`, which starts at the root of the file system.
+pub async fn check(client: &Client, path: &str, mut progress: impl FnMut(Progress)) -> Result<Report> {
+    let mut report = Report::default();
+    let tree = names::walk(client, path, &mut report, |files| progress(Progress::Names(files))).await?;
+    let members = Members::fetch(client).await?;
+    let chunks = objects::list(client, &members, &tree, &mut report).await?;
+
+    let checks = stream::iter(&chunks).map(|chunk| records::check(&members, chunk));
+    let mut checks = checks.buffered(CHUNKS_AT_ONCE).enumerate();
+    while let Some((done, found)) = checks.next().await {
+        report.absorb(found);
+        progress(Progress::Chunks(done + 1, chunks.len()));
+    }
+    report.silent_servers = members.silent();
+    report.tidy();
+    Ok(report)
+}

@@ -1,0 +1,89 @@
+//! Asks the members of groups, and stops asking those that do not answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::{Client, Miss, Result, Servers};
+use parking_lot::Mutex;
+use protocol::cluster::{FetchGroups, GetStatus};
+use protocol::store::{Refusal, Request};
+use protocol::wire::Call;
+use protocol::{Group, GroupId, Seat};
+use tokio::time::timeout;
+
+/// Reads queue behind those of clients, so a server that is only busy can take a while.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// How many groups are fetched at a time.
+const PAGE: usize = 256;
+
+pub struct Members {
+    servers: Servers,
+    groups: Mutex<BTreeMap<GroupId, Group>>,
+    silent: Mutex<BTreeSet<String>>,
+}
+
+impl Members {
+    pub async fn fetch(client: &Client) -> Result<Self> {
+        let status = client.meta().call(GetStatus).await?;
+        let ids: Vec<GroupId> = (0..status.groups as u32).map(GroupId).collect();
+        let mut groups = BTreeMap::new();
+        for page in ids.chunks(PAGE) {
+            for group in client.meta().call(FetchGroups(page.to_vec())).await? {
+                // That keeps the links to its members open.
+                client.servers().learn(group.clone());
+                groups.insert(group.id, group);
+            }
+        }
+        Ok(Self { servers: client.servers().clone(), groups: groups.into(), silent: Mutex::default() })
+    }
+
+    pub fn group_ids(&self) -> Vec<GroupId> {
+        self.groups.lock().keys().copied().collect()
+    }
+
+    /// One of [`Self::group_ids`], in the latest epoch that has been heard of.
+    pub fn group(&self, id: GroupId) -> Group {
+        self.groups.lock()[&id].clone()
+    }
+
+    pub fn silent(&self) -> Vec<String> {
+        self.silent.lock().iter().filter(|address| !address.is_empty()).cloned().collect()
+    }
+
+    /// `None` if the member does not answer, or refuses.
+    pub async fn ask<C>(&self, group: &Group, seat: Seat, call: C) -> Option<(C::Reply, Bytes)>
+    where
+        C: Call<Request = Request> + Clone,
+    {
+        let address = &group.member(seat).address;
+        if self.silent.lock().contains(address) {
+            return None;
+        }
+        match timeout(PATIENCE, self.servers.ask(group, seat, call, Bytes::new())).await {
+            Ok(Ok(reply)) => return Some(reply),
+            Ok(Err(Miss::Refused(Refusal::Ahead(later)))) => self.learn(*later),
+            Ok(Err(Miss::Refused(_))) => {}
+            Ok(Err(_)) | Err(_) => _ = self.silent.lock().insert(address.clone()),
+        }
+        None
+    }
+
+    fn learn(&self, later: Group) {
+        if let Some(group) = self.groups.lock().get_mut(&later.id).filter(|group| group.epoch < later.epoch) {
+            self.servers.learn(later.clone());
+            *group = later;
+        }
+    }
+}
+
+/// The group as it is, and then with each former of a seat back in it: the places to look for a fragment.
+pub fn with_formers(group: &Group, seat: Seat) -> Vec<Group> {
+    let reseated = group.member(seat).formers.iter().map(|former| {
+        let mut group = group.clone();
+        group.members[seat.index()].address.clone_from(&former.address);
+        group
+    });
+    std::iter::once(group.clone()).chain(reseated).collect()
+}

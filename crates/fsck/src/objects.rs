@@ -1,0 +1,94 @@
+//! Lists the chunks that the servers have, and matches them to files.
+//!
+//! The list comes from the servers and not from sizes, so holes cost nothing and strays are found.
+
+use std::collections::BTreeSet;
+
+use client::{Client, Result};
+use futures::future::join_all;
+use layout::Piece;
+use protocol::quorum::{Standing, Tally};
+use protocol::store::ListChunks;
+use protocol::{FileId, Group, Seat};
+
+use crate::members::Members;
+use crate::names::{Named, Tree, unless_gone};
+use crate::{Problem, Report};
+
+/// A chunk that some member has records in.
+pub struct Object<'a> {
+    pub file: FileId,
+    pub path: &'a str,
+    /// All of the chunk.
+    pub piece: Piece,
+}
+
+pub async fn list<'a>(
+    client: &Client,
+    members: &Members,
+    tree: &'a Tree,
+    report: &mut Report,
+) -> Result<Vec<Object<'a>>> {
+    let (mut objects, mut nameless) = (Vec::new(), BTreeSet::new());
+    for group in members.group_ids().into_iter().map(|id| members.group(id)) {
+        let Some(chunks) = chunks_in(members, &group, tree).await else {
+            let affected = tree.files.values().filter(|named| named.layout.groups.contains(&group.id));
+            report.problems.extend(
+                affected.map(|named| Problem::Unchecked { path: named.path.clone(), group: group.id }),
+            );
+            continue;
+        };
+        for (file, offset) in chunks {
+            let Some(Named { path, layout }) = tree.files.get(&file) else {
+                nameless.insert(file);
+                continue;
+            };
+            let piece = Piece { range: 0..layout.chunk, ..layout.piece_at(offset) };
+            if (piece.group, piece.chunk.start) == (group.id, offset) {
+                objects.push(Object { file, path, piece });
+            } else {
+                report.problems.push(Problem::Misplaced { path: path.clone(), group: group.id, offset });
+            }
+        }
+    }
+    // The others are new, or renamed past the walk, or still open.
+    for file in nameless.into_iter().filter(|_| tree.is_whole) {
+        report.unfreed_files += u64::from(unless_gone(client.describe(file).await)?.is_none());
+    }
+    objects.sort_by_key(|object| (object.file, object.piece.chunk.start));
+    Ok(objects)
+}
+
+/// `None` unless a witness set answers, for only then is every complete record's chunk listed.
+async fn chunks_in(members: &Members, group: &Group, tree: &Tree) -> Option<BTreeSet<(FileId, u64)>> {
+    let lists = join_all(group.code.seats().map(|seat| chunks_of(members, group, seat, tree))).await;
+    let tally: Tally = lists.iter().flatten().map(|(standing, _)| *standing).collect();
+    tally
+        .has_witness_set(group.code)
+        .then(|| lists.into_iter().flatten().flat_map(|(_, chunks)| chunks).collect())
+}
+
+async fn chunks_of(
+    members: &Members,
+    group: &Group,
+    seat: Seat,
+    tree: &Tree,
+) -> Option<(Standing, Vec<(FileId, u64)>)> {
+    let (mut standing, mut chunks) = (Standing::CaughtUp, Vec::new());
+    let mut next = Some((FileId(0), 0));
+    while let Some(from) = next.and_then(|from| skip_to_wanted(tree, from)) {
+        let (page, _) = members.ask(group, seat, ListChunks { group: group.id, from }).await?;
+        standing = standing.min(page.standing);
+        chunks.extend(page.chunks);
+        next = page.next;
+    }
+    Some((standing, chunks))
+}
+
+fn skip_to_wanted(tree: &Tree, from: (FileId, u64)) -> Option<(FileId, u64)> {
+    if tree.is_whole {
+        Some(from)
+    } else {
+        tree.files.range(from.0..).next().map(|(&file, _)| from.max((file, 0)))
+    }
+}

@@ -1,0 +1,175 @@
+//! Checks the live records of one chunk: every fragment against its checksums, and the parity against the data.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use layout::Stripe;
+use protocol::quorum::Doubt;
+use protocol::resolve::{Plan, Source, resolve};
+use protocol::store::{Fetch, Found, Lookup, Priority, Share};
+use protocol::{Group, Header, Seat};
+
+use crate::members::{Members, with_formers};
+use crate::objects::Object;
+use crate::{Problem, Report};
+
+/// A record that was overwritten or deleted during the check looks lost, and so does a change of epoch.
+const LOOKS: usize = 3;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+
+const RECORDS_AT_ONCE: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Condition {
+    Sound,
+    Weakened,
+    WrongParity,
+    Lost,
+}
+
+pub async fn check(members: &Members, object: &Object<'_>) -> Report {
+    for _ in 1..LOOKS {
+        let report = look(members, object).await;
+        if report.problems.is_empty() {
+            return report;
+        }
+        tokio::time::sleep(BETWEEN_LOOKS).await;
+    }
+    look(members, object).await
+}
+
+async fn look(members: &Members, object: &Object<'_>) -> Report {
+    let (group, mut report) = (&members.group(object.piece.group), Report::default());
+    let start = object.piece.chunk.start;
+    let in_file = |span: &Range<u32>| start + u64::from(span.start)..start + u64::from(span.end);
+    let path = || object.path.to_owned();
+
+    let mut left = object.piece.range.clone();
+    while !left.is_empty() {
+        let Some(plan) = look_up(members, group, object, left.clone(), &mut report).await else {
+            report.problems.push(Problem::Lost { path: path(), range: in_file(&left) });
+            break;
+        };
+        let examine = |source| async move { (source, condition(members, group, source).await) };
+        let mut examined = stream::iter(&plan.sources).map(examine).buffered(RECORDS_AT_ONCE);
+        while let Some((Source { spans, .. }, condition)) = examined.next().await {
+            report.records += 1;
+            report.bytes += spans.iter().map(|span| span.len() as u64).sum::<u64>();
+            let ranges = spans.iter().map(in_file);
+            match condition {
+                Condition::Sound => {}
+                Condition::Weakened => report.weakened_records += 1,
+                Condition::Lost => {
+                    report.problems.extend(ranges.map(|range| Problem::Lost { path: path(), range }))
+                }
+                Condition::WrongParity => {
+                    report.problems.extend(ranges.map(|range| Problem::WrongParity { path: path(), range }));
+                }
+            }
+        }
+        left.start = plan.end;
+    }
+    report
+}
+
+/// Resolves a range as a reader would, but passes over a record that a reader would have settled.
+async fn look_up(
+    members: &Members,
+    group: &Group,
+    object: &Object<'_>,
+    range: Range<u32>,
+    report: &mut Report,
+) -> Option<Plan> {
+    let (file, chunk) = (object.file, object.piece.chunk.start);
+    let lookup =
+        Lookup { at: group.at(), file, chunk, range: range.clone(), share: Share::None, floor: None };
+    let ask = |seat| {
+        let reply = members.ask(group, seat, lookup.clone());
+        async move { reply.await.map(|(found, _)| (seat, found)) }
+    };
+    let mut answers: Vec<(Seat, Found)> =
+        join_all(group.code.seats().map(ask)).await.into_iter().flatten().collect();
+    answers.retain(|(_, found)| found.end > range.start);
+    loop {
+        let borrowed: Vec<_> = answers.iter().map(|(seat, found)| (*seat, found)).collect();
+        match resolve(group.code, chunk, range.clone(), &borrowed) {
+            Ok(plan) => return Some(plan),
+            Err(Doubt::TooFew) => return None,
+            Err(Doubt::Undecided(header)) => {
+                report.undecided_records += 1;
+                answers
+                    .iter_mut()
+                    .for_each(|(_, found)| found.records.retain(|record| record.header != header));
+            }
+        }
+    }
+}
+
+async fn condition(members: &Members, group: &Group, source: &Source) -> Condition {
+    let fetches = group.code.seats().map(|seat| fragment(members, group, &source.header, seat));
+    judge(&source.header.stripe, join_all(fetches).await.into_iter().flatten().collect())
+}
+
+/// A seat's whole fragment, if its member or a former has it sound.
+async fn fragment(members: &Members, group: &Group, header: &Header, seat: Seat) -> Option<(Seat, Bytes)> {
+    let blocks = header.stripe.all_blocks(seat);
+    if blocks.is_empty() {
+        return Some((seat, Bytes::new()));
+    }
+    let fetch = Fetch {
+        group: group.id,
+        header: header.clone(),
+        seat,
+        blocks: blocks.clone(),
+        priority: Priority::Background,
+    };
+    for place in with_formers(group, seat) {
+        if let Some(((), sealed)) = members.ask(&place, seat, fetch.clone()).await
+            && header.stripe.verify(seat, blocks.clone(), &sealed).is_ok()
+        {
+            return Some((seat, sealed));
+        }
+    }
+    None
+}
+
+/// Any k sound fragments determine all the others.
+fn judge(stripe: &Stripe, sound: Vec<(Seat, Bytes)>) -> Condition {
+    let Some((sources, others)) = sound.split_at_checked(stripe.code.k()) else { return Condition::Lost };
+    let longest = stripe.code.seats().map(|seat| stripe.all_blocks(seat).end).max().unwrap_or(0);
+    if others.iter().any(|(seat, sealed)| stripe.rebuild(*seat, 0..longest, sources) != sealed) {
+        Condition::WrongParity
+    } else if sound.len() < stripe.code.n() {
+        Condition::Weakened
+    } else {
+        Condition::Sound
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use layout::{Chunk, Code};
+
+    use super::*;
+
+    #[test]
+    fn a_record_is_judged_by_how_many_fragments_are_left_and_whether_they_agree() {
+        let (code, chunk) = (Code::new(4, 2).unwrap(), Chunk { start: 0, unit: 4096, rotation: 3 });
+        let stripe = Stripe { code, chunk, range: 100..50_100, salt: 1 };
+        let fragments = |byte: u8| code.seats().zip(stripe.encode(&[byte; 50_000])).collect::<Vec<_>>();
+        let left = |count: usize| judge(&stripe, fragments(1)[6 - count..].to_vec());
+        assert_eq!(
+            [6, 5, 4, 3].map(left),
+            [Condition::Sound, Condition::Weakened, Condition::Weakened, Condition::Lost]
+        );
+
+        for seat in 0..6 {
+            let mut mixed = fragments(1);
+            mixed[seat] = fragments(2).remove(seat);
+            assert_eq!(judge(&stripe, mixed), Condition::WrongParity);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a check finds.
+
+use std::fmt;
+use std::ops::Range;
+
+use protocol::GroupId;
+use serde::Serialize;
+
+/// The outcome of a check.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// Regular files.
+    pub files: u64,
+    /// Records that still supply bytes.
+    pub records: u64,
+    /// The bytes that they supply.
+    pub bytes: u64,
+    /// Records that can be read, but lack a sound fragment on some member. Servers heal these by themselves.
+    pub weakened_records: u64,
+    /// Records that were being written, or were abandoned by their writer, and so were passed over.
+    pub undecided_records: u64,
+    /// Deleted files that still hold space. Servers free these by themselves.
+    pub unfreed_files: u64,
+    /// The addresses of servers that did not answer.
+    pub silent_servers: Vec<String>,
+    /// What will not mend by itself, by path.
+    pub problems: Vec<Problem>,
+}
+
+/// Something that is wrong with one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Problem {
+    /// Too few sound fragments are left, on the servers that answer, to give all of this range.
+    Lost { path: String, range: Range<u64> },
+    /// The fragments of this range pass their checksums, yet the parity is not that of the data.
+    WrongParity { path: String, range: Range<u64> },
+    /// Too few members of one of the file's groups answer to tell what it has there.
+    Unchecked { path: String, group: GroupId },
+    /// A group has a chunk, at this offset, that the file's layout puts elsewhere.
+    Misplaced { path: String, group: GroupId, offset: u64 },
+    /// A name leads to no inode.
+    Dangling { path: String },
+}
+
+impl Report {
+    /// Adds what was found in one chunk.
+    pub(crate) fn absorb(&mut self, chunk: Self) {
+        self.records += chunk.records;
+        self.bytes += chunk.bytes;
+        self.weakened_records += chunk.weakened_records;
+        self.undecided_records += chunk.undecided_records;
+        self.problems.extend(chunk.problems);
+    }
+
+    /// Sorts the problems, and joins lost ranges that touch.
+    pub(crate) fn tidy(&mut self) {
+        self.problems.sort_by(|a, b| a.order().cmp(&b.order()));
+        self.problems.dedup_by(|next, kept| match (next, kept) {
+            (Problem::Lost { path, range }, Problem::Lost { path: same, range: before })
+                if path == same && range.start <= before.end =>
+            {
+                before.end = before.end.max(range.end);
+                true
+            }
+            _ => false,
+        });
+    }
+}
+
+impl Problem {
+    fn order(&self) -> (&str, Option<u64>) {
+        match self {
+            Self::Lost { path, range } | Self::WrongParity { path, range } => (path, Some(range.start)),
+            Self::Unchecked { path, .. } | Self::Misplaced { path, .. } | Self::Dangling { path } => {
+                (path, None)
+            }
+        }
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Lost { path, range } => write!(out, "{path}: bytes {range:?} are lost"),
+            Self::WrongParity { path, range } => {
+                write!(out, "{path}: bytes {range:?} disagree with their parity")
+            }
+            Self::Unchecked { path, group } => {
+                write!(
+                    out,
+                    "{path}: whatever it has in group {group} is out of reach, as too few members answer"
+                )
+            }
+            Self::Misplaced { path, group, offset } => {
+                write!(out, "{path}: group {group} has a chunk at {offset} that the layout puts elsewhere")
+            }
+            Self::Dangling { path } => write!(out, "{path}: the name leads to no inode"),
+        }
+    }
+}
