@@ -10,8 +10,8 @@ use protocol::wire;
 use transport::ClusterKey;
 use vault::Tables;
 
-use crate::Proposal;
 use crate::context::Context;
+use crate::{Proposal, voters};
 
 /// A cheap handle on one tenure. Everything that it does fails with [`Deposed`] once that is over, and only then.
 #[derive(Clone)]
@@ -70,6 +70,12 @@ impl Leader {
     /// The committed voters.
     pub fn voters(&self) -> Vec<Voter> {
         self.tenure.voters().1
+    }
+
+    /// Whether every voter answers and has caught up, and none is being replaced.
+    pub fn voters_whole(&self) -> bool {
+        !self.tenure.is_changing()
+            && self.tenure.members().iter().all(|it| it.votes && voters::has_caught_up(it))
     }
 
     /// How many requests of each kind this process has served.

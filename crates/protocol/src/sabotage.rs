@@ -1,12 +1,55 @@
 //! Switches that break the product on purpose, to show that the simulator's checks can fail.
 //!
-//! Without the `sabotage` feature, which only the simulator turns on, they are constant and compile away.
+//! Without the `sabotage` feature, which only `cargo xtask sim` turns on, they are constant and compile
+//! away. A release build with that feature does not compile.
 
-/// A rule to break.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sabotage {
-    /// Acknowledge a write before it is on disk.
+#[cfg(all(feature = "sabotage", not(debug_assertions)))]
+compile_error!("the `sabotage` feature is for the simulator alone: use `cargo xtask sim`");
+
+macro_rules! rules {
+    ($($(#[$doc:meta])* $rule:ident,)*) => {
+        /// A rule to break.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Sabotage {
+            $($(#[$doc])* $rule,)*
+        }
+
+        impl Sabotage {
+            /// Every one.
+            pub const ALL: &[Self] = &[$(Self::$rule),*];
+        }
+    };
+}
+
+rules! {
+    /// A member answers before what it did is on disk.
     AckBeforeDisk,
+    /// A write returns when k members have it.
+    AckAtK,
+    /// A writer ignores a higher version in an acknowledgement.
+    SkipSecondRound,
+    /// A writer keeps its generation when it hears of a later truncate.
+    IgnoreGeneration,
+    /// A writer ignores a compaction's floor.
+    IgnoreFloor,
+    /// A reader uses a record that may not be complete.
+    ReadIncomplete,
+    /// A reader takes a hole for zeros below a size that it got after the lookup.
+    SizeAfterLookup,
+    /// A server that restarts counts itself caught up at once.
+    TrustOldDisk,
+    /// A member takes requests of an earlier epoch.
+    AcceptOldEpoch,
+    /// A member drops a record that higher ones cover, though they are not marked.
+    ReclaimEarly,
+    /// A member keeps a fragment that has failed its checksum.
+    KeepRot,
+    /// A member frees no fragment's space.
+    LeakFragments,
+    /// A voter that restarts takes part at once.
+    TrustOldVoter,
+    /// The metadata service carries out a retried request again.
+    RepeatRetries,
 }
 
 #[cfg(feature = "sabotage")]

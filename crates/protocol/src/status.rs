@@ -36,6 +36,8 @@ pub struct Status {
     pub leader: String,
     /// The addresses of its voters.
     pub voters: Vec<String>,
+    /// Whether every voter answers the leader and has caught up with it.
+    pub voters_whole: bool,
     /// The requests that this leader has served, by kind.
     pub requests: BTreeMap<String, u64>,
 }

@@ -10,11 +10,9 @@ use std::sync::Weak;
 
 use libc::{EIO, ENOSPC};
 
-use crate::Dice;
 use crate::disk::Lock;
 use crate::file::File;
-
-const DEFAULT_CAPACITY: u64 = 1 << 40;
+use crate::{Dice, Node};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Inode(u64);
@@ -74,7 +72,7 @@ pub(crate) struct Drive {
 impl Drive {
     pub(crate) fn new(dice: Dice) -> Self {
         let (open, locks) = Default::default();
-        Self { dice, image: Image::default(), open, locks, capacity: DEFAULT_CAPACITY, failing: 0.0 }
+        Self { dice, image: Image::default(), open, locks, capacity: Node::DEFAULT_CAPACITY, failing: 0.0 }
     }
 
     pub(crate) fn list(&mut self, directory: &Path) -> Vec<String> {
@@ -121,7 +119,7 @@ impl Drive {
     /// A write that fails may have been made in part.
     pub(crate) fn write(&mut self, inode: Inode, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let growth = self.file(inode).growth(offset..offset + bytes.len() as u64);
-        if growth > 0 && self.capacity != DEFAULT_CAPACITY && self.used() + growth > self.capacity {
+        if growth > 0 && self.capacity != Node::DEFAULT_CAPACITY && self.used() + growth > self.capacity {
             return Err(io::Error::from_raw_os_error(ENOSPC));
         }
         let outcome = self.survive();

@@ -1,5 +1,6 @@
 //! One machine, and everything that can be done to it. It runs one process at a time.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -46,7 +47,22 @@ struct State {
     fuse: Option<(u32, Stop)>,
 }
 
+impl PartialEq for Node {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(self.name())
+    }
+}
+
 impl Node {
+    /// The size of a disk that was given no other: it never fills.
+    pub const DEFAULT_CAPACITY: u64 = 1 << 40;
+
     pub(crate) fn new(name: &str, dice: Dice, network: Arc<Network>, referee: Arc<Referee>) -> Self {
         let state =
             Mutex::new(State { process: None, clock_error_ms: 0, disk_latency: Latency::QUICK, fuse: None });

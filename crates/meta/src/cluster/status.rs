@@ -76,6 +76,7 @@ impl Service {
         Status {
             leader: self.leader.address().to_owned(),
             voters: voters.into_iter().map(|voter| voter.address).collect(),
+            voters_whole: self.leader.voters_whole(),
             requests: self.leader.requests(),
             ..describe(survey, &self.chronicle.lock(), waiting, &voting)
         }
@@ -108,6 +109,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, seats_waiting: usize, vo
         history: chronicle.history.iter().copied().collect(),
         leader: String::new(),
         voters: Vec::new(),
+        voters_whole: false,
         requests: BTreeMap::new(),
     };
     status.findings = findings::of(&status, survey, chronicle);

@@ -197,6 +197,6 @@ fn is_fresh(member: &Member) -> bool {
     member.silence.is_some_and(|silence| silence < FRESH)
 }
 
-fn has_caught_up(member: &Member) -> bool {
+pub(crate) fn has_caught_up(member: &Member) -> bool {
     is_fresh(member) && member.lag.is_some_and(|lag| lag <= NEAR)
 }

@@ -1,0 +1,150 @@
+//! The daemons, each on its own machine, and a supervisor that restarts any that stops.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::MetaLink;
+use host::Host;
+use node::{MetaNode, StorageNode};
+use simhost::{Node, World};
+use tokio::time::sleep;
+use transport::ClusterKey;
+
+use crate::Plan;
+
+/// Where every daemon keeps its data.
+pub(crate) const DIR: &str = "data";
+const SUPERVISOR_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Meta,
+    Store,
+}
+
+pub(crate) struct Daemon {
+    pub(crate) node: Node,
+    pub(crate) role: Role,
+    /// How many faults are keeping it down.
+    holds: Cell<u32>,
+}
+
+impl Daemon {
+    pub(crate) fn address(&self) -> String {
+        format!("{}:1", self.node.name())
+    }
+}
+
+pub(crate) struct Cluster {
+    pub(crate) world: World,
+    pub(crate) plan: Plan,
+    pub(crate) key: ClusterKey,
+    /// The machine of an administrator, which no fault touches.
+    pub(crate) console: Host,
+    daemons: RefCell<Vec<Rc<Daemon>>>,
+    /// How many machines there have ever been.
+    made: Cell<usize>,
+}
+
+impl Cluster {
+    pub(crate) fn start(world: &World, plan: &Plan) -> Self {
+        world.set_latency(plan.latency);
+        let console = world.node("admin").boot();
+        let (daemons, made) = Default::default();
+        let cluster = Self {
+            world: world.clone(),
+            plan: plan.clone(),
+            key: ClusterKey::generate(&console),
+            console,
+            daemons,
+            made,
+        };
+        (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
+        (0..plan.servers).for_each(|_| cluster.add(Role::Store));
+        cluster.restart_stopped();
+        cluster
+    }
+
+    /// Adds a machine, which the supervisor will start.
+    pub(crate) fn add(&self, role: Role) {
+        let number = self.made.replace(self.made.get() + 1);
+        let node = self.world.node(&format!("{}{number}", if role == Role::Meta { "meta" } else { "store" }));
+        node.set_disk_latency(self.plan.disk_latency);
+        self.daemons.borrow_mut().push(Rc::new(Daemon { node, role, holds: Cell::new(0) }));
+    }
+
+    /// Takes a machine away for good.
+    pub(crate) fn scrap(&self, daemon: &Rc<Daemon>) {
+        daemon.node.power_off();
+        daemon.holds.update(|holds| holds + 1);
+        self.daemons.borrow_mut().retain(|other| !Rc::ptr_eq(other, daemon));
+    }
+
+    pub(crate) fn daemons(&self) -> Vec<Rc<Daemon>> {
+        self.daemons.borrow().clone()
+    }
+
+    pub(crate) fn with_role(&self, role: Role) -> Vec<Rc<Daemon>> {
+        self.daemons().into_iter().filter(|daemon| daemon.role == role).collect()
+    }
+
+    /// What nodes and clients are given as `--meta`.
+    pub(crate) fn contacts(&self) -> Vec<String> {
+        let known = if self.plan.knows_everyone { self.daemons() } else { self.with_role(Role::Meta) };
+        known.iter().map(|daemon| daemon.address()).collect()
+    }
+
+    /// The administrator's way to the metadata service.
+    pub(crate) fn service(&self) -> MetaLink {
+        let addresses = self.daemons().iter().map(|daemon| daemon.address()).collect();
+        MetaLink::new(&self.console, addresses, self.key.clone())
+    }
+
+    /// Keeps the supervisor from restarting a daemon for a while.
+    pub(crate) async fn hold_down(&self, daemon: &Daemon, time: Duration) {
+        daemon.holds.update(|holds| holds + 1);
+        sleep(time).await;
+        daemon.holds.update(|holds| holds - 1);
+        self.restart_if_stopped(daemon);
+    }
+
+    pub(crate) async fn supervise(&self) -> std::convert::Infallible {
+        loop {
+            sleep(SUPERVISOR_PAUSE).await;
+            self.restart_stopped();
+        }
+    }
+
+    fn restart_stopped(&self) {
+        self.daemons().iter().for_each(|daemon| self.restart_if_stopped(daemon));
+    }
+
+    fn restart_if_stopped(&self, daemon: &Daemon) {
+        if daemon.node.is_running() || daemon.holds.get() > 0 {
+            return;
+        }
+        let config = node::Config {
+            dir: DIR.into(),
+            listen: daemon.address(),
+            advertise: daemon.address(),
+            meta: self.contacts(),
+            key: self.key.clone(),
+            tuning: self.plan.tuning(),
+        };
+        let (host, node, role) = (daemon.node.boot(), daemon.node.clone(), daemon.role);
+        host.clone().detach(async move {
+            tracing::debug!("starts");
+            let Err(error) = run(&host, config, role).await;
+            tracing::debug!(rare = "daemon exits", %error);
+            node.kill();
+        });
+    }
+}
+
+async fn run(host: &Host, config: node::Config, role: Role) -> Result<std::convert::Infallible, node::Error> {
+    Err(match role {
+        Role::Meta => MetaNode::start(host, config).await?.stopped().await,
+        Role::Store => StorageNode::start(host, config, None).await?.stopped().await,
+    })
+}

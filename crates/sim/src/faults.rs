@@ -1,0 +1,312 @@
+//! The harm that is done. Each fault is an episode that begins, lasts a while, and is undone.
+//!
+//! Faults that destroy nothing overlap freely, far beyond what the code can ride out: then calls must wait
+//! or fail, but never lie. A *loss* destroys data, and the design promises nothing of a second one before
+//! the first has healed, so each waits for the cluster to say that it is whole.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::cluster::{Retire, Retirement};
+use simhost::{Dice, Image, Latency, Node, Stop};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Daemon, Role};
+use crate::workload::Workload;
+use crate::{Failure, inspection};
+
+const LONGEST_MILLIS: u64 = 30_000;
+/// By this time after a loss, the cluster's word on its health is no longer about what went before.
+const NOTICE: Duration = Duration::from_secs(2);
+const HOUR_MILLIS: i64 = 3_600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// `kill -9` of a daemon, perhaps in the middle of a disk job.
+    Crash,
+    PowerLoss,
+    /// Every machine loses power at once.
+    Blackout,
+    Pause,
+    /// One machine is cut off from all others, one way or both. If for long, it is replaced and lives on.
+    Isolation,
+    /// The machines fall into two sides, or some paths between them are cut.
+    Partition,
+    Resets,
+    SlowLink,
+    SlowDisk,
+    ClockJump,
+    /// A client dies, often with its last write delivered to only some members.
+    ClientDeath,
+    FullDisk,
+    FailingDisk,
+    Growth,
+    Drain,
+    /// A loss: a daemon comes back with an empty disk.
+    Wipe,
+    /// A loss: a daemon comes back with an earlier copy of its disk.
+    OldDisk,
+    /// A loss: a storage server never comes back.
+    Destruction,
+    /// A loss: every metadata node and one storage server are wiped at once.
+    Decapitation,
+    /// A loss: bits flip on one disk.
+    Rot,
+}
+
+impl Fault {
+    pub(crate) const ALL: [(u32, Self); 20] = [
+        (4, Self::Crash),
+        (4, Self::PowerLoss),
+        (1, Self::Blackout),
+        (3, Self::Pause),
+        (4, Self::Isolation),
+        (4, Self::Partition),
+        (2, Self::Resets),
+        (2, Self::SlowLink),
+        (2, Self::SlowDisk),
+        (2, Self::ClockJump),
+        (4, Self::ClientDeath),
+        (1, Self::FullDisk),
+        (1, Self::FailingDisk),
+        (1, Self::Growth),
+        (1, Self::Drain),
+        (2, Self::Wipe),
+        (3, Self::OldDisk),
+        (1, Self::Destruction),
+        (1, Self::Decapitation),
+        (2, Self::Rot),
+    ];
+
+    fn is_loss(self) -> bool {
+        matches!(self, Self::Wipe | Self::OldDisk | Self::Destruction | Self::Decapitation | Self::Rot)
+    }
+}
+
+pub(crate) struct Faults<'a> {
+    cluster: &'a Cluster,
+    workload: &'a Workload,
+    dice: Dice,
+    loss_unhealed: Cell<bool>,
+    /// An earlier copy of one daemon's disk.
+    backup: RefCell<Option<(Rc<Daemon>, Image)>>,
+}
+
+impl<'a> Faults<'a> {
+    pub(crate) fn new(cluster: &'a Cluster, workload: &'a Workload) -> Self {
+        let (loss_unhealed, backup) = Default::default();
+        Self { cluster, workload, dice: cluster.world.dice().fork(), loss_unhealed, backup }
+    }
+
+    /// One episode, from beginning to end.
+    pub(crate) async fn strike(&self, fault: Fault) -> Result<(), Failure> {
+        if fault.is_loss() && self.loss_unhealed.replace(true) {
+            return Ok(());
+        }
+        self.inflict(fault).await;
+        // Rot goes unnoticed until something reads it, so the cluster's word does not end that loss.
+        if fault.is_loss() && fault != Fault::Rot {
+            sleep(NOTICE).await;
+            inspection::await_health(self.cluster).await?;
+            tracing::debug!("the loss has healed");
+            self.loss_unhealed.set(false);
+        }
+        Ok(())
+    }
+
+    /// Perhaps copies a disk, for a later [`Fault::OldDisk`].
+    pub(crate) fn back_up(&self) {
+        if self.cluster.plan.has(Fault::OldDisk) && (self.backup.borrow().is_none() || self.dice.chance(0.2))
+        {
+            let daemon = self.daemon();
+            tracing::debug!("copies the disk of {}", daemon.node.name());
+            self.backup.replace(Some((daemon.clone(), daemon.node.snapshot())));
+        }
+    }
+
+    async fn inflict(&self, fault: Fault) {
+        let (daemon, time) = (self.daemon(), self.time());
+        let machine = if self.dice.chance(0.8) { daemon.node.clone() } else { self.client() };
+        match fault {
+            Fault::Crash => self.stop(&daemon, Stop::Kill).await,
+            Fault::PowerLoss => self.stop(&daemon, Stop::PowerOff).await,
+            Fault::Blackout => self.black_out().await,
+            Fault::Pause => during(fault, &machine, time, Node::pause, Node::resume).await,
+            Fault::Isolation => self.isolate(&machine).await,
+            Fault::Partition => self.partition().await,
+            Fault::Resets => announce(fault, &machine).reset_connections(self.dice.pick(&[0.3, 1.0])),
+            Fault::SlowLink => {
+                let slow = |node: &Node| node.set_link_latency(Some(self.slowness()));
+                during(fault, &machine, time, slow, |node| node.set_link_latency(None)).await;
+            }
+            Fault::SlowDisk => {
+                let restore = |node: &Node| node.set_disk_latency(self.cluster.plan.disk_latency);
+                during(fault, &daemon.node, time, |node| node.set_disk_latency(self.slowness()), restore)
+                    .await;
+            }
+            Fault::ClockJump => {
+                let machine = if self.dice.chance(0.7) { self.client() } else { machine };
+                announce(fault, &machine).set_clock_error(self.dice.range(-HOUR_MILLIS..HOUR_MILLIS));
+            }
+            Fault::ClientDeath => self.kill_client().await,
+            Fault::FullDisk => {
+                let fill = |node: &Node| node.set_capacity(node.used() + self.dice.spread(0..=1 << 20));
+                during(fault, &daemon.node, time, fill, |node| node.set_capacity(Node::DEFAULT_CAPACITY))
+                    .await;
+            }
+            Fault::FailingDisk => {
+                let fail = |node: &Node| node.fail_writes(self.dice.pick(&[0.02, 0.2, 1.0]));
+                during(fault, &daemon.node, time, fail, |node| node.fail_writes(0.0)).await;
+            }
+            Fault::Growth => self.grow(),
+            Fault::Drain => self.drain(time).await,
+            Fault::Wipe => self.wipe(&daemon).await,
+            Fault::OldDisk => self.restore_backup().await,
+            Fault::Destruction => self.destroy(time).await,
+            Fault::Decapitation => {
+                let victims = [self.cluster.with_role(Role::Meta), vec![self.server()]].concat();
+                join_all(victims.iter().map(|victim| self.wipe(victim))).await;
+            }
+            Fault::Rot => self.rot(&daemon),
+        }
+    }
+
+    async fn stop(&self, daemon: &Daemon, how: Stop) {
+        let time = self.time();
+        tracing::debug!(?how, ?time, "stops {}", daemon.node.name());
+        if self.dice.chance(0.5) {
+            daemon.node.stop_after_disk_changes(self.dice.spread(0..=30) as u32, how);
+        } else {
+            daemon.node.stop(how);
+        }
+        self.cluster.hold_down(daemon, time).await;
+    }
+
+    async fn black_out(&self) {
+        tracing::debug!("blackout");
+        join_all(self.cluster.daemons().iter().map(|daemon| self.stop(daemon, Stop::PowerOff))).await;
+    }
+
+    async fn isolate(&self, victim: &Node) {
+        let (mute, deaf) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        self.cut(self.time(), |from, to| mute && from == victim || deaf && to == victim).await;
+    }
+
+    async fn partition(&self) {
+        if self.dice.chance(0.5) {
+            let share = self.dice.pick(&[0.05, 0.2]);
+            return self.cut(self.time(), |_, _| self.dice.chance(share)).await;
+        }
+        let side: Vec<_> = self.machines().into_iter().filter(|_| self.dice.chance(0.4)).collect();
+        self.cut(self.time(), |from, to| side.contains(from) != side.contains(to)).await;
+    }
+
+    async fn cut(&self, time: Duration, is_cut: impl Fn(&Node, &Node) -> bool) {
+        let (world, machines) = (&self.cluster.world, self.machines());
+        let pairs = machines.iter().flat_map(|from| machines.iter().map(move |to| (from, to)));
+        let paths: Vec<_> = pairs.filter(|(from, to)| from != to && is_cut(from, to)).collect();
+        tracing::debug!(?time, "cuts {paths:?}");
+        paths.iter().for_each(|(from, to)| world.cut(from, to));
+        sleep(time).await;
+        paths.iter().for_each(|(from, to)| world.mend(from, to));
+    }
+
+    async fn kill_client(&self) {
+        let victim = self.client();
+        let unreached: Vec<_> = self.machines().into_iter().filter(|_| self.dice.chance(0.3)).collect();
+        self.cut(self.dice.millis(0..=100), |from, to| *from == victim && unreached.contains(to)).await;
+        announce(Fault::ClientDeath, &victim).stop(self.dice.pick(&[Stop::Kill, Stop::PowerOff]));
+        if self.dice.chance(0.8) {
+            victim.reset_connections(1.0);
+        }
+        self.workload.start_client(self.cluster, &victim);
+    }
+
+    fn grow(&self) {
+        if self.cluster.with_role(Role::Store).len() < self.cluster.plan.servers + 2 {
+            tracing::debug!("adds a server");
+            self.cluster.add(Role::Store);
+        }
+    }
+
+    async fn drain(&self, time: Duration) {
+        let service = self.cluster.service().with_deadline(None);
+        let Ok(status) = service.call(protocol::cluster::GetStatus).await else { return };
+        let server = self.dice.pick(&status.servers);
+        let answer = service.call(Retire { server: server.id, how: Retirement::Drain }).await;
+        tracing::debug!(?answer, ?time, "drains {}", server.address);
+        sleep(time).await;
+        drop(service.call(Retire { server: server.id, how: Retirement::Cancel }).await);
+    }
+
+    async fn wipe(&self, daemon: &Daemon) {
+        announce(Fault::Wipe, &daemon.node).wipe();
+        self.cluster.hold_down(daemon, self.time()).await;
+    }
+
+    async fn restore_backup(&self) {
+        let Some((daemon, image)) = self.backup.take() else { return };
+        announce(Fault::OldDisk, &daemon.node).restore(image);
+        self.cluster.hold_down(&daemon, self.time()).await;
+    }
+
+    async fn destroy(&self, time: Duration) {
+        let victim = self.server();
+        announce(Fault::Destruction, &victim.node);
+        self.cluster.scrap(&victim);
+        sleep(time).await;
+        if self.cluster.with_role(Role::Store).len() < self.cluster.plan.code.n() || self.dice.chance(0.5) {
+            self.cluster.add(Role::Store);
+        }
+    }
+
+    fn rot(&self, daemon: &Daemon) {
+        for _ in 0..self.dice.spread(1..=8) {
+            let place = daemon.node.rot(|path| !path.ends_with("ballast"));
+            tracing::debug!(?place, "flips a bit on {}", daemon.node.name());
+        }
+    }
+
+    fn time(&self) -> Duration {
+        self.dice.millis(self.dice.pick(&[1, 1000])..=LONGEST_MILLIS)
+    }
+
+    fn slowness(&self) -> Latency {
+        Latency { usual: self.dice.pick(&[30, 300]), slow_share: 0.05, slow: 3000 }
+    }
+
+    fn daemon(&self) -> Rc<Daemon> {
+        self.dice.pick(&self.cluster.daemons())
+    }
+
+    fn server(&self) -> Rc<Daemon> {
+        self.dice.pick(&self.cluster.with_role(Role::Store))
+    }
+
+    fn client(&self) -> Node {
+        self.dice.pick(&self.workload.machines())
+    }
+
+    fn machines(&self) -> Vec<Node> {
+        self.cluster
+            .daemons()
+            .iter()
+            .map(|daemon| daemon.node.clone())
+            .chain(self.workload.machines())
+            .collect()
+    }
+}
+
+fn announce(fault: Fault, node: &Node) -> &Node {
+    tracing::debug!("{fault:?} strikes {node:?}");
+    node
+}
+
+async fn during(fault: Fault, node: &Node, time: Duration, begin: impl Fn(&Node), end: impl Fn(&Node)) {
+    tracing::debug!(?time, "{fault:?} strikes {node:?}");
+    begin(node);
+    sleep(time).await;
+    end(node);
+}

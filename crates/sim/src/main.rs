@@ -1,0 +1,87 @@
+//! Runs many seeds on all cores, and reports the failures and the rare paths.
+
+mod rare;
+mod sweep;
+
+use std::process::ExitCode;
+
+use clap::{ArgAction, Parser};
+use protocol::Sabotage;
+use simhost::Tracing;
+
+use crate::sweep::Sweep;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The whole cluster in one thread, from a seed.
+#[derive(Parser)]
+#[command(name = "cargo xtask sim")]
+struct Options {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 300)]
+    seeds: u64,
+    /// How many threads to use [default: one for each core].
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Replay the first seed alone, and print what happens. Twice for more.
+    #[arg(long, action = ArgAction::Count)]
+    trace: u8,
+    /// Break each rule in turn, or those whose names have this in them, and see how soon that is caught.
+    #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = "")]
+    sabotage: Option<String>,
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    let jobs = options.jobs.or(std::thread::available_parallelism().map(usize::from).ok()).unwrap_or(1);
+    let sweep =
+        Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, sabotage: None };
+    let passed = match options.sabotage {
+        Some(name) => sabotage(&sweep, &name),
+        None if options.trace > 0 => replay(options.from, options.trace),
+        None => search(&sweep),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, verbosity: u8) -> bool {
+    let tracing = if verbosity > 1 { Tracing::Everything } else { Tracing::Debug };
+    let outcome = stripeline_sim::simulate(seed, tracing).outcome;
+    match &outcome {
+        Ok(summary) => println!("seed {seed} passed: {summary}"),
+        Err(failure) => println!("seed {seed} failed: {failure}"),
+    }
+    outcome.is_ok()
+}
+
+fn search(sweep: &Sweep) -> bool {
+    let totals = sweep.run();
+    totals.rare.print();
+    println!("{totals}");
+    if let Some((seed, _)) = totals.failures.first_key_value() {
+        println!("replay one with: cargo xtask sim --from {seed} --trace");
+    }
+    totals.failures.is_empty()
+}
+
+/// Passes if every switch is caught.
+fn sabotage(sweep: &Sweep, name: &str) -> bool {
+    let rules = Sabotage::ALL.iter().copied().filter(|rule| format!("{rule:?}").contains(name));
+    let caught = |rule| {
+        let totals = Sweep { sabotage: Some(rule), ..sweep.clone() }.run();
+        let (caught, seeds) = (totals.failures.len(), totals.seeds);
+        match totals.failures.first_key_value() {
+            Some((seed, why)) => {
+                println!("{rule:?}: caught by {caught} of {seeds} seeds, first by {seed}: {why}")
+            }
+            None => println!("{rule:?}: NOT CAUGHT in {seeds} seeds"),
+        }
+        caught > 0
+    };
+    let outcomes: Vec<bool> = rules.map(caught).collect();
+    !outcomes.is_empty() && !outcomes.contains(&false)
+}

@@ -1,0 +1,143 @@
+//! What a seed picks. Each run leaves out a random half of the calls and faults, for a mix of everything
+//! tends to hide the bugs that need much of one thing.
+
+use std::time::Duration;
+
+use layout::Code;
+use simhost::{Dice, Latency};
+
+use crate::faults::Fault;
+use crate::workload::Deed;
+
+/// Longer than any outage in a run.
+const AGES: Duration = Duration::from_secs(600);
+
+/// The shape of one run.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub(crate) code: Code,
+    pub(crate) servers: usize,
+    pub(crate) metadata_nodes: usize,
+    /// Whether nodes are told every address, or only those of the metadata nodes.
+    pub(crate) knows_everyone: bool,
+    pub(crate) unit: u32,
+    pub(crate) chunk: u32,
+    grace: Duration,
+    snapshot_every: u64,
+    settle_after: Duration,
+    compact_after: Duration,
+    compact_slack: u64,
+    /// The most entries in one answer.
+    page: usize,
+    pub(crate) latency: Latency,
+    pub(crate) disk_latency: Latency,
+    pub(crate) clients: usize,
+    pub(crate) workers: usize,
+    /// How long a call waits before it fails.
+    pub(crate) deadline: Duration,
+    pub(crate) trailing_budget: usize,
+    pub(crate) names: usize,
+    /// Files stay within about this size.
+    pub(crate) span: u64,
+    pub(crate) bursts: usize,
+    pub(crate) deeds: Vec<(u32, Deed)>,
+    pub(crate) faults: Vec<(u32, Fault)>,
+    /// The share of bursts that meet a new fault.
+    pub(crate) fault_share: f64,
+}
+
+impl Plan {
+    pub(crate) fn draw(dice: &Dice) -> Self {
+        let (k, m) = dice.weighted(&[
+            (5, (1, 2)),
+            (6, (2, 2)),
+            (2, (2, 1)),
+            (2, (3, 2)),
+            (3, (4, 2)),
+            (1, (2, 3)),
+            (1, (8, 2)),
+        ]);
+        let unit = dice.spread(1..=5000) as u32;
+        let chunk = unit * k as u32 * dice.spread(1..=(8192 / u64::from(unit)).min(16)) as u32;
+        Self {
+            code: Code::new(k, m).expect("these codes are valid"),
+            servers: k + m + dice.weighted(&[(2, 0), (4, 1), (2, 2), (1, 3)]),
+            metadata_nodes: dice.weighted(&[(9, 1), (1, 2)]),
+            knows_everyone: dice.chance(0.3),
+            unit,
+            chunk,
+            grace: Duration::from_secs(dice.pick(&[3, 6, 15, 60])),
+            snapshot_every: dice.pick(&[8, 50, 20_000]),
+            settle_after: Duration::from_secs(dice.pick(&[3, 15])),
+            compact_after: Duration::from_millis(dice.pick(&[50, 500, 5000])),
+            compact_slack: dice.pick(&[0, 0, 4 << 10, 256 << 10]),
+            page: dice.pick(&[2, 7, 1024]),
+            latency: latency(dice),
+            disk_latency: latency(dice),
+            clients: dice.range(2..=4),
+            workers: dice.range(1..=3),
+            deadline: dice.weighted(&[(3, AGES), (1, Duration::from_secs(2))]),
+            trailing_budget: dice.pick(&[8 << 10, 1 << 20]),
+            names: dice.range(1..=3),
+            span: dice.spread(u64::from(chunk) / 2 + 1..=u64::from(chunk) * 6),
+            bursts: dice.range(5..=25),
+            deeds: some_of(dice, Deed::OCCASIONAL).into_iter().chain(Deed::USUAL).collect(),
+            faults: some_of(dice, Fault::ALL),
+            fault_share: dice.pick(&[0.2, 0.5, 0.9]),
+        }
+    }
+
+    pub(crate) fn has(&self, fault: Fault) -> bool {
+        self.faults.iter().any(|&(_, chosen)| chosen == fault)
+    }
+
+    /// A chunk boundary that no call goes beyond.
+    pub(crate) fn reach(&self) -> u64 {
+        (self.span + 40).next_multiple_of(self.chunk.into()) + u64::from(self.chunk)
+    }
+
+    pub(crate) fn removes_files(&self) -> bool {
+        self.deeds.iter().any(|(_, deed)| matches!(deed, Deed::Rename | Deed::Unlink))
+    }
+
+    /// Whether calls outwait every fault, so that none may fail for want of servers.
+    pub(crate) fn is_patient(&self) -> bool {
+        self.deadline == AGES
+    }
+
+    pub(crate) fn tuning(&self) -> node::Tuning {
+        let mut tuning = node::Tuning::default();
+        tuning.cluster.grace = self.grace;
+        tuning.cluster.unit = self.unit;
+        tuning.cluster.chunk = Some(self.chunk);
+        tuning.voter.vault = vault::Options::tiny();
+        tuning.voter.snapshot_every = self.snapshot_every;
+        tuning.voter.message_bytes = 2048;
+        // Settling for a bare majority is, by design, unsafe for a voter whose disk went back.
+        if self.has(Fault::OldDisk) {
+            tuning.voter.bare_majority_wait = AGES / 4;
+        }
+        tuning.store.vault = vault::Options::tiny();
+        tuning.store.settle_after = self.settle_after;
+        tuning.store.compact_after = self.compact_after;
+        tuning.store.compact_slack = self.compact_slack;
+        tuning.store.lookup_limit = self.page;
+        tuning.store.page_limit = self.page;
+        tuning.store.scrub_rest = Duration::from_secs(if self.has(Fault::Rot) { 5 } else { 30 });
+        tuning
+    }
+}
+
+fn latency(dice: &Dice) -> Latency {
+    Latency {
+        usual: dice.pick(&[1, 3, 10]),
+        slow_share: dice.pick(&[0.0, 0.01, 0.1]),
+        slow: dice.pick(&[30, 300]),
+    }
+}
+
+/// About half of the choices, each with its weight scaled at random.
+fn some_of<T>(dice: &Dice, choices: impl IntoIterator<Item = (u32, T)>) -> Vec<(u32, T)> {
+    let kept = choices.into_iter().filter(|_| dice.chance(0.5));
+    kept.map(|(weight, choice)| (weight * dice.pick(&[1, 1, 2, 5]), choice)).collect()
+}

@@ -1,0 +1,156 @@
+//! One run, from an empty cluster through the storm to the verdict.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use checker::{Summary, Violation};
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use simhost::{Abort, Tracing, World};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::faults::Faults;
+use crate::workload::{Worker, Workload};
+use crate::{Plan, inspection};
+
+/// How long each thing that must happen may take, in simulated time.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(400);
+
+/// Why a seed failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// Clients saw what the promises rule out.
+    #[error(transparent)]
+    Broken(#[from] Violation),
+    /// A call failed, and no fault excuses it.
+    #[error("a call failed without excuse: {0}")]
+    Error(String),
+    /// Something that must happen did not.
+    #[error("no progress: {0}")]
+    Stalled(String),
+    /// The cluster says that it is healthy, but its disks say otherwise.
+    #[error("not healed: {0}")]
+    Unhealed(String),
+    /// Space was not given back.
+    #[error("leaked: {0}")]
+    Leaked(String),
+    /// A panic, or a busy loop.
+    #[error(transparent)]
+    Aborted(#[from] Abort),
+}
+
+/// What a seed gave.
+pub struct Report {
+    /// How much was judged, or what went wrong.
+    pub outcome: Result<Summary, Failure>,
+    /// How often each rare path was taken.
+    pub rare: BTreeMap<String, u64>,
+    /// The same for every exact replay.
+    pub fingerprint: u64,
+    /// How much simulated time passed.
+    pub elapsed: Duration,
+}
+
+/// Runs one seed, on this thread.
+pub fn simulate(seed: u64, tracing: Tracing) -> Report {
+    let simhost::Run { outcome, rare, fingerprint, elapsed } =
+        simhost::run(seed, tracing, async |world| run(&world).await);
+    Report { outcome: outcome.unwrap_or_else(|abort| Err(abort.into())), rare, fingerprint, elapsed }
+}
+
+async fn run(world: &World) -> Result<Summary, Failure> {
+    let plan = Plan::draw(world.dice());
+    tracing::debug!("{plan:?}");
+    let (cluster, workload) = (Cluster::start(world, &plan), Workload::new(world, &plan));
+    let ended = tokio::select! {
+        biased;
+        ended = live(&cluster, &workload) => ended,
+        never = cluster.supervise() => match never {},
+    };
+    // A wrong answer matters more than whatever else went wrong, and often explains it.
+    let summary = checker::check(&workload.history())?;
+    workload.inexcusable_error().map_or(ended, |error| Err(Failure::Error(error)))?;
+    Ok(summary)
+}
+
+async fn live(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let Plan { servers, code, .. } = cluster.plan;
+    let formatted =
+        demand(cluster, "format", cluster.service().format(servers as u32, Some(code), |_| {})).await?;
+    formatted.map_err(|error| Failure::Error(format!("format: {error}")))?;
+    inspection::await_health(cluster).await?;
+    workload.machines().iter().for_each(|machine| workload.start_client(cluster, machine));
+
+    storm(cluster, workload).await?;
+    demand(cluster, "the return of every call", workload.finish()).await?;
+    inspection::await_health(cluster).await?;
+
+    let mut worker = demand(cluster, "a new client", workload.worker(cluster)).await?;
+    for name in workload.names() {
+        use_up(cluster, &mut worker, &name).await?;
+    }
+    drop(worker);
+    inspection::await_emptiness(cluster).await
+}
+
+/// Returns when the last fault has been undone, and the last loss has healed.
+async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (plan, dice) = (&cluster.plan, cluster.world.dice().fork());
+    let faults = Faults::new(cluster, workload);
+    let mut episodes = FuturesUnordered::new();
+    for _ in 0..plan.bursts {
+        timeout(dice.millis(20..=8000), carry_on(&mut episodes)).await.unwrap_or(Ok(()))?;
+        faults.back_up();
+        workload.burst();
+        while !plan.faults.is_empty() && dice.chance(plan.fault_share * 0.7) {
+            let (faults, fault, delay) = (&faults, dice.weighted(&plan.faults), dice.millis(0..=100));
+            episodes.push(async move {
+                sleep(delay).await;
+                faults.strike(fault).await
+            });
+        }
+    }
+    episodes.try_collect::<()>().await?;
+    tracing::debug!("the storm is over");
+    Ok(())
+}
+
+/// Drives the episodes, and returns only if one fails.
+async fn carry_on(
+    episodes: &mut FuturesUnordered<impl Future<Output = Result<(), Failure>>>,
+) -> Result<(), Failure> {
+    episodes.try_collect::<()>().await?;
+    std::future::pending().await
+}
+
+/// Reads all of a file, inspects it, changes it and deletes it. In the calm, no call may fail.
+async fn use_up(cluster: &Cluster, worker: &mut Worker, name: &str) -> Result<(), Failure> {
+    let failed = || Failure::Stalled(format!("a call on {name} failed in the calm"));
+    let span = cluster.plan.span;
+    let read_all = async {
+        worker.create(name, false).await?;
+        worker.read(0, worker.stat().await? + 1).await?;
+        Some(worker.open.as_ref()?.id())
+    };
+    let file = demand(cluster, "the last read", read_all).await?.ok_or_else(failed)?;
+    inspection::inspect_file(cluster, &worker.client, file).await?;
+    let change = async {
+        worker.read(0, cluster.plan.reach()).await?;
+        worker.write(span / 3, span / 2 + 1).await?;
+        worker.truncate(span / 2).await?;
+        worker.read(0, span).await?;
+        worker.unlink(name).await
+    };
+    demand(cluster, "the last changes", change).await?.ok_or_else(failed)
+}
+
+async fn demand<T>(cluster: &Cluster, what: &str, work: impl Future<Output = T>) -> Result<T, Failure> {
+    match timeout(PATIENCE, work).await {
+        Ok(value) => Ok(value),
+        Err(_) => Err(Failure::Stalled(format!(
+            "waited in vain for {what}\n  {}",
+            inspection::report(cluster).await
+        ))),
+    }
+}

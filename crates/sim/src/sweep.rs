@@ -1,0 +1,78 @@
+//! A range of seeds, shared out among threads.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use protocol::Sabotage;
+use simhost::Tracing;
+use stripeline_sim::{Report, simulate};
+
+use crate::rare::RarePaths;
+
+#[derive(Clone)]
+pub struct Sweep {
+    pub seeds: Range<u64>,
+    pub jobs: usize,
+    pub sabotage: Option<Sabotage>,
+}
+
+#[derive(Default)]
+pub struct Totals {
+    pub seeds: u64,
+    /// The first line of each failure, by seed.
+    pub failures: BTreeMap<u64, String>,
+    pub rare: RarePaths,
+    calls: usize,
+    simulated: Duration,
+    real: Duration,
+}
+
+impl Sweep {
+    pub fn run(&self) -> Totals {
+        let began = Instant::now();
+        let (seeds, totals) = (Mutex::new(self.seeds.clone()), Mutex::<Totals>::default());
+        let progress = ProgressBar::new(self.seeds.end - self.seeds.start);
+        let work = || {
+            #[cfg(feature = "sabotage")]
+            protocol::SABOTAGE.set(self.sabotage);
+            for seed in std::iter::from_fn(|| seeds.lock().next()) {
+                let report = simulate(seed, Tracing::Off);
+                if let (Err(failure), None) = (&report.outcome, self.sabotage) {
+                    progress.suspend(|| println!("seed {seed} failed: {failure}"));
+                }
+                totals.lock().add(seed, report);
+                progress.inc(1);
+            }
+        };
+        std::thread::scope(|scope| (0..self.jobs).for_each(|_| drop(scope.spawn(work))));
+        progress.finish_and_clear();
+        Totals { real: began.elapsed(), ..totals.into_inner() }
+    }
+}
+
+impl Totals {
+    fn add(&mut self, seed: u64, report: Report) {
+        self.seeds += 1;
+        self.simulated += report.elapsed;
+        self.rare.add(report.rare);
+        match report.outcome {
+            Ok(summary) => self.calls += summary.calls,
+            Err(failure) => drop(self.failures.insert(seed, failure.to_string().lines().take(1).collect())),
+        }
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seeds, calls, real, .. } = self;
+        let (failed, hours) = (self.failures.len(), self.simulated.as_secs_f64() / 3600.0);
+        write!(
+            out,
+            "{seeds} seeds, {failed} failed; {calls} calls judged; {hours:.1} simulated hours in {real:.0?}"
+        )
+    }
+}

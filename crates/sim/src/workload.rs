@@ -1,0 +1,333 @@
+//! The clients, the calls that they make, and the history of what they were told.
+//!
+//! Calls come in bursts, all workers at once and on a few hot ranges, so that they meet each other and
+//! the faults. Every call that the checker can judge is recorded before it is made.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use checker::{Call, Contents, History, Outcome, Stamp};
+use client::namespace::{OpenOptions, Permissions, ROOT, Refusal, RenameMode, Striping};
+use client::{Client, Error, Handle};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use simhost::{Dice, Node, World};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::Plan;
+use crate::cluster::Cluster;
+
+const MOST_CALLS_IN_A_BURST: usize = 6;
+
+/// Something that a worker does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Deed {
+    Write,
+    Read,
+    Stat,
+    /// Many short writes, end to end, which invite compaction.
+    Scribble,
+    Truncate,
+    Allocate,
+    Reopen,
+    Lookup,
+    Rename,
+    Unlink,
+}
+
+impl Deed {
+    pub(crate) const USUAL: [(u32, Self); 3] = [(20, Self::Write), (20, Self::Read), (4, Self::Stat)];
+    pub(crate) const OCCASIONAL: [(u32, Self); 7] = [
+        (1, Self::Scribble),
+        (2, Self::Truncate),
+        (1, Self::Allocate),
+        (2, Self::Reopen),
+        (1, Self::Lookup),
+        (1, Self::Rename),
+        (1, Self::Unlink),
+    ];
+}
+
+#[derive(Clone)]
+pub(crate) struct Workload(Arc<Shared>);
+
+struct Shared {
+    world: World,
+    plan: Plan,
+    dice: Dice,
+    /// Most calls start near one of these offsets.
+    hot: [u64; 2],
+    ledger: Mutex<Ledger>,
+    /// Changes at each burst. `false` ends the workers, each of which holds a receiver.
+    storm: watch::Sender<bool>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    history: History,
+    /// The machine of each client that there has been, by its number in the history.
+    clients: Vec<Arc<str>>,
+    stamps: u64,
+    /// The first error that no fault excuses.
+    inexcusable: Option<String>,
+}
+
+impl Workload {
+    pub(crate) fn new(world: &World, plan: &Plan) -> Self {
+        let dice = world.dice().fork();
+        let hot = [0; 2].map(|_| dice.range(0..plan.span));
+        let (ledger, storm) = (Mutex::default(), watch::Sender::new(true));
+        Self(Arc::new(Shared { world: world.clone(), plan: plan.clone(), dice, hot, ledger, storm }))
+    }
+
+    pub(crate) fn machines(&self) -> Vec<Node> {
+        (0..self.0.plan.clients).map(|number| self.0.world.node(&format!("client{number}"))).collect()
+    }
+
+    /// Starts a client and its workers. Any that was on the machine has died.
+    pub(crate) fn start_client(&self, cluster: &Cluster, machine: &Node) {
+        let (host, number) = (machine.boot(), self.enrol(machine.name()));
+        let connecting = connect(cluster, &host);
+        let bells: Vec<_> = (0..self.0.plan.workers).map(|_| self.0.storm.subscribe()).collect();
+        let workload = self.clone();
+        host.detach(async move {
+            let client = connecting.await;
+            let worker = || Worker { workload: workload.clone(), client: client.clone(), number, open: None };
+            join_all(bells.into_iter().map(|bell| worker().work(bell))).await;
+            // A mount outlives its applications, and so do its lease and its unsent marks.
+            std::future::pending::<()>().await;
+        });
+    }
+
+    /// A worker on a new client, for the caller to direct.
+    pub(crate) async fn worker(&self, cluster: &Cluster) -> Worker {
+        let client = connect(cluster, &cluster.console).await;
+        Worker { workload: self.clone(), client, number: self.enrol(&"admin".into()), open: None }
+    }
+
+    pub(crate) fn burst(&self) {
+        self.0.storm.send_replace(true);
+    }
+
+    /// Returns when every worker has finished the calls that it began.
+    pub(crate) async fn finish(&self) {
+        self.0.storm.send_replace(false);
+        self.0.storm.closed().await;
+    }
+
+    pub(crate) fn names(&self) -> Vec<String> {
+        ('a'..).take(self.0.plan.names).map(String::from).collect()
+    }
+
+    pub(crate) fn history(&self) -> History {
+        self.0.ledger.lock().history.clone()
+    }
+
+    pub(crate) fn inexcusable_error(&self) -> Option<String> {
+        self.0.ledger.lock().inexcusable.clone()
+    }
+
+    fn enrol(&self, machine: &Arc<str>) -> u32 {
+        let mut ledger = self.0.ledger.lock();
+        if let Some(dead) = ledger.clients.iter().rposition(|other| other == machine) {
+            ledger.history.abandon(dead as u32, self.now());
+        }
+        ledger.clients.push(machine.clone());
+        ledger.clients.len() as u32 - 1
+    }
+
+    fn now(&self) -> u64 {
+        self.0.world.elapsed().as_nanos() as u64
+    }
+
+    fn excuses(&self, error: &Error) -> bool {
+        let plan = &self.0.plan;
+        match error {
+            // A client that is cut off loses its lease, and with it any file that has no name.
+            Error::Stale | Error::Refused(Refusal::NotFound) => plan.removes_files(),
+            Error::Full => plan.has(crate::faults::Fault::FullDisk),
+            Error::Unavailable | Error::Meta(_) => !plan.is_patient(),
+            _ => false,
+        }
+    }
+
+    /// An offset and a length, often on a hot spot or a boundary.
+    fn range(&self) -> (u64, u64) {
+        let Shared { plan, dice, hot, .. } = &*self.0;
+        let grain = u64::from(dice.pick(&[1, 1, plan.unit, plan.chunk]));
+        let near = if dice.chance(0.7) {
+            dice.pick(hot).saturating_sub(dice.spread(0..=plan.span))
+        } else {
+            dice.range(0..plan.span)
+        };
+        let offset = near / grain * grain;
+        let longest = plan.span - offset;
+        let len = if dice.chance(0.5) { dice.spread(1..=longest) } else { dice.range(1..=longest) };
+        (offset, len.next_multiple_of(grain))
+    }
+}
+
+/// Tries until it succeeds, as a mount does.
+fn connect(cluster: &Cluster, host: &host::Host) -> impl Future<Output = Client> + Send + use<> {
+    let Plan { deadline, trailing_budget, .. } = cluster.plan;
+    let options = client::Options { deadline, trailing_budget, ..Default::default() };
+    let (host, contacts, key) = (host.clone(), cluster.contacts(), cluster.key.clone());
+    async move {
+        loop {
+            match Client::connect(&host, &contacts, key.clone(), options.clone()).await {
+                Ok(client) => return client,
+                Err(error) => tracing::debug!(%error, "cannot connect"),
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
+
+/// One thread of an application, with one open file. Its calls give `None` if they do not succeed.
+pub(crate) struct Worker {
+    workload: Workload,
+    pub(crate) client: Client,
+    number: u32,
+    pub(crate) open: Option<Handle>,
+}
+
+impl Worker {
+    async fn work(mut self, mut bell: watch::Receiver<bool>) {
+        let dice = self.workload.0.dice.clone();
+        while *bell.borrow() && bell.changed().await.is_ok() {
+            for _ in 0..dice.range(0..=MOST_CALLS_IN_A_BURST) {
+                sleep(dice.millis(0..=20)).await;
+                let deed = if self.open.is_some() {
+                    dice.weighted(&self.workload.0.plan.deeds)
+                } else {
+                    Deed::Reopen
+                };
+                if self.perform(deed, &dice).await.is_none() && dice.chance(0.3) {
+                    self.open = None;
+                }
+            }
+        }
+    }
+
+    async fn perform(&mut self, deed: Deed, dice: &Dice) -> Option<()> {
+        let (offset, len) = self.workload.range();
+        let name = dice.pick(&self.workload.names());
+        match deed {
+            Deed::Write => self.write(offset, len).await,
+            Deed::Read => self.read(offset, len).await,
+            Deed::Stat => self.stat().await.map(drop),
+            Deed::Scribble => {
+                let step = len.div_ceil(40).min(dice.spread(1..=200));
+                join_all((0..dice.range(8..40)).map(|n| self.write(offset + n * step, step)))
+                    .await
+                    .into_iter()
+                    .collect()
+            }
+            Deed::Truncate => self.truncate(dice.pick(&[0, offset, offset + len])).await,
+            Deed::Allocate => self.allocate(offset + len).await,
+            Deed::Reopen => self.create(&name, dice.chance(0.2)).await,
+            Deed::Lookup => self.lookup(&name).await,
+            Deed::Rename => self.rename(&name, &dice.pick(&self.workload.names())).await,
+            Deed::Unlink => self.unlink(&name).await,
+        }
+    }
+
+    pub(crate) async fn write(&self, offset: u64, len: u64) -> Option<()> {
+        let (handle, file) = self.file()?;
+        let stamp = {
+            let stamps = &mut self.workload.0.ledger.lock().stamps;
+            *stamps += 1;
+            Stamp(*stamps)
+        };
+        let write = async { handle.write(offset, &stamp.bytes(offset, len as usize)).await };
+        self.record(Call::Write { file, offset, len, stamp }, write, done).await
+    }
+
+    pub(crate) async fn read(&self, offset: u64, len: u64) -> Option<()> {
+        let (handle, file) = self.file()?;
+        let data = |bytes: &bytes::Bytes| Outcome::Data(Contents::new(offset, bytes));
+        self.record(Call::Read { file, offset, len }, handle.read(offset, len as usize), data).await.map(drop)
+    }
+
+    pub(crate) async fn stat(&self) -> Option<u64> {
+        let (handle, file) = self.file()?;
+        let measure =
+            self.record(Call::Stat { file }, handle.measure(), |measure| Outcome::Size(measure.size));
+        Some(measure.await?.size)
+    }
+
+    pub(crate) async fn truncate(&self, size: u64) -> Option<()> {
+        let (handle, file) = self.file()?;
+        self.record(Call::Truncate { file, size }, self.client.truncate(handle.id(), size), done).await
+    }
+
+    async fn allocate(&self, size: u64) -> Option<()> {
+        let (handle, file) = self.file()?;
+        self.record(Call::Allocate { file, size }, handle.extend(size), done).await
+    }
+
+    pub(crate) async fn create(&mut self, name: &str, exclusive: bool) -> Option<()> {
+        let striping = Striping { unit: None, count: self.workload.0.dice.pick(&[None, None, Some(1)]) };
+        let options = OpenOptions { exclusive, truncate: false, striping };
+        let create = self.client.create(ROOT, name.as_bytes(), Permissions::default(), options);
+        let call = Call::Create { name: name.into(), exclusive };
+        self.open =
+            Some(self.record(call, create, |created| Outcome::File(created.handle.id().0)).await?.handle);
+        Some(())
+    }
+
+    async fn lookup(&self, name: &str) -> Option<()> {
+        let find = self.client.find(ROOT, name.as_bytes());
+        self.record(Call::Lookup { name: name.into() }, find, |found| Outcome::File(found.id.0))
+            .await
+            .map(drop)
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> Option<()> {
+        let rename = self.client.rename(ROOT, from.as_bytes(), ROOT, to.as_bytes(), RenameMode::Replace);
+        self.record(Call::Rename { from: from.into(), to: to.into() }, rename, done).await
+    }
+
+    pub(crate) async fn unlink(&self, name: &str) -> Option<()> {
+        self.record(Call::Unlink { name: name.into() }, self.client.unlink(ROOT, name.as_bytes()), done).await
+    }
+
+    fn file(&self) -> Option<(&Handle, u64)> {
+        self.open.as_ref().map(|handle| (handle, handle.id().0))
+    }
+
+    async fn record<T>(
+        &self,
+        call: Call,
+        work: impl Future<Output = client::Result<T>>,
+        describe: impl FnOnce(&T) -> Outcome,
+    ) -> Option<T> {
+        let workload = &self.workload;
+        tracing::debug!("{call} ...");
+        let ticket = workload.0.ledger.lock().history.begin(self.number, workload.now(), call.clone());
+        let result = work.await;
+        let mut ledger = workload.0.ledger.lock();
+        let outcome = match (&result, &call) {
+            (Ok(value), _) => describe(value),
+            (Err(Error::Refused(Refusal::Exists)), Call::Create { exclusive: true, .. }) => Outcome::Exists,
+            (
+                Err(Error::Refused(Refusal::NotFound)),
+                Call::Lookup { .. } | Call::Rename { .. } | Call::Unlink { .. },
+            ) => Outcome::NotFound,
+            (Err(error), _) => {
+                if !workload.excuses(error) {
+                    ledger.inexcusable.get_or_insert_with(|| format!("{call}: {error}"));
+                }
+                Outcome::Failed(error.to_string())
+            }
+        };
+        tracing::debug!("{call}: {outcome}");
+        ledger.history.finish(ticket, workload.now(), outcome);
+        result.ok()
+    }
+}
+
+fn done((): &()) -> Outcome {
+    Outcome::Done
+}
