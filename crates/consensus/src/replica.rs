@@ -13,7 +13,7 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::meta::Voter;
 use protocol::wire;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use transport::{Caller, Handler, Message};
 use vault::Vault;
 
@@ -26,6 +26,8 @@ use crate::{Config, Tenure, VoterId};
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));
 /// How long a leader that is stopping waits for another to take over.
 const HAND_OVER: Duration = Duration::from_millis(500);
+/// How often the whole vault is read and checked.
+const SCRUB_EVERY: Duration = Duration::from_secs(3600);
 
 /// A node's voter, or the place for one. Dropping it is a crash, and [`Replica::stop`] is a clean stop.
 pub struct Replica {
@@ -220,6 +222,7 @@ impl Shared {
             biased;
             error = vault.failed() => Err(error.into()),
             wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
+            error = scrub(vault) => Err(error.into()),
             Err(failure) = seat.run(&self.tenure) => Err(failure),
         };
         self.seat.send_replace(None);
@@ -233,6 +236,16 @@ impl Shared {
         let letter: Letter = wire::decode(&request.head).map_err(Silence::failed)?;
         let seat = self.seat.borrow().clone().ok_or(Silence::Stranger)?;
         seat.answer(letter).await
+    }
+}
+
+/// A follower reads little of its tables, so rot there would otherwise be found only when it came to lead.
+async fn scrub(vault: &Vault) -> vault::Error {
+    loop {
+        sleep(SCRUB_EVERY).await;
+        if let Err(error) = vault.scrub().await {
+            return error;
+        }
     }
 }
 

@@ -1,8 +1,9 @@
 //! The service goes on, and mends itself, when its nodes are lost.
 
 use futures::future::join_all;
-use protocol::cluster::{GetStatus, Retire, Retirement};
+use protocol::cluster::{Retire, Retirement};
 use protocol::meta::Counters;
+use protocol::namespace::ROOT;
 use simhost::World;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -157,12 +158,42 @@ fn a_drained_server_hands_over_its_vote_and_frees_its_vault() {
 }
 
 #[test]
-fn requests_are_counted_by_kind() {
+fn a_voter_that_restarts_at_another_address_keeps_its_vote() {
     scenario(async |site| {
-        let link = site.cluster(4).await;
-        make_all(&link, 0..3).await;
-        link.call(GetStatus).await.unwrap();
-        let counters = link.call(Counters).await.unwrap();
-        assert_eq!((counters["Make"], counters["GetStatus"]), (3, 1));
+        let link = site.cluster(3).await;
+        make_all(&link, 0..5).await;
+        site.stop("s0").await;
+        site.world.node("s9").restore(site.world.node("s0").snapshot());
+        site.start("s9").await;
+        await_voters(&link, |voters| voters == ["s1", "s2", "s9"]).await;
+        sleep(seconds(3)).await;
+        site.power_off("s1");
+        assert_eq!(timeout(seconds(5), count(&link)).await, Ok(5));
+    });
+}
+
+#[test]
+fn requests_are_counted_by_kind_and_an_open_file_causes_none_even_with_a_server_down() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let client = site.client("mount").await;
+        let file = client.create(ROOT, b"file", Default::default(), Default::default()).await.unwrap().handle;
+        let counters = async || {
+            let mut counters = link.call(Counters).await.unwrap();
+            counters.retain(|kind, _| !["Heartbeat", "RenewLease"].contains(&kind.as_str()));
+            counters
+        };
+        let before = counters().await;
+        assert_eq!(before["Create"], 1);
+        for round in 0..40 {
+            if round == 20 {
+                site.power_off("s4");
+            }
+            let (offset, bytes) = (round * 47_008, [round as u8; 47_008]);
+            file.write_all(offset, &bytes).await.unwrap();
+            file.sync().await.unwrap();
+            assert_eq!(file.read(offset, bytes.len()).await.unwrap(), bytes[..]);
+        }
+        assert_eq!(counters().await, before);
     });
 }

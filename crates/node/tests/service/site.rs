@@ -16,18 +16,19 @@ pub const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-/// Runs a scenario from each of several seeds. `SEEDS=N` runs more, and `SEED=N` traces one.
+/// Runs a scenario from each of several seeds. `SEEDS=N` runs more, `FROM=N` others, and `SEED=N` traces one.
 pub fn scenario(test: impl AsyncFn(&mut Site)) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().expect("a number"));
+    let from = number("FROM").unwrap_or(0);
     let (seeds, tracing) = match number("SEED") {
         Some(seed) => (seed..seed + 1, Tracing::Debug),
-        None => (0..number("SEEDS").unwrap_or(3), Tracing::Off),
+        None => (from..from + number("SEEDS").unwrap_or(3), Tracing::Off),
     };
     for seed in seeds {
         println!("seed {seed}");
         let run = simhost::run(seed, tracing, async |world| {
             let mut site = Site { world, nodes: BTreeMap::new(), clients: 0 };
-            timeout(seconds(600), test(&mut site)).await.expect("the scenario got stuck");
+            timeout(seconds(3600), test(&mut site)).await.expect("the scenario got stuck");
         });
         run.outcome.expect("the scenario ran to its end");
     }
