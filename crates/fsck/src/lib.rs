@@ -39,7 +39,12 @@ pub async fn check(client: &Client, path: &str, mut progress: impl FnMut(Progres
 
     let checks = stream::iter(&chunks).map(|chunk| records::check(&members, chunk));
     let mut checks = checks.buffered(CHUNKS_AT_ONCE).enumerate();
-    while let Some((done, found)) = checks.next().await {
+    while let Some((done, mut found)) = checks.next().await {
+        if !found.problems.is_empty()
+            && names::unless_gone(client.describe(chunks[done].file).await)?.is_none()
+        {
+            found.problems.clear();
+        }
         report.absorb(found);
         progress(Progress::Chunks(done + 1, chunks.len()));
     }

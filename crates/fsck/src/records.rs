@@ -16,7 +16,7 @@ use crate::members::{Members, with_formers};
 use crate::objects::Object;
 use crate::{Problem, Report};
 
-/// A record that was overwritten or deleted during the check looks lost, and so does a change of epoch.
+/// A record that was overwritten or cut during the check looks lost, and so does a change of epoch.
 const LOOKS: usize = 3;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
@@ -50,7 +50,7 @@ async fn look(members: &Members, object: &Object<'_>) -> Report {
     let mut left = object.piece.range.clone();
     while !left.is_empty() {
         let Some(plan) = look_up(members, group, object, left.clone(), &mut report).await else {
-            report.problems.push(Problem::Lost { path: path(), range: in_file(&left) });
+            report.problems.push(Problem::Unchecked { path: path(), group: group.id });
             break;
         };
         let examine = |source| async move { (source, condition(members, group, source).await) };

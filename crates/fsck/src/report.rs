@@ -64,18 +64,17 @@ impl Report {
                 before.end = before.end.max(range.end);
                 true
             }
-            _ => false,
+            (next, kept) => next == kept,
         });
     }
 }
 
 impl Problem {
-    fn order(&self) -> (&str, Option<u64>) {
+    fn order(&self) -> (&str, Option<GroupId>, u64) {
         match self {
-            Self::Lost { path, range } | Self::WrongParity { path, range } => (path, Some(range.start)),
-            Self::Unchecked { path, .. } | Self::Misplaced { path, .. } | Self::Dangling { path } => {
-                (path, None)
-            }
+            Self::Lost { path, range } | Self::WrongParity { path, range } => (path, None, range.start),
+            Self::Unchecked { path, group } | Self::Misplaced { path, group, .. } => (path, Some(*group), 0),
+            Self::Dangling { path } => (path, None, 0),
         }
     }
 }
