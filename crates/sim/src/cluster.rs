@@ -137,7 +137,11 @@ impl Cluster {
             tracing::debug!("starts");
             let Err(error) = run(&host, config, role).await;
             tracing::debug!(rare = "daemon exits", %error);
-            node.kill();
+            match error {
+                // Both copies have rotted. The message tells the administrator to do this.
+                node::Error::Nameless(_) => node.wipe(),
+                _ => node.kill(),
+            }
         });
     }
 }

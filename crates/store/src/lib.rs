@@ -97,12 +97,7 @@ impl Store {
         let open = || Vault::open(host, &config.dir, config.tuning.vault.clone());
         let vault = match open().await {
             Err(Error::Corrupt(damage)) => {
-                tracing::error!(
-                    rare = "corrupt index",
-                    damage,
-                    "erasing the records, to be rebuilt by peers"
-                );
-                Vault::wipe(host, &config.dir).await?;
+                erase(host, &config, &damage).await?;
                 open().await?
             }
             opened => opened?,
@@ -126,14 +121,24 @@ impl Store {
         self.server.vault.failed().await
     }
 
-    /// Stops, and releases the directory.
+    /// Stops, and releases the directory. Records that were found corrupt are erased, for opening them
+    /// again might not meet the damage.
     pub async fn close(self) {
-        let vault = self.server.vault.clone();
+        let server = self.server.clone();
         drop(self);
-        if let Err(error) = vault.close().await {
+        let closed = match server.vault.close().await {
+            Err(Error::Corrupt(damage)) => erase(&server.host, &server.config, &damage).await,
+            closed => closed,
+        };
+        if let Err(error) = closed {
             tracing::debug!(%error, "the records were not closed cleanly");
         }
     }
+}
+
+async fn erase(host: &Host, config: &Config, damage: &str) -> Result<(), Error> {
+    tracing::error!(rare = "corrupt index", damage, "erasing the records, to be rebuilt by peers");
+    Vault::wipe(host, &config.dir).await
 }
 
 impl Drop for Store {

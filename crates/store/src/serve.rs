@@ -101,8 +101,7 @@ impl Server {
         self.vault.room().await;
         for Mark { group, header, holders } in marks {
             let _not_our_group = self.in_group(*group, |member, book| {
-                let is_live = member.check(header).is_ok() && !book::is_buried(book.tables, header.file)?;
-                if is_live { book.mark(header, *holders) } else { Ok(()) }
+                if member.check(header).is_ok() { book.mark(header, *holders) } else { Ok(()) }
             });
         }
         Ok(())

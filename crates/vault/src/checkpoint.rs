@@ -99,6 +99,7 @@ pub(crate) async fn scrub(shared: &Arc<Shared>) -> Result<()> {
     let open = move || {
         let _indexing = job.indexing.lock();
         job.directory.check()?;
+        crate::format::mend(&job.directory, job.identity)?;
         let pinned = job.state.lock().index.clone();
         Ok(Arc::new((pinned.uncached()?, pinned)))
     };

@@ -60,13 +60,28 @@ fn create(directory: &Arc<Directory>, identity: Identity) -> Result<()> {
     erase(directory)?;
     Index::create(directory, identity)?;
     directory.file(&SegmentId::default().name(), Access::Direct)?;
+    write(directory, identity)?;
+    finish(directory)
+}
+
+/// Writes the file `format` again if it has rotted. It is read only at opening, which may be months away.
+pub(crate) fn mend(directory: &Directory, identity: Identity) -> Result<()> {
+    match read(directory) {
+        Err(Error::Corrupt(_)) => {
+            tracing::warn!(rare = "format file mended", "the file `{FORMAT}` was damaged");
+            write(directory, identity)
+        }
+        outcome => outcome.map(drop),
+    }
+}
+
+fn write(directory: &Directory, identity: Identity) -> Result<()> {
     let mut bytes = Vec::new();
     (MAGIC, VERSION, identity.0).encode(&mut bytes);
     checksum(&bytes).encode(&mut bytes);
     let file = directory.file(FORMAT, Access::Cached)?;
     file.write_at(0, &bytes)?;
-    file.sync().map_err(Error::failed_sync)?;
-    finish(directory)
+    file.sync().map_err(Error::failed_sync)
 }
 
 fn read(directory: &Directory) -> Result<Identity> {

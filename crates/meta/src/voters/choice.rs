@@ -62,7 +62,7 @@ pub(super) struct Field {
 impl Field {
     /// The nodes that should vote.
     pub fn choose(&self) -> Vec<Voter> {
-        let domains = self.staying().map(|candidate| &candidate.domain).collect::<BTreeSet<_>>().len();
+        let domains = self.domains();
         let mut chosen = self.metadata_nodes();
         // A missing metadata node's seat is kept, or lent to a storage server, so that the count stays odd.
         let wanted = chosen.len().max(1);
@@ -101,6 +101,14 @@ impl Field {
             self.staying().filter(|it| it.standing == Standing::Up && !self.shunned.contains(&it.address));
         let mut domains = BTreeSet::new();
         sitting.chain(up).filter(move |candidate| domains.insert(&candidate.domain)).map(Candidate::node)
+    }
+
+    /// How many domains could have a voter. A silent server counts only while it is one: each new leader gives
+    /// it a fresh grace, so a dead one would otherwise change the voters, and with them the leader, for ever.
+    fn domains(&self) -> usize {
+        let sits = |it: &Candidate| self.answering.iter().chain(&self.silent).any(|node| *node == it.node());
+        let present = self.staying().filter(|it| it.standing == Standing::Up || sits(it));
+        present.map(|candidate| &candidate.domain).collect::<BTreeSet<_>>().len()
     }
 
     fn staying(&self) -> impl Iterator<Item = &Candidate> {

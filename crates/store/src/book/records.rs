@@ -13,7 +13,7 @@ use vault::Blob;
 use super::schema::{
     CHUNKS, ChunkKey, Entry, LEDGERS, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, WANTED,
 };
-use super::{Book, Result, ledger};
+use super::{Book, Result, is_buried, ledger};
 
 /// What lies around a record.
 struct Surroundings {
@@ -63,7 +63,8 @@ impl Book<'_, '_> {
     /// Notes that a record is complete, and reclaims what it finishes covering.
     pub(crate) fn mark(&mut self, header: &Header, holders: Seats) -> Result<()> {
         let known = self.entry(header)?;
-        if known.as_ref().is_some_and(Entry::is_marked) {
+        // A mark can outlive its file, whose records are freed only once.
+        if known.as_ref().is_some_and(Entry::is_marked) || is_buried(self.tables, header.file)? {
             return Ok(());
         }
         let around = self.surroundings(header)?;
