@@ -10,6 +10,7 @@ use protocol::meta::Voter;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 use transport::{Handler, Service};
+use vault::Vault;
 
 use crate::identity::Home;
 use crate::keeper::Door;
@@ -44,10 +45,15 @@ impl Daemon {
         domain: Option<String>,
         mut services: Vec<(Service, Arc<dyn Handler>)>,
     ) -> Result<Self, Error> {
+        // The voter opens in the background, where a refusal would only be logged.
+        let dir = config.dir.join("voter");
+        if let Some(found) = Vault::newer_format(host, &dir).await {
+            return Err(Error::NewerFormat { dir, found });
+        }
         let identity = home.identity();
         let server = (identity.role == Role::Storage).then_some(identity.server);
         let meta = meta::Config {
-            dir: config.dir.join("voter"),
+            dir,
             node: Voter { address: config.advertise, server },
             domain,
             seeds: config.meta,

@@ -34,6 +34,14 @@ pub(crate) fn establish(directory: &Arc<Directory>, fresh: Identity) -> Result<I
     if has(index::FILE) { Ok(identity) } else { Err(missing(index::FILE)) }
 }
 
+pub(crate) fn newer(directory: &Directory) -> Option<u32> {
+    let exists = directory.list().ok()?.iter().any(|name| name == FORMAT);
+    match exists.then(|| read(directory))? {
+        Err(Error::NewerFormat { found, .. }) => Some(found),
+        _ => None,
+    }
+}
+
 pub(crate) fn wipe(directory: &Directory) -> Result<()> {
     erase(directory)?;
     finish(directory)

@@ -74,6 +74,12 @@ impl Vault {
         Ok(Self { shared, workers: Arc::new(Some(workers).into()) })
     }
 
+    /// The format of the vault in `path`, if a later release wrote it. Any other trouble is for `open` to find.
+    pub async fn newer_format(host: &Host, path: &Path) -> Option<u32> {
+        let (machine, path) = (host.clone(), path.to_owned());
+        host.unblock(move || format::newer(&*Directory::open(&machine, &path).ok()?)).await
+    }
+
     /// Erases the vault in `path`, which must not be open. A crash leaves all of it or none.
     pub async fn wipe(host: &Host, path: &Path) -> Result<(), Error> {
         let (machine, path) = (host.clone(), path.to_owned());

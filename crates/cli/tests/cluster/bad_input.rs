@@ -14,7 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use transport::{Link, Message, Service};
 
-use crate::fixture::{BINARY, Kept, assert_refused, command, key, launch};
+use crate::fixture::{BINARY, Kept, Running, assert_refused, command, key, launch};
 
 /// A cluster with a checkpoint in it, on which something bad is to be tried.
 struct Target {
@@ -67,7 +67,15 @@ fn a_wrong_key_is_refused() {
     for mut command in commands.map(|words| command(&target.cluster, words)) {
         assert_refused(command.arg("--key").arg(&wrong), 1, "different cluster key");
     }
-    assert_refused(target.intruder("store", &empty).arg("--key").arg(&wrong), 1, "different cluster key");
+    // A daemon says so, and keeps trying. Were it to exit, one node with the wrong key could end others as they start.
+    let log = target.cluster.dir().join("intruder.log");
+    let mut server = target.intruder("store", &empty);
+    let _server = Running::logging_to(server.arg("--key").arg(&wrong), &log);
+    let refused = |log: String| log.contains("different cluster key");
+    harness::wait_until("both ends to complain", || {
+        Ok(refused(fs::read_to_string(&log).unwrap()) && refused(target.cluster.log(Node::Meta(0))))
+    })
+    .unwrap();
     target.assert_unharmed();
 }
 

@@ -1,5 +1,7 @@
 //! The ways in which tests reach a cluster: the binary, the benchmark, and the client library.
 
+use std::fs::File;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use client::{Client, MetaLink};
@@ -62,6 +64,11 @@ pub struct Ended {
 impl Running {
     pub fn start(command: &mut Command) -> Running {
         Running(Some(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
+    }
+
+    /// For a daemon, whose stderr is to be read while it runs.
+    pub fn logging_to(command: &mut Command, log: &Path) -> Running {
+        Running(Some(command.stderr(File::create(log).unwrap()).spawn().unwrap()))
     }
 
     pub fn id(&self) -> u32 {
