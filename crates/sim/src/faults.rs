@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::cluster::{Retire, Retirement};
+use protocol::cluster::{Objection, Retire, Retirement};
 use simhost::{Dice, Image, Latency, Node, Stop};
 use tokio::time::sleep;
 
@@ -238,7 +238,11 @@ impl<'a> Faults<'a> {
         let answer = service.call(Retire { server: server.id, how: Retirement::Drain }).await;
         tracing::debug!(?answer, ?time, "drains {}", server.address);
         sleep(time).await;
-        drop(service.call(Retire { server: server.id, how: Retirement::Cancel }).await);
+        let exists = || self.cluster.daemons().iter().any(|daemon| daemon.address() == server.address);
+        let cancel = Retire { server: server.id, how: Retirement::Cancel };
+        while exists() && service.call(cancel.clone()).await == Ok(Err(Objection::Down)) {
+            sleep(NOTICE).await;
+        }
     }
 
     async fn wipe(&self, daemon: &Daemon) {

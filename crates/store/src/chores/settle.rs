@@ -71,7 +71,12 @@ impl Server {
             .await;
         }
         stream::iter(&to_fill).for_each_concurrent(FILLS, |finding| fill_in(&post, finding, heard)).await;
-        count_holders(&post, to_fill.into_iter().map(|finding| finding.header).collect()).await;
+        let (_, unfilled) =
+            count_holders(&post, to_fill.into_iter().map(|finding| finding.header).collect()).await;
+        if unfilled.iter().any(|finding| is_beyond_filling(&post, finding)) {
+            tracing::debug!(rare = "new epoch to decide afresh", group = %at.group);
+            ask_for_epoch(&post, Seats::default(), false).await;
+        }
         Ok(())
     }
 
@@ -116,6 +121,12 @@ fn decide(post: &Post, Finding { header, evidence, verdict }: &Finding) -> Answe
         }
         Ok(decision)
     })
+}
+
+/// A former that was counted on did not have its fragment, or a holder has lost its own. The record should be
+/// dropped, but only the settler of a later epoch may decide that.
+fn is_beyond_filling(post: &Post, finding: &Finding) -> bool {
+    finding.verdict == Some(Verdict::Absent) && finding.evidence.holders.len() < post.group.code.k()
 }
 
 async fn fill_in(post: &Post, finding: &Finding, heard: Seats) {
