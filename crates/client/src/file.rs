@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
 use protocol::size::{Outline, Reach};
-use protocol::{Fact, FileId, Generation, Timestamp, WriterId};
+use protocol::{Fact, FileId, Generation, Sabotage, Timestamp, WriterId, sabotaged};
 use tokio::sync::OnceCell;
 
 use crate::read::{self, Coverage};
@@ -170,6 +170,9 @@ impl File {
             attempts.pause().await;
             known = self.survey().await?.reach;
             end = known.end.clamp(offset, end);
+            if sabotaged(Sabotage::SizeAfterLookup) {
+                return Ok((end - offset) as usize);
+            }
         }
     }
 

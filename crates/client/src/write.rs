@@ -10,7 +10,9 @@ use layout::Stripe;
 use parking_lot::Mutex;
 use protocol::quorum::{Standing, Tally};
 use protocol::store::{Ack, Refusal, Write};
-use protocol::{FileId, Generation, GroupId, Header, Mark, Seat, Seats, Timestamp, Version, WriterId};
+use protocol::{
+    FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version, WriterId, sabotaged,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::file::Guard;
@@ -91,7 +93,7 @@ impl Writer {
             let heard = send(servers, roster, &header, &draft.fragments).await?;
             // Whatever else a later round hears of is concurrent with this write, so any order will do.
             above = if first { heard.highest.max(heard.floor) } else { heard.floor };
-            if above <= header.version {
+            if above <= header.version || sabotaged(Sabotage::SkipSecondRound) {
                 break;
             }
             tracing::debug!(rare = "second round", ?header, ?above);
@@ -102,7 +104,9 @@ impl Writer {
     fn header(&self, servers: &Servers, roster: &Roster, draft: &Draft, above: Version) -> Header {
         let now = servers.host().wall_nanos();
         let mut last = self.last.lock();
-        last.generation = last.generation.max(above.generation);
+        if !sabotaged(Sabotage::IgnoreGeneration) {
+            last.generation = last.generation.max(above.generation);
+        }
         last.counter = now.max(last.counter.max(above.counter).saturating_add(1));
         let time = Timestamp(now.max(self.after.lock().0.saturating_add(1)));
         Header {

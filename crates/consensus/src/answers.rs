@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use protocol::meta::RequestId;
+use protocol::{Sabotage, sabotaged};
 use serde::{Deserialize, Serialize};
 use vault::Tables;
 
@@ -34,7 +35,9 @@ pub(crate) fn once(
     command: impl FnOnce(&mut Tables) -> Result<Bytes, vault::Error>,
 ) -> Result<Option<Bytes>, vault::Error> {
     let slot = (request.client, request.slot);
-    if let Some(last) = tables.get(ANSWERS, &slot)?.filter(|last| last.sequence >= request.sequence) {
+    if let Some(last) = tables.get(ANSWERS, &slot)?.filter(|last| last.sequence >= request.sequence)
+        && !sabotaged(Sabotage::RepeatRetries)
+    {
         tracing::debug!(rare = "repeated request", ?request);
         return Ok((last.sequence == request.sequence).then_some(last.bytes));
     }

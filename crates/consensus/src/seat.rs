@@ -10,7 +10,7 @@ use host::Host;
 use openraft::SnapshotPolicy;
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use parking_lot::Mutex;
-use protocol::wire;
+use protocol::{Sabotage, sabotaged, wire};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -117,7 +117,9 @@ impl Seat {
         if let Some(raft) = self.raft() {
             return Ok(raft);
         }
-        if let Some(inquiry) = &self.inquiry {
+        if let Some(inquiry) = &self.inquiry
+            && !sabotaged(Sabotage::TrustOldVoter)
+        {
             self.adopt(&inquiry.conduct(self.testimony()?).await).await?;
         }
         let tuning = &self.config.tuning;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use layout::{Code, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, Holding, Seats, Sighting, Version};
+use crate::{Header, Holding, Sabotage, Seats, Sighting, Version, sabotaged};
 
 /// How far a member's word can be trusted, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ impl FromIterator<Standing> for Tally {
 
 /// Whether a record that this many members hold is complete.
 pub fn is_complete(code: Code, holders: usize) -> bool {
-    holders > code.k()
+    holders > code.k() || sabotaged(Sabotage::AckAtK) && holders == code.k()
 }
 
 /// How many members a read must hear.
@@ -120,7 +120,7 @@ impl Evidence {
     /// A member that has reclaimed the record is no evidence of absence. It reports the marks that cover
     /// it instead, so callers must go by those first.
     pub fn verdict(&self, code: Code, heard: &[(Seat, Standing)]) -> Verdict {
-        if self.marked || is_complete(code, self.holders.len()) {
+        if self.marked || is_complete(code, self.holders.len()) || sabotaged(Sabotage::TrustAnyRecord) {
             return Verdict::Complete;
         }
         let lacking: Tally =

@@ -32,8 +32,8 @@ rules! {
     IgnoreGeneration,
     /// A writer ignores a compaction's floor.
     IgnoreFloor,
-    /// A reader uses a record that may not be complete.
-    ReadIncomplete,
+    /// Any record that one member knows counts as complete.
+    TrustAnyRecord,
     /// A reader takes a hole for zeros below a size that it got after the lookup.
     SizeAfterLookup,
     /// A server that restarts counts itself caught up at once.

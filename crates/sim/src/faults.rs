@@ -80,6 +80,11 @@ impl Fault {
         (2, Self::Rot),
     ];
 
+    /// Whether the design promises that applications ride it out.
+    pub(crate) fn is_single(self) -> bool {
+        !matches!(self, Self::Blackout | Self::Partition | Self::FullDisk)
+    }
+
     fn is_loss(self) -> bool {
         matches!(self, Self::Wipe | Self::OldDisk | Self::Destruction | Self::Decapitation | Self::Rot)
     }
@@ -102,12 +107,13 @@ impl<'a> Faults<'a> {
 
     /// One episode, from beginning to end.
     pub(crate) async fn strike(&self, fault: Fault) -> Result<(), Failure> {
-        if fault.is_loss() && self.loss_unhealed.replace(true) {
+        let alone = fault.is_loss() || self.cluster.plan.gentle;
+        if alone && self.loss_unhealed.replace(true) {
             return Ok(());
         }
         self.inflict(fault).await;
         // Rot goes unnoticed until something reads it, so the cluster's word does not end that loss.
-        if fault.is_loss() && fault != Fault::Rot {
+        if alone && fault != Fault::Rot {
             sleep(NOTICE).await;
             inspection::await_health(self.cluster).await?;
             tracing::debug!("the loss has healed");
@@ -128,7 +134,11 @@ impl<'a> Faults<'a> {
 
     async fn inflict(&self, fault: Fault) {
         let (daemon, time) = (self.daemon(), self.time());
-        let machine = if self.dice.chance(0.8) { daemon.node.clone() } else { self.client() };
+        let machine = if self.cluster.plan.gentle || self.dice.chance(0.8) {
+            daemon.node.clone()
+        } else {
+            self.client()
+        };
         match fault {
             Fault::Crash => self.stop(&daemon, Stop::Kill).await,
             Fault::PowerLoss => self.stop(&daemon, Stop::PowerOff).await,
@@ -274,7 +284,8 @@ impl<'a> Faults<'a> {
     }
 
     fn time(&self) -> Duration {
-        self.dice.millis(self.dice.pick(&[1, 1000])..=LONGEST_MILLIS)
+        let least = if self.cluster.plan.gentle { LONGEST_MILLIS } else { self.dice.pick(&[1, 1000]) };
+        self.dice.millis(least..=LONGEST_MILLIS)
     }
 
     fn slowness(&self) -> Latency {

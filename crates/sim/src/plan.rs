@@ -44,10 +44,23 @@ pub struct Plan {
     pub(crate) faults: Vec<(u32, Fault)>,
     /// The share of bursts that meet a new fault.
     pub(crate) fault_share: f64,
+    /// One long fault at a time, on one daemon. Then every call must succeed, and soon.
+    pub(crate) gentle: bool,
 }
 
 impl Plan {
     pub(crate) fn draw(dice: &Dice) -> Self {
+        let plan = Self::draw_stormy(dice);
+        let has_slack = plan.code.m() > 1 && plan.servers > plan.code.n();
+        if has_slack && dice.chance(0.15) { plan.gentled() } else { plan }
+    }
+
+    fn gentled(mut self) -> Self {
+        self.faults.retain(|(_, fault)| fault.is_single());
+        Self { gentle: true, deadline: AGES, latency: Latency::QUICK, disk_latency: Latency::QUICK, ..self }
+    }
+
+    fn draw_stormy(dice: &Dice) -> Self {
         let (k, m) = dice.weighted(&[
             (5, (1, 2)),
             (6, (2, 2)),
@@ -84,6 +97,7 @@ impl Plan {
             deeds: some_of(dice, Deed::OCCASIONAL).into_iter().chain(Deed::USUAL).collect(),
             faults: some_of(dice, Fault::ALL),
             fault_share: dice.pick(&[0.2, 0.5, 0.9]),
+            gentle: false,
         }
     }
 
@@ -96,8 +110,8 @@ impl Plan {
         (self.span + 40).next_multiple_of(self.chunk.into()) + u64::from(self.chunk)
     }
 
-    pub(crate) fn removes_files(&self) -> bool {
-        self.deeds.iter().any(|(_, deed)| matches!(deed, Deed::Rename | Deed::Unlink))
+    pub(crate) fn does(&self, deed: Deed) -> bool {
+        self.deeds.iter().any(|&(_, chosen)| chosen == deed)
     }
 
     /// Whether calls outwait every fault, so that none may fail for want of servers.

@@ -23,8 +23,8 @@ pub enum Failure {
     /// Clients saw what the promises rule out.
     #[error(transparent)]
     Broken(#[from] Violation),
-    /// A call failed, and no fault excuses it.
-    #[error("a call failed without excuse: {0}")]
+    /// A call failed or was slow, and no fault excuses it; or a lock did not exclude.
+    #[error("{0}")]
     Error(String),
     /// Something that must happen did not.
     #[error("no progress: {0}")]
@@ -70,7 +70,7 @@ async fn run(world: &World) -> Result<Summary, Failure> {
     };
     // A wrong answer matters more than whatever else went wrong, and often explains it.
     let summary = checker::check(&workload.history())?;
-    workload.inexcusable_error().map_or(ended, |error| Err(Failure::Error(error)))?;
+    workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
     Ok(summary)
 }
 

@@ -3,22 +3,27 @@
 //! Calls come in bursts, all workers at once and on a few hot ranges, so that they meet each other and
 //! the faults. Every call that the checker can judge is recorded before it is made.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use checker::{Call, Contents, History, Outcome, Stamp};
-use client::namespace::{OpenOptions, Permissions, ROOT, Refusal, RenameMode, Striping};
+use client::namespace::{
+    Lock, LockFamily, LockMode, LockOwner, OpenOptions, Permissions, ROOT, Refusal, RenameMode, Striping,
+};
 use client::{Client, Error, Handle};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use simhost::{Dice, Node, World};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Plan;
 use crate::cluster::Cluster;
 
 const MOST_CALLS_IN_A_BURST: usize = 6;
+/// Well short of how long a gentle run's faults last, so that no call can simply wait one out.
+const LONGEST_GENTLE_CALL: Duration = Duration::from_secs(20);
 
 /// Something that a worker does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +33,8 @@ pub(crate) enum Deed {
     Stat,
     /// Many short writes, end to end, which invite compaction.
     Scribble,
+    /// A write under an exclusive lock on the whole file.
+    LockedWrite,
     Truncate,
     Allocate,
     Reopen,
@@ -38,7 +45,8 @@ pub(crate) enum Deed {
 
 impl Deed {
     pub(crate) const USUAL: [(u32, Self); 3] = [(20, Self::Write), (20, Self::Read), (4, Self::Stat)];
-    pub(crate) const OCCASIONAL: [(u32, Self); 7] = [
+    pub(crate) const OCCASIONAL: [(u32, Self); 8] = [
+        (1, Self::LockedWrite),
         (1, Self::Scribble),
         (2, Self::Truncate),
         (1, Self::Allocate),
@@ -69,8 +77,17 @@ struct Ledger {
     /// The machine of each client that there has been, by its number in the history.
     clients: Vec<Arc<str>>,
     stamps: u64,
-    /// The first error that no fault excuses.
-    inexcusable: Option<String>,
+    /// Who was last granted each file's lock.
+    lock_holders: BTreeMap<u64, LockOwner>,
+    /// The first wrong thing that the checker would not see: an error or a delay that no fault excuses.
+    complaint: Option<String>,
+}
+
+impl Ledger {
+    fn complain(&mut self, complaint: String) {
+        tracing::debug!(complaint);
+        self.complaint.get_or_insert(complaint);
+    }
 }
 
 impl Workload {
@@ -124,8 +141,8 @@ impl Workload {
         self.0.ledger.lock().history.clone()
     }
 
-    pub(crate) fn inexcusable_error(&self) -> Option<String> {
-        self.0.ledger.lock().inexcusable.clone()
+    pub(crate) fn complaint(&self) -> Option<String> {
+        self.0.ledger.lock().complaint.clone()
     }
 
     fn enrol(&self, machine: &Arc<str>) -> u32 {
@@ -145,9 +162,12 @@ impl Workload {
         let plan = &self.0.plan;
         match error {
             // A client that is cut off loses its lease, and with it any file that has no name.
-            Error::Stale | Error::Refused(Refusal::NotFound) => plan.removes_files(),
+            Error::Stale | Error::Refused(Refusal::NotFound) => {
+                plan.does(Deed::Rename) || plan.does(Deed::Unlink)
+            }
             Error::Full => plan.has(crate::faults::Fault::FullDisk),
             Error::Unavailable | Error::Meta(_) => !plan.is_patient(),
+            Error::Refused(Refusal::Lapsed) => plan.does(Deed::LockedWrite) && !plan.gentle,
             _ => false,
         }
     }
@@ -224,6 +244,7 @@ impl Worker {
                     .into_iter()
                     .collect()
             }
+            Deed::LockedWrite => self.locked_write(offset, len, dice.millis(0..=3000)).await,
             Deed::Truncate => self.truncate(dice.pick(&[0, offset, offset + len])).await,
             Deed::Allocate => self.allocate(offset + len).await,
             Deed::Reopen => self.create(&name, dice.chance(0.2)).await,
@@ -242,6 +263,31 @@ impl Worker {
         };
         let write = async { handle.write(offset, &stamp.bytes(offset, len as usize)).await };
         self.record(Call::Write { file, offset, len, stamp }, write, done).await
+    }
+
+    /// Once a lock has been granted to another, no write that its old holder begins may succeed.
+    async fn locked_write(&mut self, offset: u64, len: u64, pause: Duration) -> Option<()> {
+        let (handle, file) = self.file()?;
+        let (family, owner) = (LockFamily::Range, LockOwner(self.workload.0.dice.word()));
+        let ledger = &self.workload.0.ledger;
+        if handle
+            .lock(Lock { family, owner, mode: LockMode::Exclusive, range: Lock::EVERYTHING, pid: 0 })
+            .await
+            .is_ok()
+        {
+            tracing::debug!("has the lock on file {file}");
+            ledger.lock().lock_holders.insert(file, owner);
+            sleep(pause).await;
+            let superseded = ledger.lock().lock_holders[&file] != owner;
+            if self.write(offset, len).await.is_some() && superseded {
+                ledger
+                    .lock()
+                    .complain(format!("two clients held the lock on file {file}, and both could write"));
+            }
+        }
+        // Closing the descriptor releases the lock.
+        self.open = None;
+        Some(())
     }
 
     pub(crate) async fn read(&self, offset: u64, len: u64) -> Option<()> {
@@ -306,8 +352,12 @@ impl Worker {
         let workload = &self.workload;
         tracing::debug!("{call} ...");
         let ticket = workload.0.ledger.lock().history.begin(self.number, workload.now(), call.clone());
+        let began = Instant::now();
         let result = work.await;
         let mut ledger = workload.0.ledger.lock();
+        if workload.0.plan.gentle && began.elapsed() > LONGEST_GENTLE_CALL {
+            ledger.complain(format!("{call} took {:?}, with only one fault", began.elapsed()));
+        }
         let outcome = match (&result, &call) {
             (Ok(value), _) => describe(value),
             (Err(Error::Refused(Refusal::Exists)), Call::Create { exclusive: true, .. }) => Outcome::Exists,
@@ -317,7 +367,7 @@ impl Worker {
             ) => Outcome::NotFound,
             (Err(error), _) => {
                 if !workload.excuses(error) {
-                    ledger.inexcusable.get_or_insert_with(|| format!("{call}: {error}"));
+                    ledger.complain(format!("{call} failed without excuse: {error}"));
                 }
                 Outcome::Failed(error.to_string())
             }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use protocol::{GroupId, Header};
+use protocol::{GroupId, Header, Sabotage, sabotaged};
 use vault::Blob;
 
 use crate::book::{self, Tenure};
@@ -35,6 +35,7 @@ impl Server {
         drop(turn);
         match read {
             Ok(sealed) if header.stripe.verify(tenure.seat, blocks, &sealed).is_ok() => return Some(sealed),
+            Ok(_) if sabotaged(Sabotage::KeepRot) => {}
             Ok(_) | Err(vault::Error::Gone) => self.give_up_fragment(tenure.group, header, fragment),
             Err(error) => tracing::warn!(%error, "cannot read a fragment"),
         }

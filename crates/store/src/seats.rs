@@ -8,7 +8,7 @@ use std::sync::Arc;
 use host::Task;
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Refusal};
-use protocol::{At, Epoch, Group, GroupId, Header, Seat};
+use protocol::{At, Epoch, Group, GroupId, Header, Sabotage, Seat, sabotaged};
 use tokio::sync::{Notify, watch};
 use vault::Tables;
 
@@ -109,7 +109,10 @@ impl Seats {
 
     /// The member, if it is in exactly that epoch.
     pub(crate) fn member_at(&mut self, at: At) -> Answer<&mut Member> {
-        self.check_epoch(at)?;
+        match self.check_epoch(at) {
+            Err(Refusal::Ahead(_)) if sabotaged(Sabotage::AcceptOldEpoch) => {}
+            checked => checked?,
+        }
         self.member(at.group).ok_or(Refusal::NotReady)
     }
 
@@ -236,6 +239,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
     let trust = book::open(tables, tenure, Trust { blank: replacement || wiped, fenced: replacement })?;
     let standing = match (newborn, trust.blank) {
         (_, true) => Standing::Blank,
+        (false, false) if sabotaged(Sabotage::TrustOldDisk) => Standing::CaughtUp,
         (false, false) => Standing::Joining,
         (true, false) => Standing::CaughtUp,
     };

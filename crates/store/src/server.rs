@@ -5,7 +5,7 @@ use host::Host;
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
 use protocol::store::{Answer, Priority, Refusal};
-use protocol::{At, Boot, GroupId};
+use protocol::{At, Boot, GroupId, Sabotage, sabotaged};
 use tokio::sync::{Notify, Semaphore};
 use vault::{Lsn, Vault};
 
@@ -84,7 +84,9 @@ impl Server {
 
     /// Waits until all that a step saw or did is on disk.
     pub(crate) async fn durable<T>(&self, seen: Seen<T>) -> Answer<T> {
-        self.vault.durable(seen.lsn).await.map_err(refusal)?;
+        if !sabotaged(Sabotage::AckBeforeDisk) {
+            self.vault.durable(seen.lsn).await.map_err(refusal)?;
+        }
         Ok(seen.value)
     }
 

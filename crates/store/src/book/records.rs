@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use protocol::store::News;
-use protocol::{Header, Ranges, Seats, Version, overlap};
+use protocol::{Header, Ranges, Sabotage, Seats, Version, overlap, sabotaged};
 use vault::Blob;
 
 use super::schema::{
@@ -35,7 +35,7 @@ impl Book<'_, '_> {
             let entry = Entry { fragment, ..known.clone().unwrap_or_else(|| bare(header)) };
             self.replace(known.as_ref(), Some(&entry))?;
         }
-        Ok((around.highest, around.floor))
+        Ok((around.highest, if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { around.floor }))
     }
 
     /// Stores the fragment of a marked record, if it is still wanted.
@@ -138,7 +138,10 @@ impl Book<'_, '_> {
         let was_cut = generation > header.version.generation;
         let cuts = if was_cut { self.cuts(header.file, header.chunk(), &part)? } else { Vec::new() };
 
-        let marks = overlapping.iter().filter(|entry| entry.is_marked()).map(|entry| &entry.header);
+        let marks = overlapping
+            .iter()
+            .filter(|entry| entry.is_marked() || sabotaged(Sabotage::ReclaimEarly))
+            .map(|entry| &entry.header);
         let covers = marks.map(|mark| (mark.version, mark.range()));
         let covers = covers.chain(cuts.iter().map(|cut| (cut.version(), cut.range_in(header.chunk()))));
         let mut left = Ranges::new(part.clone());
@@ -200,6 +203,7 @@ impl Book<'_, '_> {
         }
         if let Some(fragment) =
             old.and_then(|old| old.fragment).filter(|_| new.is_none_or(|new| new.fragment.is_none()))
+            && !sabotaged(Sabotage::LeakFragments)
         {
             self.tables.free_blob(fragment);
         }
