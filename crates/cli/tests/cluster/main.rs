@@ -1,4 +1,4 @@
-//! Tests of the `stripeline` binary, on clusters of real processes. Each test has a cluster of its own.
+//! Tests of the `stripeline` binary, on clusters of real processes.
 //!
 //! Those with `mounted` in their names need FUSE. Set `STRIPELINE_KEEP=1` to keep their data and logs.
 
@@ -10,4 +10,5 @@ mod checkpoint;
 mod coherence;
 mod fixture;
 mod lifecycle;
+mod mounted;
 mod spread;

@@ -1,0 +1,138 @@
+//! The kernel's caches never hide one mount's work from another.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use super::{HEALTHY, directories, errno, files, noise, on_both, open, syscalls};
+
+#[test]
+fn a_write_is_seen_by_the_next_read_stat_and_seek_on_another_mount() {
+    let [here, mut there] = files("seen");
+    for round in 1..=50 {
+        let (bytes, mut seen) = (noise(round * 1000), vec![0; round * 1000]);
+        here.write_all_at(&bytes, 0).unwrap();
+        match round % 3 {
+            0 => assert_eq!(there.metadata().unwrap().len(), bytes.len() as u64),
+            1 => assert_eq!(there.seek(SeekFrom::End(0)).unwrap(), bytes.len() as u64),
+            _ => {}
+        }
+        there.read_exact_at(&mut seen, 0).unwrap();
+        assert!(seen == bytes, "stale bytes in round {round}");
+    }
+    here.set_len(10).unwrap();
+    assert_eq!(there.read_at(&mut [0; 100], 0).unwrap(), 10);
+    assert_eq!(there.seek(SeekFrom::End(0)).unwrap(), 10);
+}
+
+#[test]
+fn a_seek_finds_the_end_while_others_on_its_mount_stat_the_file() {
+    let [here, there] = files("seek");
+    let done = AtomicBool::new(false);
+    let wrong = thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                while !done.load(Relaxed) {
+                    there.metadata().unwrap();
+                }
+            });
+        }
+        let is_wrong = |&size: &u64| {
+            here.write_all_at(b"x", size - 1).is_err() || (&there).seek(SeekFrom::End(0)).ok() != Some(size)
+        };
+        let wrong: Vec<u64> = (1..=500).filter(is_wrong).collect();
+        done.store(true, Relaxed);
+        wrong
+    });
+    assert_eq!(wrong, [0; 0]);
+}
+
+#[test]
+fn names_and_modes_change_at_once_on_every_mount() {
+    let [here, there] = directories("names");
+    assert!(!there.join("a").exists());
+    fs::write(here.join("a"), "first").unwrap();
+    assert_eq!(fs::read(there.join("a")).unwrap(), b"first");
+
+    fs::write(here.join("b"), "the second").unwrap();
+    fs::rename(here.join("b"), here.join("a")).unwrap();
+    assert_eq!(fs::read(there.join("a")).unwrap(), b"the second");
+    assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
+
+    fs::set_permissions(here.join("a"), PermissionsExt::from_mode(0o604)).unwrap();
+    assert_eq!(fs::metadata(there.join("a")).unwrap().mode() & 0o777, 0o604);
+    fs::remove_file(here.join("a")).unwrap();
+    assert_eq!(errno(File::open(there.join("a"))), Some(libc::ENOENT));
+}
+
+#[test]
+fn ranks_that_create_one_file_together_all_get_that_file() {
+    const RANKS: usize = 16;
+    const SLAB: usize = 300_007;
+    let (paths, bytes, start) = (on_both(&HEALTHY, "ranks"), noise(RANKS * SLAB), Barrier::new(RANKS));
+    let rank = |rank: usize| {
+        start.wait();
+        let file = open(&paths[rank % 2]);
+        file.write_all_at(&bytes[rank * SLAB..][..SLAB], (rank * SLAB) as u64).unwrap();
+        file
+    };
+    let opened = thread::scope(|scope| {
+        let ranks: Vec<_> = (0..RANKS).map(|number| scope.spawn(move || rank(number))).collect();
+        ranks.into_iter().map(|rank| rank.join().unwrap()).collect::<Vec<_>>()
+    });
+    let inode = fs::metadata(&paths[0]).unwrap().ino();
+    for mut file in opened {
+        let mut seen = Vec::new();
+        file.read_to_end(&mut seen).unwrap();
+        assert!(seen == bytes);
+        assert_eq!(file.metadata().unwrap().ino(), inode);
+    }
+}
+
+#[test]
+fn appends_from_two_mounts_neither_overlap_nor_tear() {
+    let paths = on_both(&HEALTHY, "log");
+    let line = |writer: usize, number: usize| format!("{writer} {number} {}", "x".repeat(number * 70));
+    thread::scope(|scope| {
+        for writer in 0..6 {
+            let mut log = File::options().create(true).append(true).open(&paths[writer % 2]).unwrap();
+            scope.spawn(move || {
+                (0..40).for_each(|number| log.write_all((line(writer, number) + "\n").as_bytes()).unwrap())
+            });
+        }
+    });
+    let log = fs::read_to_string(&paths[0]).unwrap();
+    assert_eq!(log.lines().count(), 6 * 40);
+    for writer in 0..6 {
+        let own = log.lines().filter(|line| line.starts_with(&format!("{writer} ")));
+        assert!(own.eq((0..40).map(|number| line(writer, number))));
+    }
+}
+
+#[test]
+fn a_failed_asynchronous_write_does_not_truncate_what_another_mount_wrote() {
+    let [here, there] = files("rollback");
+    there.write_all_at(b"another node's slab", 0).unwrap();
+    let outcome = syscalls::write_asynchronously_from_nowhere(&here, 1000).unwrap();
+    assert_eq!(outcome, -i64::from(libc::EFAULT));
+    assert_eq!(there.metadata().unwrap().len(), 19);
+
+    here.set_len(7).unwrap();
+    assert_eq!(there.metadata().unwrap().len(), 7);
+}
+
+#[test]
+fn a_file_that_is_unlinked_on_one_mount_lives_on_where_it_is_open() {
+    let [here, there] = on_both(&HEALTHY, "orphan");
+    fs::write(&here, "still here").unwrap();
+    let file = open(&there);
+    fs::remove_file(&here).unwrap();
+
+    file.write_all_at(b"there", 6).unwrap();
+    assert_eq!(std::io::read_to_string(&file).unwrap(), "still there");
+    assert_eq!(file.metadata().unwrap().nlink(), 0);
+    assert!(!there.exists());
+}

@@ -1,0 +1,116 @@
+//! `fcntl` locks and `flock` hold across mounts.
+
+use std::fs::{File, TryLockError};
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+
+use harness::Node;
+use libc::{F_GETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_UNLCK, F_WRLCK};
+
+use super::syscalls::{lock, wait_until_in};
+use super::{HEALTHY, errno, files, launch, on_both, open, shell};
+
+/// A process that holds a `flock` until it is killed.
+fn holder(path: &Path) -> Child {
+    let mut holder = shell(r#"exec 3>>"$1"; flock 3; echo locked; read -r _"#, &[path]);
+    let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(holder.stdout.take().unwrap()).lines().next();
+    assert_eq!(said.unwrap().unwrap(), "locked");
+    holder
+}
+
+fn is_locked(file: &File) -> bool {
+    matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+}
+
+#[test]
+fn range_locks_conflict_only_where_they_overlap_and_one_is_exclusive() {
+    let [here, there] = files("ranges");
+    lock(&here, F_SETLK, F_WRLCK, 0..100).unwrap();
+    lock(&here, F_SETLK, F_RDLCK, 200..300).unwrap();
+
+    assert_eq!(errno(lock(&there, F_SETLK, F_RDLCK, 99..101)), Some(libc::EAGAIN));
+    let obstacle = lock(&there, F_GETLK, F_WRLCK, 150..1000).unwrap();
+    assert_eq!((obstacle.l_type.into(), obstacle.l_start, obstacle.l_len), (F_RDLCK, 200, 100));
+    lock(&there, F_SETLK, F_WRLCK, 100..200).unwrap();
+    lock(&there, F_SETLK, F_RDLCK, 200..300).unwrap();
+    there.try_lock().unwrap();
+
+    lock(&here, F_SETLK, F_UNLCK, 50..60).unwrap();
+    lock(&there, F_SETLK, F_WRLCK, 50..60).unwrap();
+}
+
+#[test]
+fn closing_any_descriptor_releases_a_processs_range_locks() {
+    let [here, there] = on_both(&HEALTHY, "close");
+    let (holder, other) = (open(&here), open(&there));
+    lock(&holder, F_SETLK, F_WRLCK, 0..1).unwrap();
+    drop(File::open(&here).unwrap());
+    lock(&other, F_SETLK, F_WRLCK, 0..1).unwrap();
+}
+
+#[test]
+fn a_counter_that_is_updated_under_a_lock_loses_nothing() {
+    let paths = on_both(&HEALTHY, "counter");
+    open(&paths[0]).set_len(8).unwrap();
+    let count = |file: &File| {
+        let mut bytes = [0; 8];
+        file.read_exact_at(&mut bytes, 0).unwrap();
+        u64::from_le_bytes(bytes)
+    };
+    let add = |file: &File| {
+        lock(file, F_OFD_SETLKW, F_WRLCK, 0..8).unwrap();
+        file.write_all_at(&(count(file) + 1).to_le_bytes(), 0).unwrap();
+        lock(file, F_OFD_SETLKW, F_UNLCK, 0..8).unwrap();
+    };
+    thread::scope(|scope| {
+        for path in paths.iter().cycle().take(6) {
+            scope.spawn(|| {
+                let file = open(path);
+                (0..30).for_each(|_| add(&file));
+            });
+        }
+    });
+    assert_eq!(count(&open(&paths[1])), 6 * 30);
+}
+
+#[test]
+fn a_waiter_gets_the_lock_when_its_holder_is_killed() {
+    let [here, there] = on_both(&HEALTHY, "inherit");
+    let mut holder = holder(&here);
+    let mut waiter = Command::new("flock").arg(&there).arg("true").spawn().unwrap();
+    wait_until_in(libc::SYS_flock, waiter.id());
+    assert!(is_locked(&open(&there)));
+    holder.kill().unwrap();
+    holder.wait().unwrap();
+    assert!(waiter.wait().unwrap().success());
+}
+
+#[test]
+fn a_signal_ends_a_wait_and_leaves_no_claim_behind() {
+    let [here, there] = on_both(&HEALTHY, "alarm");
+    let held = open(&here);
+    held.lock().unwrap();
+    let mut impatient = Command::new("flock");
+    impatient.args(["--timeout", "0.2", "--conflict-exit-code", "42"]).arg(&there).arg("true");
+    assert_eq!(impatient.status().unwrap().code(), Some(42));
+    held.unlock().unwrap();
+    held.lock().unwrap();
+}
+
+#[test]
+fn a_lock_outlives_the_metadata_node_but_not_its_mount() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "failover");
+    let (mut holder, other) = (holder(&here), open(&there));
+    cluster.kill(Node::Meta(0)).unwrap();
+    assert!(is_locked(&other));
+
+    cluster.kill(Node::Mount(0)).unwrap();
+    other.lock().unwrap();
+    holder.kill().unwrap();
+    holder.wait().unwrap();
+}

@@ -1,0 +1,71 @@
+//! What programs see through FUSE mounts of a running cluster.
+
+mod coherence;
+mod locks;
+mod posix;
+mod syscalls;
+mod tools;
+mod trouble;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+use harness::{Cluster, Plan};
+use rand::RngCore;
+
+/// Shared by the tests that break nothing.
+static HEALTHY: LazyLock<Cluster> = LazyLock::new(|| launch(&[]));
+
+fn launch(mount_flags: &[&str]) -> Cluster {
+    let mount_flags = mount_flags.iter().map(|&flag| flag.into()).collect();
+    crate::fixture::launch(Plan { mount_flags, ..Plan::servers(5).mounts(2) })
+}
+
+/// One name on each of a cluster's two mounts.
+fn on_both(cluster: &Cluster, name: &str) -> [PathBuf; 2] {
+    [0, 1].map(|mount| cluster.mount_points()[mount].join(name))
+}
+
+/// A new directory of the healthy cluster, as each mount has it.
+fn directories(name: &str) -> [PathBuf; 2] {
+    let paths = on_both(&HEALTHY, name);
+    fs::create_dir(&paths[0]).unwrap();
+    paths
+}
+
+/// A new file of the healthy cluster, open on each mount.
+fn files(name: &str) -> [File; 2] {
+    on_both(&HEALTHY, name).map(|path| open(&path))
+}
+
+fn open(path: &Path) -> File {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+fn noise(length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rand::rng().fill_bytes(&mut bytes);
+    bytes
+}
+
+/// A shell script, with these paths as `$1` and on.
+fn shell(script: &str, paths: &[&Path]) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", script, "sh"]).args(paths);
+    shell
+}
+
+/// Returns what the command printed.
+#[track_caller]
+fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let [out, complaint] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(output.status.success(), "{command:?} ended with {}:\n{out}{complaint}", output.status);
+    out.into_owned()
+}
+
+fn errno<T>(outcome: std::io::Result<T>) -> Option<i32> {
+    outcome.err()?.raw_os_error()
+}

@@ -1,0 +1,65 @@
+//! The system calls that the standard library lacks.
+
+#![allow(unsafe_code, reason = "these are bare system calls")]
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::ptr;
+
+fn check(result: impl Into<i64>) -> io::Result<()> {
+    if result.into() < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// `fcntl` with a lock. Returns the lock as the call left it.
+pub fn lock(file: &File, command: i32, kind: i32, range: Range<i64>) -> io::Result<libc::flock> {
+    let (l_start, l_len) = (range.start, range.end - range.start);
+    let mut lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };
+    // SAFETY: the lock commands take a pointer to one `flock`.
+    check(unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) }).map(|()| lock)
+}
+
+/// Maps the start of a file, and lends the bytes to `touch`.
+pub fn with_map(file: &File, length: usize, flags: i32, touch: impl FnOnce(&mut [u8])) -> io::Result<()> {
+    let access = libc::PROT_READ | libc::PROT_WRITE;
+    // SAFETY: the mapping is new, is used only if it was made, and outlives the slice.
+    unsafe {
+        let start = libc::mmap(ptr::null_mut(), length, access, flags, file.as_raw_fd(), 0);
+        check(if start == libc::MAP_FAILED { -1 } else { 0 })?;
+        touch(std::slice::from_raw_parts_mut(start.cast(), length));
+        check(libc::munmap(start, length))
+    }
+}
+
+/// Makes an asynchronous write from an address that is not mapped, and returns its result.
+pub fn write_asynchronously_from_nowhere(file: &File, offset: i64) -> io::Result<i64> {
+    const WRITE: u16 = 1;
+    let (mut context, mut event) = (0u64, [0i64; 4]);
+    // SAFETY: an `iocb` is plain integers, and every pointer is to a local of the size that the call expects.
+    unsafe {
+        let mut request: libc::iocb = std::mem::zeroed();
+        request.aio_lio_opcode = WRITE;
+        request.aio_fildes = file.as_raw_fd() as u32;
+        (request.aio_buf, request.aio_nbytes, request.aio_offset) = (8, 100, offset);
+        check(libc::syscall(libc::SYS_io_setup, 1i64, &raw mut context))?;
+        check(libc::syscall(libc::SYS_io_submit, context, 1i64, [&raw mut request].as_ptr()))?;
+        check(libc::syscall(libc::SYS_io_getevents, context, 1i64, 1i64, &raw mut event, 0i64))?;
+        check(libc::syscall(libc::SYS_io_destroy, context))?;
+    }
+    Ok(event[2])
+}
+
+/// Waits until a thread or process is blocked in this system call.
+pub fn wait_until_in(call: i64, thread: u32) {
+    let is_in_call = || {
+        let state = std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap();
+        Ok(state.starts_with(&format!("{call} ")))
+    };
+    harness::wait_until("a system call to block", is_in_call).unwrap();
+}
+
+pub fn this_thread() -> u32 {
+    // SAFETY: it takes nothing, and cannot fail.
+    unsafe { libc::gettid() as u32 }
+}

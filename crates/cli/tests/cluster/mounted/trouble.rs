@@ -1,0 +1,134 @@
+//! A mount whose cluster is stuck, and a mount that is stopped or killed.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
+use std::sync::{Barrier, mpsc};
+use std::thread;
+
+use harness::{Cluster, Node};
+
+use super::syscalls::{this_thread, wait_until_in};
+use super::{errno, launch, noise, on_both, open};
+
+fn servers(cluster: &Cluster) -> impl Iterator<Item = Node> {
+    (0..cluster.plan().servers).map(Node::Store)
+}
+
+fn freeze(cluster: &Cluster) {
+    servers(cluster).for_each(|server| cluster.pause(server).unwrap());
+}
+
+fn thaw(cluster: &Cluster) {
+    servers(cluster).for_each(|server| cluster.resume(server));
+}
+
+fn peak_memory(pid: u32) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    1024 * peak.trim_end_matches("kB").trim().parse::<u64>().unwrap()
+}
+
+#[test]
+fn calls_fail_at_the_deadline_and_work_again_when_the_servers_return() {
+    let cluster = launch(&["--deadline", "3s"]);
+    let file = open(&on_both(&cluster, "file")[0]);
+    let mut seen = [0; 4];
+    file.write_all_at(b"kept", 0).unwrap();
+
+    freeze(&cluster);
+    assert_eq!(errno(file.write_at(b"late", 100)), Some(libc::EIO));
+    assert_eq!(errno(file.read_at(&mut seen, 0)), Some(libc::EIO));
+
+    thaw(&cluster);
+    cluster.wait_healthy().unwrap();
+    file.read_exact_at(&mut seen, 0).unwrap();
+    assert_eq!(&seen, b"kept");
+}
+
+#[test]
+fn a_process_that_waits_for_the_cluster_can_be_killed() {
+    let cluster = launch(&["--deadline", "1h"]);
+    let file = open(&on_both(&cluster, "file")[0]);
+    freeze(&cluster);
+    let mut writer = Command::new("cat").arg("/dev/zero").stdout(file).stderr(Stdio::null()).spawn().unwrap();
+    wait_until_in(libc::SYS_write, writer.id());
+    writer.kill().unwrap();
+    harness::wait_until("the writer to die", || Ok(writer.try_wait().unwrap().is_some())).unwrap();
+    assert_eq!(writer.wait().unwrap().signal(), Some(libc::SIGKILL));
+}
+
+/// If the descriptors shared a kernel inode, the fsync would wait for its lock, as any other write would.
+#[test]
+fn a_stuck_writer_holds_up_no_other_descriptor_of_their_file() {
+    let cluster = launch(&["--deadline", "1h"]);
+    let [path, _] = on_both(&cluster, "file");
+    let (own, other) = (open(&path), thread::scope(|scope| scope.spawn(|| open(&path)).join().unwrap()));
+    freeze(&cluster);
+    thread::scope(|scope| {
+        let (started, writer) = mpsc::channel();
+        scope.spawn(move || {
+            started.send(this_thread()).unwrap();
+            other.write_all_at(b"grows the file", 0).unwrap();
+        });
+        wait_until_in(libc::SYS_pwrite64, writer.recv().unwrap());
+        let sync = scope.spawn(|| own.sync_all().unwrap());
+        let synced = harness::wait_until("an fsync beside a stuck write", || Ok(sync.is_finished()));
+        thaw(&cluster);
+        synced.unwrap();
+    });
+}
+
+#[test]
+fn a_mount_stays_small_however_many_writers_wait() {
+    const WRITERS: usize = 96;
+    let cluster = launch(&["--deadline", "1h"]);
+    let [here, there] = on_both(&cluster, "file");
+    let (slab, opened, frozen) = (noise(2 << 20), Barrier::new(WRITERS + 1), Barrier::new(WRITERS + 1));
+    let (started, writers) = mpsc::channel();
+    let write = |rank: usize| {
+        let file = open(&here);
+        started.send(this_thread()).unwrap();
+        opened.wait();
+        frozen.wait();
+        file.write_all_at(&slab, (rank * slab.len()) as u64).unwrap();
+    };
+    thread::scope(|scope| {
+        (0..WRITERS).for_each(|rank| drop(scope.spawn(move || write(rank))));
+        opened.wait();
+        freeze(&cluster);
+        frozen.wait();
+        writers.iter().take(WRITERS).for_each(|writer| wait_until_in(libc::SYS_pwrite64, writer));
+        thaw(&cluster);
+    });
+    assert!(fs::read(there).unwrap().chunks(slab.len()).filter(|&seen| seen == slab).count() == WRITERS);
+    let peak = peak_memory(cluster.pid(Node::Mount(0)).unwrap());
+    assert!(peak < 256 << 20, "the mount grew to {} MiB", peak >> 20);
+}
+
+#[test]
+fn a_mount_unmounts_when_it_is_stopped_even_with_a_file_open() {
+    let cluster = launch(&[]);
+    let _open = File::create(&on_both(&cluster, "file")[0]).unwrap();
+    cluster.stop(Node::Mount(0)).unwrap();
+    assert_eq!(fs::read_dir(&cluster.mount_points()[0]).unwrap().count(), 0);
+}
+
+#[test]
+fn a_new_mount_takes_the_place_of_a_dead_one_but_not_of_a_live_one() {
+    let cluster = launch(&[]);
+    let ([path, _], points) = (on_both(&cluster, "file"), cluster.mount_points());
+    fs::write(&path, "kept").unwrap();
+    let refused = cluster.run(&["mount", points[0].to_str().unwrap()]).unwrap_err();
+    assert!(refused.to_string().contains("already a mount"), "{refused}");
+
+    cluster.kill(Node::Mount(0)).unwrap();
+    assert_eq!(errno(fs::read(&path)), Some(libc::ENOTCONN));
+    let mut mount = cluster.command().arg("mount").arg(&points[0]).stderr(Stdio::null()).spawn().unwrap();
+    let revived =
+        harness::wait_until("the new mount", || Ok(fs::read(&path).is_ok_and(|seen| seen == b"kept")));
+    mount.kill().unwrap();
+    mount.wait().unwrap();
+    revived.unwrap();
+}
