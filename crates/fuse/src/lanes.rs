@@ -5,9 +5,10 @@
 //! under several node ids, its *lanes*, which differ only in their top bits. They all report the same inode
 //! number, and the kernel caches nothing, so there is nothing to keep coherent between them.
 //!
-//! A lookup gives lane 0. When a thread opens a lane for writing that another is writing through, the open is
-//! answered with `ESTALE`. The kernel then walks the path once more, and that thread's lookups give it a
-//! fresh lane. The kernel retries only once, so a thread that has been told `ESTALE` is always let in.
+//! A lookup usually gives the first lane. When a thread opens a lane for writing that another is writing
+//! through, the open is answered with `ESTALE`. The kernel then walks the path once more, and this time finds a
+//! fresh lane. So does every other lookup, for as long as the file is open in more lanes than the first.
+//! The kernel retries only once, so a thread that has been told `ESTALE` is always let in.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -34,52 +35,64 @@ pub(crate) fn file_of(node: INodeNo) -> FileId {
     FileId(node.0 & ((1 << FILE_BITS) - 1))
 }
 
+pub(crate) fn first_lane(file: FileId) -> INodeNo {
+    INodeNo(file.0)
+}
+
 /// The kernel inodes that are open, and the threads on their way to a new one.
 #[derive(Clone, Default)]
 pub(crate) struct Lanes(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// For each open of a node, the thread that opened it, if that one wants the lane to itself.
-    opens: HashMap<INodeNo, Vec<Option<Thread>>>,
+    opens: HashMap<FileId, Vec<Open>>,
     retries: HashMap<Thread, Retry>,
-    /// Wraps around: writers that meet in a lane lose only speed.
     last_lane: u16,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Open {
+    node: INodeNo,
+    /// The thread that opened it, if that one wants the lane to itself.
+    writer: Option<Thread>,
 }
 
 /// A thread whose system call has been told `ESTALE`.
 struct Retry {
-    /// The lane that it is to find, if that was the reason.
-    node: Option<INodeNo>,
+    /// The file whose lane was taken, if that was the reason.
+    crowded: Option<FileId>,
     since: Instant,
 }
 
 /// One open of a kernel inode, until it is dropped.
 pub(crate) struct Place {
     lanes: Lanes,
-    node: INodeNo,
-    writer: Option<Thread>,
+    open: Open,
 }
 
 impl Lanes {
-    /// The node that a thread's lookup of a file is to give.
-    pub(crate) fn node_for(&self, file: FileId, thread: Option<Thread>) -> INodeNo {
-        let offered = thread.and_then(|thread| self.0.lock().retries.get(&thread)?.node);
-        offered.filter(|&node| file_of(node) == file).unwrap_or(INodeNo(file.0))
+    /// The node for a thread's lookup to give, unless the first lane will do.
+    pub(crate) fn fresh_lane_if_crowded(&self, file: FileId, thread: Option<Thread>) -> Option<INodeNo> {
+        let mut state = self.0.lock();
+        let was_sent_round = thread.and_then(|thread| state.retries.get(&thread)?.crowded) == Some(file);
+        let has_many_writers =
+            state.opens_of(file).any(|open| open.node != first_lane(file) && open.writer.is_some());
+        (was_sent_round || has_many_writers).then(|| state.fresh_lane(file))?
     }
 
     /// Admits a thread's open, or sends it round to another lane if it wants to be `alone` and would not be.
     pub(crate) fn enter(&self, node: INodeNo, thread: Option<Thread>, alone: bool) -> Result<Place, Errno> {
         let mut state = self.0.lock();
-        let retried = thread.and_then(|thread| state.retries.remove(&thread)).is_some();
+        let has_retried = thread.and_then(|thread| state.retries.remove(&thread)).is_some();
         let writer = thread.filter(|_| alone);
-        if let Some(writer) = writer.filter(|&writer| !retried && state.is_taken(node, writer)) {
-            let lane = state.fresh_lane(file_of(node));
-            if state.expect_retry(writer, Some(lane)) {
-                return Err(Errno::ESTALE);
-            }
+        if let Some(writer) = writer
+            && !has_retried
+            && state.is_taken(node, writer)
+            && state.expect_retry(writer, Some(file_of(node)))
+        {
+            return Err(Errno::ESTALE);
         }
-        Ok(self.place(&mut state, node, writer))
+        Ok(self.place(&mut state, Open { node, writer }))
     }
 
     /// Admits an open that comes with a create, whose reply may name any lane.
@@ -87,10 +100,9 @@ impl Lanes {
         let mut state = self.0.lock();
         thread.and_then(|thread| state.retries.remove(&thread));
         let writer = thread.filter(|_| alone);
-        let first = INodeNo(file.0);
-        let is_taken = writer.is_some_and(|writer| state.is_taken(first, writer));
-        let node = if is_taken { state.fresh_lane(file) } else { first };
-        self.place(&mut state, node, writer)
+        let is_taken = writer.is_some_and(|writer| state.is_taken(first_lane(file), writer));
+        let node = is_taken.then(|| state.fresh_lane(file)).flatten().unwrap_or(first_lane(file));
+        self.place(&mut state, Open { node, writer })
     }
 
     /// Notes that a thread's system call is using up its one retry, for whatever reason.
@@ -100,33 +112,45 @@ impl Lanes {
 
     /// Whether any descriptor leads to this node.
     pub(crate) fn is_open(&self, node: INodeNo) -> bool {
-        self.0.lock().opens.contains_key(&node)
+        self.0.lock().is_open(node)
     }
 
-    fn place(&self, state: &mut State, node: INodeNo, writer: Option<Thread>) -> Place {
-        state.opens.entry(node).or_default().push(writer);
-        Place { lanes: self.clone(), node, writer }
+    fn place(&self, state: &mut State, open: Open) -> Place {
+        state.opens.entry(file_of(open.node)).or_default().push(open);
+        Place { lanes: self.clone(), open }
     }
 }
 
 impl State {
-    fn is_taken(&self, node: INodeNo, writer: Thread) -> bool {
-        self.opens.get(&node).is_some_and(|opens| opens.iter().flatten().any(|&other| other != writer))
+    fn opens_of(&self, file: FileId) -> impl Iterator<Item = &Open> {
+        self.opens.get(&file).into_iter().flatten()
     }
 
-    fn fresh_lane(&mut self, file: FileId) -> INodeNo {
-        self.last_lane = self.last_lane.checked_add(1).unwrap_or(1);
-        INodeNo(u64::from(self.last_lane) << FILE_BITS | file.0)
+    fn is_open(&self, node: INodeNo) -> bool {
+        self.opens_of(file_of(node)).any(|open| open.node == node)
+    }
+
+    fn is_taken(&self, node: INodeNo, writer: Thread) -> bool {
+        let mut others = self.opens_of(file_of(node)).filter(|open| open.writer != Some(writer));
+        others.any(|open| open.node == node && open.writer.is_some())
+    }
+
+    /// Lanes are used in rotation. None if every one is open.
+    fn fresh_lane(&mut self, file: FileId) -> Option<INodeNo> {
+        (0..u16::MAX).find_map(|_| {
+            self.last_lane = self.last_lane.checked_add(1).unwrap_or(1);
+            Some(INodeNo(u64::from(self.last_lane) << FILE_BITS | file.0)).filter(|&node| !self.is_open(node))
+        })
     }
 
     /// Returns false if there is no room to remember it.
-    fn expect_retry(&mut self, thread: Thread, node: Option<INodeNo>) -> bool {
+    fn expect_retry(&mut self, thread: Thread, crowded: Option<FileId>) -> bool {
         if self.retries.len() >= MAX_RETRIES {
             self.retries.retain(|_, retry| retry.since.elapsed() < ABANDONED);
         }
         let has_room = self.retries.len() < MAX_RETRIES;
         if has_room {
-            self.retries.entry(thread).or_insert(Retry { node, since: Instant::now() });
+            self.retries.entry(thread).or_insert(Retry { crowded, since: Instant::now() });
         }
         has_room
     }
@@ -134,15 +158,15 @@ impl State {
 
 impl Place {
     pub(crate) fn node(&self) -> INodeNo {
-        self.node
+        self.open.node
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         let mut state = self.lanes.0.lock();
-        let Entry::Occupied(mut opens) = state.opens.entry(self.node) else { return };
-        if let Some(index) = opens.get().iter().position(|&writer| writer == self.writer) {
+        let Entry::Occupied(mut opens) = state.opens.entry(file_of(self.open.node)) else { return };
+        if let Some(index) = opens.get().iter().position(|&open| open == self.open) {
             opens.get_mut().swap_remove(index);
         }
         if opens.get().is_empty() {
@@ -167,14 +191,23 @@ mod tests {
         assert_eq!(lanes.enter(FIRST, BOB, true).err(), Some(Errno::ESTALE));
         lanes.note_stale(Thread(200));
 
-        let lane = lanes.node_for(FILE, BOB);
+        let lane = lanes.fresh_lane_if_crowded(FILE, BOB).unwrap();
         assert_ne!(lane, FIRST);
         assert_eq!(file_of(lane), FILE);
-        assert_eq!(lanes.node_for(FILE, ANN), FIRST);
-        assert_eq!(lanes.node_for(FileId(8), BOB), INodeNo(8));
+        assert_eq!(lanes.fresh_lane_if_crowded(FILE, ANN), None);
+        assert_eq!(lanes.fresh_lane_if_crowded(FileId(8), BOB), None);
+        assert!(lanes.enter(lane, BOB, true).is_ok());
+    }
 
-        let _bob = lanes.enter(lane, BOB, true).unwrap();
-        assert_eq!(lanes.node_for(FILE, BOB), FIRST);
+    #[test]
+    fn a_file_with_many_writers_gives_every_lookup_a_lane_that_is_not_open() {
+        let lanes = Lanes::default();
+        let (_ann, bob) = (lanes.enter_any(FILE, ANN, true), lanes.enter_any(FILE, BOB, true));
+        for _ in 0..100_000 {
+            assert!(!lanes.is_open(lanes.fresh_lane_if_crowded(FILE, None).unwrap()));
+        }
+        drop(bob);
+        assert_eq!(lanes.fresh_lane_if_crowded(FILE, None), None);
     }
 
     #[test]

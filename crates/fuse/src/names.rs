@@ -3,7 +3,7 @@
 use client::namespace::{Attributes, Kind, Permissions, RenameMode};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
-use crate::lanes::file_of;
+use crate::lanes::{file_of, first_lane};
 use crate::trails::{Caller, Step};
 use crate::volume::{Result, Volume};
 
@@ -14,16 +14,26 @@ pub(crate) struct Found {
 }
 
 impl Volume {
+    /// Measuring a file waits behind its writes, and a creating open holds its directory's lock meanwhile. So
+    /// a fresh lane is not measured: no other caller can reach it, and this one asks again before it opens.
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
-        let attributes = self.client.lookup(file_of(parent), name).await?;
+        let mut lane = None;
+        let needs_size = |found: &Attributes| {
+            lane = self.lanes.fresh_lane_if_crowded(found.id, caller.thread);
+            lane.is_none()
+        };
+        let attributes = self.client.lookup_measuring_if(file_of(parent), name, needs_size).await?;
+        if let Some(node) = lane {
+            return Ok(Found { node, attributes });
+        }
         self.trails.leave(caller, Step::Found(attributes));
-        Ok(self.found(caller, attributes))
+        Ok(self.found(attributes))
     }
 
-    /// Introduces an inode to the kernel.
-    pub(crate) fn found(&self, caller: &Caller, attributes: Attributes) -> Found {
+    /// Introduces an inode to the kernel, in its first lane.
+    pub(crate) fn found(&self, attributes: Attributes) -> Found {
         self.set_id.observe(&attributes);
-        Found { node: self.lanes.node_for(attributes.id, caller.thread), attributes }
+        Found { node: first_lane(attributes.id), attributes }
     }
 }
 

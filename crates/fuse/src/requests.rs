@@ -77,9 +77,9 @@ impl Filesystem for Door {
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (name, permissions) = (owned(name), permissions(mode, owner));
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(request, reply, async move |volume, _| {
             let made = volume.client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
-            Ok(volume.found(&caller, made.await?))
+            Ok(volume.found(made.await?))
         });
     }
 
@@ -88,8 +88,8 @@ impl Filesystem for Door {
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (name, permissions) = (owned(name), permissions(mode, owner));
-        self.answer(request, reply, async move |volume, caller| {
-            Ok(volume.found(&caller, volume.client.mkdir(file_of(parent), &name, permissions).await?))
+        self.answer(request, reply, async move |volume, _| {
+            Ok(volume.found(volume.client.mkdir(file_of(parent), &name, permissions).await?))
         });
     }
 
@@ -99,16 +99,16 @@ impl Filesystem for Door {
     ) {
         let (name, target) = (owned(name), owned(target.as_os_str()));
         let permissions = permissions(Mode::from_bits_retain(0o777), owner);
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer(request, reply, async move |volume, _| {
             let made = volume.client.symlink(file_of(parent), &name, &target, permissions);
-            Ok(volume.found(&caller, made.await?))
+            Ok(volume.found(made.await?))
         });
     }
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = owned(name);
-        self.answer(request, reply, async move |volume, caller| {
-            Ok(volume.found(&caller, volume.client.link(file_of(node), file_of(parent), &name).await?))
+        self.answer(request, reply, async move |volume, _| {
+            Ok(volume.found(volume.client.link(file_of(node), file_of(parent), &name).await?))
         });
     }
 

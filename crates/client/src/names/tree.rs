@@ -16,9 +16,23 @@ const MEASURES: usize = 64;
 impl Client {
     /// Looks a name up, and measures it if it is a regular file.
     pub async fn lookup(&self, parent: FileId, name: &[u8]) -> Result<Attributes> {
+        self.lookup_measuring_if(parent, name, |_| true).await
+    }
+
+    /// Looks a name up, and measures it only if the caller, once it knows which file that is, wants it to.
+    pub async fn lookup_measuring_if(
+        &self,
+        parent: FileId,
+        name: &[u8],
+        mut wanted: impl FnMut(&Attributes) -> bool,
+    ) -> Result<Attributes> {
         // A file that is buried before it is measured has lost the name, perhaps to another.
         loop {
-            match self.measured(self.ask(Find(Place::new(parent, name))).await?).await {
+            let inode = self.ask(Find(Place::new(parent, name))).await?;
+            if !wanted(&inode.attributes) {
+                return Ok(inode.attributes);
+            }
+            match self.measured(inode).await {
                 Err(Error::Stale) => {}
                 found => return found,
             }

@@ -50,11 +50,14 @@ pub fn write_asynchronously_from_nowhere(file: &File, offset: i64) -> io::Result
     Ok(event[2])
 }
 
-/// Waits until a thread or process is blocked in this system call.
+/// Waits until a thread or process is in this system call, and waiting for a mount to answer.
 pub fn wait_until_in(call: i64, thread: u32) {
     let is_in_call = || {
-        let state = std::fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap();
-        Ok(state.starts_with(&format!("{call} ")))
+        let [doing, place] = ["syscall", "wchan"]
+            .map(|file| std::fs::read_to_string(format!("/proc/{thread}/{file}")).unwrap());
+        // A kernel that hides its symbols gives 0.
+        let is_with_mount = place.contains("request_wait_answer") || place.contains("fuse") || place == "0";
+        Ok(doing.starts_with(&format!("{call} ")) && is_with_mount)
     };
     harness::wait_until("a system call to block", is_in_call).unwrap();
 }

@@ -3,14 +3,14 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::sync::{Barrier, mpsc};
 use std::thread;
 
 use harness::{Cluster, Node};
 
 use super::syscalls::{this_thread, wait_until_in};
-use super::{errno, launch, noise, on_both, open};
+use super::{errno, launch, noise, on_both, open, shell};
 
 fn servers(cluster: &Cluster) -> impl Iterator<Item = Node> {
     (0..cluster.plan().servers).map(Node::Store)
@@ -50,18 +50,26 @@ fn calls_fail_at_the_deadline_and_work_again_when_the_servers_return() {
 #[test]
 fn a_process_that_waits_for_the_cluster_can_be_killed() {
     let cluster = launch(&["--deadline", "1h"]);
-    let file = open(&on_both(&cluster, "file")[0]);
+    let [path, _] = on_both(&cluster, "file");
+    let file = open(&path);
     freeze(&cluster);
-    let mut writer = Command::new("cat").arg("/dev/zero").stdout(file).stderr(Stdio::null()).spawn().unwrap();
-    wait_until_in(libc::SYS_write, writer.id());
-    writer.kill().unwrap();
-    harness::wait_until("the writer to die", || Ok(writer.try_wait().unwrap().is_some())).unwrap();
-    assert_eq!(writer.wait().unwrap().signal(), Some(libc::SIGKILL));
+    let calls = [
+        ("exec dd if=/dev/zero", libc::SYS_write),
+        ("exec dd of=/dev/null <&1", libc::SYS_read),
+        (r#"exec dd of=/dev/null if="$1""#, libc::SYS_openat),
+    ];
+    for (script, call) in calls {
+        let mut waiter = shell(script, &[&path]).stdout(file.try_clone().unwrap()).spawn().unwrap();
+        wait_until_in(call, waiter.id());
+        waiter.kill().unwrap();
+        harness::wait_until("a waiter to die", || Ok(waiter.try_wait().unwrap().is_some())).unwrap();
+        assert_eq!(waiter.wait().unwrap().signal(), Some(libc::SIGKILL), "{script}");
+    }
 }
 
 /// If the descriptors shared a kernel inode, the fsync would wait for its lock, as any other write would.
 #[test]
-fn a_stuck_writer_holds_up_no_other_descriptor_of_their_file() {
+fn a_stuck_writer_holds_up_no_other_descriptor_of_its_file() {
     let cluster = launch(&["--deadline", "1h"]);
     let [path, _] = on_both(&cluster, "file");
     let (own, other) = (open(&path), thread::scope(|scope| scope.spawn(|| open(&path)).join().unwrap()));
