@@ -9,6 +9,7 @@ use bench::{Job, Library, Mounts, Observer, Pattern, Phase, Place, Report};
 use client::MetaLink;
 use indicatif::ProgressBar;
 use protocol::cluster::GetStatus;
+use protocol::status::ServerState;
 use tokio::runtime::Runtime;
 
 use crate::access::{Access, Entrance};
@@ -181,7 +182,10 @@ impl Observer for Stand {
     fn served(&self, phase: Phase) -> BTreeMap<String, u64> {
         let status = self.meta.as_ref().and_then(|meta| self.runtime.block_on(meta.call(GetStatus)).ok());
         let servers = status.into_iter().flat_map(|status| status.servers);
-        let counts = servers.map(|server| match phase {
+        // The counts of one that does not answer are old.
+        let answering =
+            servers.filter(|server| !matches!(server.state, ServerState::Down | ServerState::Replaced));
+        let counts = answering.map(|server| match phase {
             Phase::Checkpoint => (server.address, server.traffic.written_bytes),
             Phase::Restart => (server.address, server.traffic.read_bytes),
         });
