@@ -44,6 +44,9 @@ pub struct Store {
     /// Its failure domain, such as a rack: servers that may fail together [default: one of its own]
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
+    /// How long the scrubber rests between passes over the disk, at least [default: 30s]
+    #[arg(long, value_name = "TIME", value_parser = values::duration)]
+    scrub_rest: Option<Duration>,
     #[command(flatten)]
     daemon: Daemon,
 }
@@ -79,7 +82,8 @@ impl Daemon {
 
 impl Store {
     pub fn run(self) -> Result<()> {
-        let config = self.daemon.config()?;
+        let mut config = self.daemon.config()?;
+        config.tuning.store.scrub_rest = self.scrub_rest.unwrap_or(config.tuning.store.scrub_rest);
         self.daemon.threads.serve(USUAL_THREADS, async {
             let terminated = process::termination()?;
             let site = self.daemon.web.listen(&config.meta, &config.key).await?;

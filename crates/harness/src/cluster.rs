@@ -248,7 +248,9 @@ impl Cluster {
         let (command, flags) = match node {
             Node::Mount(_) => (vec!["mount"], self.plan.mount_flags.clone()),
             Node::Meta(_) => (vec!["meta", "--dir"], self.daemon_flags(node)),
-            Node::Store(_) => (vec!["store", "--dir"], self.daemon_flags(node)),
+            Node::Store(_) => {
+                (vec!["store", "--dir"], [self.daemon_flags(node), self.plan.store_flags.clone()].concat())
+            }
         };
         let command = command.into_iter().map(OsString::from);
         command.chain([self.home(node).into()]).chain(flags.into_iter().map(OsString::from)).collect()

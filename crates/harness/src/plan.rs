@@ -43,6 +43,8 @@ pub struct Plan {
     pub domains: Option<usize>,
     /// More flags for every metadata node and storage server.
     pub daemon_flags: Vec<String>,
+    /// More flags for every storage server.
+    pub store_flags: Vec<String>,
     /// More flags for every mount.
     pub mount_flags: Vec<String>,
 }
@@ -50,8 +52,17 @@ pub struct Plan {
 impl Plan {
     /// One metadata node, so many storage servers, and no mounts.
     pub fn servers(servers: usize) -> Plan {
-        let (daemon_flags, mount_flags) = Default::default();
-        Plan { metas: 1, servers, mounts: 0, code: None, domains: None, daemon_flags, mount_flags }
+        let (daemon_flags, store_flags, mount_flags) = Default::default();
+        Plan {
+            metas: 1,
+            servers,
+            mounts: 0,
+            code: None,
+            domains: None,
+            daemon_flags,
+            store_flags,
+            mount_flags,
+        }
     }
 
     /// The same, with so many mounts.

@@ -1,0 +1,17 @@
+//! Faults on real processes and real mounts, each under a recorded load that the checker judges.
+//!
+//! Unless it says otherwise, a test ends with `Trial::conclude`: the cluster regains full health with no
+//! operator, every byte is read back through every mount, and the application has seen no error.
+//! `docs/AUDIT.md` maps the promises to these tests.
+
+mod mounted {
+    mod clients;
+    mod disks;
+    mod endurance;
+    mod lost_servers;
+    mod metadata;
+    mod outage;
+    mod random;
+    mod stragglers;
+}
+mod scene;

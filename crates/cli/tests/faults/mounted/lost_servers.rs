@@ -1,0 +1,119 @@
+//! A server is lost for good, or returns with less than it had.
+
+use anyhow::{Context, Result};
+use harness::{Node, Plan};
+use soak::Trial;
+
+use crate::scene::*;
+
+#[test]
+fn a_lost_servers_share_is_rebuilt_onto_many_and_then_any_two_can_be_lost() -> Result<()> {
+    let mut trial = Trial::start(binary(), Plan { servers: 10, ..plan(&[HASTY]) }, PLAIN)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    Job::new(&mut trial, 128)?.checkpoint("checkpoint")?;
+    trial.wipe(voters[0])?;
+    await_rebuilt(&trial, voters[0])?;
+
+    let status = trial.cluster.status()?;
+    let filled = servers(&status).filter(|server| server["traffic"]["healed_bytes"].as_u64() > Some(MIB));
+    assert!(filled.count() >= 3, "too few servers took a share: {status}");
+    trial.conclude()?;
+
+    trial.wipe(others[0])?;
+    trial.wipe(others[1])?;
+    trial.verify()?;
+    await_rebuilt(&trial, others[0])?;
+    await_rebuilt(&trial, others[1])?;
+    trial.start_load()?;
+    trial.conclude()?;
+    verify_without(&mut trial, [others[2], others[3]])
+}
+
+#[test]
+fn a_rebuild_shows_progress_and_survives_a_restart_of_everything_as_root() -> Result<()> {
+    let mut trial = Trial::start(binary(), plan(&[HASTY]), LINKS)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    Job::new(&mut trial, 192)?.checkpoint("checkpoint")?;
+    // Slow links make the rebuild last long enough to be watched.
+    let throttle = |trial: &Trial, rate| {
+        trial.cluster.plan().daemons().try_for_each(|it| trial.wiring().throttle(it, rate))
+    };
+    throttle(&trial, 40)?;
+    trial.wipe(others[0])?;
+    await_status(&trial, "a rebuild that is part done", |status| {
+        let positive = |figure: &str| status["rebuild"][figure].as_u64() > Some(0);
+        positive("seats_filling") && positive("done_bytes") && positive("remaining_bytes")
+    })?;
+
+    let survivors: Vec<_> = trial.cluster.plan().daemons().filter(|&node| node != others[0]).collect();
+    trial.excusing_errors(|trial| {
+        trial.cluster.kill_all(survivors.iter().copied())?;
+        throttle(trial, 10_000)?;
+        survivors.iter().try_for_each(|&node| trial.cluster.start(node))?;
+        await_rebuilt(trial, others[0])?;
+        trial.await_progress()
+    })?;
+    trial.conclude()?;
+    verify_without(&mut trial, [voters[0], others[1]])
+}
+
+#[test]
+fn a_server_that_returns_with_an_empty_disk_causes_no_stale_read() -> Result<()> {
+    let mut trial = Trial::start(binary(), plan(&[PATIENT]), PLAIN)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    Job::new(&mut trial, 32)?.checkpoint("checkpoint")?;
+    for node in [voters[0], others[0]] {
+        trial.wipe(node)?;
+        trial.cluster.start(node)?;
+        trial.await_progress()?;
+        trial.await_recovery()?;
+    }
+    trial.conclude()?;
+    verify_without(&mut trial, [others[1], others[2]])
+}
+
+#[test]
+fn a_server_that_returns_with_an_old_disk_causes_no_stale_read() -> Result<()> {
+    let mut trial = Trial::start(binary(), plan(&[PATIENT]), PLAIN)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    let mut job = Job::new(&mut trial, 32)?;
+    job.checkpoint("checkpoint")?;
+    trial.copy_disk(voters[0])?;
+    trial.await_recovery()?;
+    job.checkpoint("checkpoint")?;
+
+    trial.restore_disk(voters[0])?;
+    trial.cluster.start(voters[0])?;
+    job.leader().read_whole("checkpoint")?;
+    trial.conclude()?;
+    verify_without(&mut trial, [others[0], others[1]])
+}
+
+fn return_after_replacement(leave: fn(&Trial, Node) -> harness::Result<()>) -> Result<()> {
+    let mut trial = Trial::start(binary(), plan(&[HASTY]), PLAIN)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    let mut job = Job::new(&mut trial, 32)?;
+    job.checkpoint("checkpoint")?;
+    let mut reader = trial.recorder(1)?;
+    let opened_before = reader.open("checkpoint")?.context("cannot open")?;
+    leave(&trial, voters[0])?;
+    await_rebuilt(&trial, voters[0])?;
+    job.checkpoint("checkpoint")?;
+
+    trial.cluster.resume(voters[0]);
+    trial.cluster.start(voters[0])?;
+    reader.read(&opened_before, 0, job.bytes())?;
+    trial.await_progress()?;
+    trial.conclude()?;
+    verify_without(&mut trial, [others[0], others[1]])
+}
+
+#[test]
+fn a_replaced_server_that_wakes_up_causes_no_stale_read() -> Result<()> {
+    return_after_replacement(|trial, node| trial.cluster.pause(node))
+}
+
+#[test]
+fn a_replaced_server_that_restarts_causes_no_stale_read() -> Result<()> {
+    return_after_replacement(|trial, node| trial.cluster.kill(node))
+}

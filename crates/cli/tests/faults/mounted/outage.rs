@@ -1,0 +1,126 @@
+//! More goes wrong at once than work can go on through.
+
+use std::process::Command;
+use std::thread;
+
+use anyhow::Result;
+use checker::{Call, Outcome};
+use harness::{Node, Plan, wait_until};
+use soak::Trial;
+
+use crate::scene::*;
+
+fn with_deadline(deadline: &str) -> Plan {
+    Plan { mount_flags: vec![format!("--deadline={deadline}")], ..plan(&[PATIENT]) }
+}
+
+/// Four of the seven, so that every group lacks three members or more while the metadata service lives.
+fn too_many(trial: &Trial) -> Result<[Node; 4]> {
+    let (voters, others) = voters_and_others(trial)?;
+    Ok([voters[0], others[0], others[1], others[2]])
+}
+
+fn is_eio(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Failed(why) if why.contains("os error 5)"))
+}
+
+#[test]
+fn every_write_that_returned_survives_a_power_cut_from_which_a_server_never_returns_as_root() -> Result<()> {
+    let mut trial = Trial::start(binary(), plan(&[HASTY]), DISKS)?;
+    let (voters, _) = voters_and_others(&trial)?;
+    let daemons: Vec<_> = trial.cluster.plan().daemons().collect();
+    Job::new(&mut trial, 32)?.checkpoint("checkpoint")?;
+    trial.excusing_errors(|trial| {
+        trial.cluster.kill_all(trial.cluster.plan().nodes())?;
+        trial.cut_power(&daemons)?;
+        trial.kill_load()
+    })?;
+    trial
+        .cluster
+        .plan()
+        .nodes()
+        .filter(|&node| node != voters[0])
+        .try_for_each(|node| trial.cluster.start(node))?;
+    await_rebuilt(&trial, voters[0])?;
+    trial.verify()?;
+    trial.start_load()?;
+    trial.conclude().map(drop)
+}
+
+#[test]
+fn with_too_many_servers_down_calls_fail_at_the_deadline_but_a_truncate_waits() -> Result<()> {
+    let mut trial = Trial::start(binary(), with_deadline("3s"), PLAIN)?;
+    let down = too_many(&trial)?;
+    Job::new(&mut trial, 16)?.checkpoint("checkpoint")?;
+    let (mut user, mut truncater) = (trial.recorder(0)?, trial.recorder(1)?);
+    let (used, truncated) = (user.open("checkpoint")?.unwrap(), truncater.create("short", true)?.unwrap());
+    succeeded(truncater.write(&truncated, 0, 1000)?)?;
+
+    trial.excusing_errors(|trial| {
+        trial.cluster.kill_all(down)?;
+        thread::scope(|scope| {
+            let truncate = scope.spawn(|| truncater.truncate(&truncated, 10));
+            let outcomes = [user.read(&used, 0, MIB)?, user.write(&used, 0, MIB)?];
+            let waited = !truncate.is_finished();
+            down.into_iter().try_for_each(|node| trial.cluster.start(node))?;
+            assert!(outcomes.iter().all(is_eio), "{outcomes:?}");
+            assert!(waited, "the truncate did not wait");
+            succeeded(truncate.join().unwrap()?)
+        })?;
+        trial.await_recovery()
+    })?;
+    trial.conclude().map(drop)
+}
+
+#[test]
+fn a_process_that_waits_for_servers_can_be_killed() -> Result<()> {
+    let mut trial = Trial::start(binary(), with_deadline("1h"), PLAIN)?;
+    let down = too_many(&trial)?;
+    Job::new(&mut trial, 8)?.checkpoint("checkpoint")?;
+    trial.cluster.kill_all(down)?;
+    // Not through a recorder, so these must change no file that is judged.
+    let scripts = [
+        "exec cat checkpoint",
+        "exec stat checkpoint",
+        "exec dd if=/dev/zero of=a bs=1M count=1 conv=notrunc",
+        "exec truncate -s 5 b",
+    ];
+    let start =
+        |script| Command::new("sh").args(["-c", &format!("cd \"$0\"; {script}")]).arg(trial.dir(0)).spawn();
+    let mut waiting = scripts.into_iter().map(start).collect::<Result<Vec<_>, _>>()?;
+    await_stalled(&trial)?;
+
+    for (process, script) in waiting.iter_mut().zip(scripts) {
+        assert!(process.try_wait()?.is_none(), "`{script}` did not wait");
+        process.kill()?;
+        wait_until(&format!("`{script}` to die"), || Ok(matches!(process.try_wait(), Ok(Some(_)))))?;
+    }
+    trial.kill_load()?;
+    down.into_iter().try_for_each(|node| trial.cluster.start(node))?;
+    trial.start_load()?;
+    trial.conclude().map(drop)
+}
+
+#[test]
+fn data_that_is_lost_for_good_is_never_read_as_zeros() -> Result<()> {
+    let mut trial = Trial::start(binary(), with_deadline("2s"), PLAIN)?;
+    let lost = too_many(&trial)?;
+    let mut job = Job::new(&mut trial, 32)?;
+    job.checkpoint("checkpoint")?;
+    let file = job.leader().open("checkpoint")?.unwrap();
+
+    trial.excusing_errors(|trial| {
+        trial.cluster.kill_all(lost)?;
+        lost.into_iter()
+            .try_for_each(|node| trial.wipe(node).and_then(|()| Ok(trial.cluster.start(node)?)))?;
+        for offset in (0..job.bytes()).step_by(8 * MIB as usize) {
+            let outcome = job.leader().read(&file, offset, MIB)?;
+            assert!(is_eio(&outcome) || matches!(outcome, Outcome::Data(_)), "{outcome}");
+        }
+        trial.kill_load()
+    })?;
+    let history = trial.history()?;
+    assert!(history.failures().any(|event| matches!(event.call, Call::Read { .. })), "nothing was lost");
+    assert_ne!(trial.cluster.status()?["health"], "ok");
+    trial.judge().map(drop)
+}

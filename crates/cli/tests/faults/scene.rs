@@ -1,0 +1,149 @@
+//! The cluster that the tests break, the checkpoints that they write, and what they ask of `status`.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use checker::Outcome;
+use harness::{Node, Plan, wait_until};
+use serde_json::Value;
+use soak::{Hardware, Recorder, Trial};
+
+pub const MIB: u64 = 1 << 20;
+pub const META: Node = Node::Meta(0);
+pub const PLAIN: Hardware = Hardware { links: false, disks: None };
+pub const LINKS: Hardware = Hardware { links: true, disks: None };
+pub const DISKS: Hardware = Hardware { links: false, disks: Some(2048 * MIB) };
+
+/// A grace time that no test outlasts, and one that every fault does.
+pub const PATIENT: &str = "--grace=1h";
+pub const HASTY: &str = "--grace=3s";
+
+pub fn binary() -> &'static Path {
+    Path::new(env!("CARGO_BIN_EXE_stripeline"))
+}
+
+/// Seven servers at 4+2, so that one is spare, and two mounts.
+pub fn plan(daemon_flags: &[&str]) -> Plan {
+    let daemon_flags = daemon_flags.iter().map(|flag| flag.to_string()).collect();
+    Plan { code: Some("4+2".into()), daemon_flags, ..Plan::servers(7).mounts(2) }
+}
+
+/// Ranks, spread over the mounts, that each write one unaligned slab in calls of 1 MiB.
+pub struct Job {
+    ranks: Vec<Recorder>,
+    slab: u64,
+}
+
+impl Job {
+    pub fn new(trial: &mut Trial, mebibytes: u64) -> Result<Job> {
+        const RANKS: usize = 8;
+        let mounts = trial.cluster.plan().mounts;
+        let ranks = (0..RANKS).map(|rank| trial.recorder(rank % mounts)).collect::<Result<_>>()?;
+        Ok(Job { ranks, slab: mebibytes * MIB / RANKS as u64 + 4099 })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.slab * self.ranks.len() as u64
+    }
+
+    pub fn leader(&mut self) -> &mut Recorder {
+        &mut self.ranks[0]
+    }
+
+    /// Fails with the first error that any rank meets.
+    pub fn checkpoint(&mut self, name: &str) -> Result<()> {
+        let slab = self.slab;
+        let write_slab = |rank: &mut Recorder, start: u64| {
+            let file = rank.create(name, false)?.context("a rank cannot open the checkpoint")?;
+            for offset in (0..slab).step_by(MIB as usize) {
+                succeeded(rank.write(&file, start + offset, MIB.min(slab - offset))?)?;
+            }
+            succeeded(rank.sync(&file)?)
+        };
+        thread::scope(|scope| {
+            let ranks = self.ranks.iter_mut().zip(0..);
+            let ranks: Vec<_> =
+                ranks.map(|(rank, index)| scope.spawn(move || write_slab(rank, index * slab))).collect();
+            ranks.into_iter().try_for_each(|rank| rank.join().expect("a rank panicked"))
+        })
+    }
+}
+
+pub fn succeeded(outcome: Outcome) -> Result<()> {
+    ensure!(outcome == Outcome::Done, "a call {outcome}");
+    Ok(())
+}
+
+/// Waits until `status` answers, and satisfies `condition`.
+pub fn await_status(trial: &Trial, what: &str, mut condition: impl FnMut(&Value) -> bool) -> Result<()> {
+    wait_until(what, || Ok(trial.cluster.status().is_ok_and(|status| condition(&status))))
+        .with_context(|| trial.cluster.run(&["status"]).unwrap_or_else(|error| error.to_string()))
+}
+
+pub fn servers(status: &Value) -> impl Iterator<Item = &Value> {
+    status["servers"].as_array().into_iter().flatten()
+}
+
+/// What `status` says of the server at a node's address; null if there is none.
+pub fn server<'a>(trial: &Trial, status: &'a Value, node: Node) -> &'a Value {
+    servers(status).find(|server| server["address"] == trial.cluster.address(node)).unwrap_or(&Value::Null)
+}
+
+/// One of a server's counters, since it started.
+pub fn traffic(trial: &Trial, status: &Value, node: Node, counter: &str) -> u64 {
+    server(trial, status, node)["traffic"][counter].as_u64().unwrap_or(0)
+}
+
+/// Waits until other servers have all of this one's seats, and are filled.
+pub fn await_rebuilt(trial: &Trial, node: Node) -> Result<()> {
+    await_status(trial, &format!("{node} to be replaced"), |status| {
+        status["health"] == "ok" && server(trial, status, node)["seats"].as_u64().unwrap_or(0) == 0
+    })
+}
+
+pub fn votes(trial: &Trial, status: &Value, node: Node) -> bool {
+    status["voters"].as_array().is_some_and(|voters| voters.contains(&trial.cluster.address(node).into()))
+}
+
+/// Once the metadata node leads and has four fellow voters: those, and the other storage servers.
+pub fn voters_and_others(trial: &Trial) -> Result<(Vec<Node>, Vec<Node>)> {
+    let mut parts = Default::default();
+    await_status(trial, "five voters, led by the metadata node", |status| {
+        parts =
+            (0..trial.cluster.plan().servers).map(Node::Store).partition(|&node| votes(trial, status, node));
+        let (voters, _): &(Vec<_>, Vec<_>) = &parts;
+        voters.len() == 4 && status["leader"] == trial.cluster.address(META)
+    })?;
+    Ok(parts)
+}
+
+/// Proves that healing was real: with as many servers gone as there are parities, all must be read.
+pub fn verify_without(trial: &mut Trial, gone: [Node; 2]) -> Result<()> {
+    trial.stop_load()?;
+    trial.cluster.wait_healthy()?;
+    trial.cluster.kill_all(gone)?;
+    trial.verify().map(drop)
+}
+
+/// A number from one of a node's files in `/proc`, such as `VmHWM` in `status`.
+pub fn process_figure(trial: &Trial, node: Node, file: &str, key: &str) -> Result<u64> {
+    let pid = trial.cluster.pid(node).with_context(|| format!("{node} is not running"))?;
+    let text = fs::read_to_string(format!("/proc/{pid}/{file}"))?;
+    let figure =
+        text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':')?.split_whitespace().next());
+    Ok(figure.with_context(|| format!("no {key}"))?.parse()?)
+}
+
+/// Waits until every client of the load is stuck in a call.
+pub fn await_stalled(trial: &Trial) -> Result<()> {
+    let mut last = (0, Instant::now());
+    Ok(wait_until("the load to stall", || {
+        let calls = trial.history().map_or(0, |history| history.events().len());
+        if calls != last.0 {
+            last = (calls, Instant::now());
+        }
+        Ok(last.1.elapsed() > Duration::from_secs(1))
+    })?)
+}
