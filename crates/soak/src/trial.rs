@@ -35,7 +35,7 @@ impl Hardware {
     pub fn obstacle(self) -> Option<&'static str> {
         let lacks = |script| shell::run(script).is_err();
         if self.links
-            && lacks("unshare --net sh -ec 'ip link add a type veth; tc qdisc; nft add table bridge a'")
+            && lacks("unshare --net sh -ec 'ip link add type veth; tc qdisc; nft add table bridge probe'")
         {
             Some("cutting links needs root, network namespaces, iproute2 and nftables")
         } else if self.disks.is_some() && lacks("test -w \"$(losetup --find)\"; command -v mkfs.ext4") {
