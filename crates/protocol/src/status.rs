@@ -63,7 +63,7 @@ pub struct Rebuild {
     pub seats_waiting: usize,
     /// Bytes healed so far.
     pub done_bytes: u64,
-    /// Bytes that members know they lack.
+    /// Bytes that members know they lack, and an estimate for the seats that are yet to be moved.
     pub remaining_bytes: u64,
     /// Bytes healed in a second, lately.
     pub bytes_per_second: u64,

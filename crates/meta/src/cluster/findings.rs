@@ -19,6 +19,9 @@ const NOTICEABLE_MICROS: u64 = 50_000;
 const THROUGHPUT_FACTOR: u64 = 3;
 const BUSY_BYTES: u64 = 100 << 10;
 
+/// With fewer voting storage servers than this, a metadata node is not meant to vote.
+const VOTING_SERVERS: usize = 4;
+
 /// The most sentences of one kind.
 const MOST_NAMED: usize = 8;
 
@@ -110,6 +113,17 @@ pub fn of(status: &Status, survey: &Survey, chronicle: &Chronicle) -> Vec<String
     }
     findings.extend(catching_up(status));
     findings
+}
+
+/// What is amiss with the metadata service itself.
+pub fn of_voters(status: &Status) -> Option<String> {
+    let enough = status.servers.iter().filter(|server| server.votes).count() >= VOTING_SERVERS;
+    let standing_in = enough && status.servers.iter().any(|server| server.address == status.leader);
+    if !status.voters_whole {
+        Some("a voter of the metadata service is down or catching up".to_owned())
+    } else {
+        standing_in.then(|| format!("no metadata node is up and caught up, so {} leads", status.leader))
+    }
 }
 
 const FAILING: &str =

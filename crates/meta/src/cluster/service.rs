@@ -192,7 +192,8 @@ impl Service {
         loop {
             let survey = self.survey()?;
             self.attendance.lock().prune(&survey.roster);
-            self.chronicle.lock().record(&survey);
+            let balanced = self.steward.lock().plan(&survey).is_empty();
+            self.chronicle.lock().record(&survey, balanced);
             let commands = self.steward.lock().decide(&survey);
             for command in commands {
                 narrate(&survey, &command);

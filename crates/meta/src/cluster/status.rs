@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::Service;
 use super::findings::{self, Slowness};
+use super::placement::Move;
 use super::pulse::{self, Pulse};
 use super::survey::{NEARLY_FULL, Survey};
 use super::tables::{Duty, Server};
@@ -40,7 +41,7 @@ pub struct Chronicle {
 }
 
 impl Chronicle {
-    pub fn record(&mut self, survey: &Survey) {
+    pub fn record(&mut self, survey: &Survey, balanced: bool) {
         let due = self.next_sample.get_or_insert(survey.now);
         if *due > survey.now {
             return;
@@ -51,7 +52,7 @@ impl Chronicle {
         }
         self.history.push_back(bandwidth(survey));
 
-        if survey.roster.groups.iter().all(|group| survey.health(group) == Health::Ok) {
+        if balanced && survey.roster.groups.iter().all(|group| survey.health(group) == Health::Ok) {
             self.healed_before = healed(survey);
         }
         self.slow.extend(findings::slow_servers(survey).into_iter().map(|(id, how)| (id, (survey.now, how))));
@@ -72,22 +73,24 @@ impl Service {
     fn describe(&self, survey: &Survey) -> Status {
         let voters = self.leader.voters();
         let voting: Vec<ServerId> = voters.iter().filter_map(|voter| voter.server).collect();
-        let waiting = self.steward.lock().plan(survey).len();
-        Status {
+        let plan = self.steward.lock().plan(survey).to_vec();
+        let mut status = Status {
             leader: self.leader.address().to_owned(),
             voters: voters.into_iter().map(|voter| voter.address).collect(),
             voters_whole: self.leader.voters_whole(),
             requests: self.leader.requests(),
-            ..describe(survey, &self.chronicle.lock(), waiting, &voting)
-        }
+            ..describe(survey, &self.chronicle.lock(), &plan, &voting)
+        };
+        status.findings.extend(findings::of_voters(&status));
+        status
     }
 }
 
 /// The status, but for what only the metadata service knows of itself.
-pub fn describe(survey: &Survey, chronicle: &Chronicle, seats_waiting: usize, voters: &[ServerId]) -> Status {
+pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &[ServerId]) -> Status {
     let healths: Vec<Health> = survey.roster.groups.iter().map(|group| survey.health(group)).collect();
     let groups_that_are = |health| healths.iter().filter(|&&other| other == health).count();
-    let moving = if seats_waiting > 0 { Health::Degraded } else { Health::Ok };
+    let moving = if plan.is_empty() { Health::Ok } else { Health::Degraded };
 
     let slow = findings::slow_servers(survey);
     let row = |server: &Server| {
@@ -103,7 +106,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, seats_waiting: usize, vo
         groups: healths.len(),
         degraded_groups: groups_that_are(Health::Degraded),
         unavailable_groups: groups_that_are(Health::Unavailable),
-        rebuild: rebuild(survey, chronicle, seats_waiting),
+        rebuild: rebuild(survey, chronicle, plan),
         servers,
         clients: busiest_clients(survey),
         history: chronicle.history.iter().copied().collect(),
@@ -153,13 +156,22 @@ fn state(survey: &Survey, server: &Server, votes: bool) -> ServerState {
     }
 }
 
-fn rebuild(survey: &Survey, chronicle: &Chronicle, seats_waiting: usize) -> Rebuild {
+fn rebuild(survey: &Survey, chronicle: &Chronicle, plan: &[Move]) -> Rebuild {
     let members = survey.roster.groups.iter().flat_map(|group| &group.members);
+    // A seat is taken to hold an even share of its server's bytes.
+    let to_move = |step: &Move| {
+        let (roster, holder) = (&survey.roster, survey.roster.groups[step.group].member(step.seat).server);
+        let seats = roster.groups_of(holder).len() + roster.former_groups_of(holder).len();
+        survey.live(holder).map_or(0, |pulse| pulse.report.space.used / seats as u64)
+    };
     Rebuild {
         seats_filling: members.filter(|member| !member.formers.is_empty()).count(),
-        seats_waiting,
+        seats_waiting: plan.len(),
         done_bytes: healed(survey).saturating_sub(chronicle.healed_before),
-        remaining_bytes: live(survey).map(Pulse::debt).fold(0, u64::saturating_add),
+        remaining_bytes: live(survey)
+            .map(Pulse::debt)
+            .chain(plan.iter().map(to_move))
+            .fold(0, u64::saturating_add),
         bytes_per_second: bandwidth(survey).heal_bytes,
     }
 }

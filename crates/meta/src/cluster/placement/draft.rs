@@ -157,7 +157,9 @@ impl<'a> Draft<'a> {
     /// Passes seats from sites above their quotas to sites below, until no more can be passed.
     pub fn level(&mut self, quotas: &[usize]) -> Vec<Move> {
         let mut moves = Vec::new();
+        // Sites take turns, the shortest first, so that the moves made at one time go to different sites.
         let mut short: VecDeque<usize> = (0..self.sites.len()).collect();
+        short.make_contiguous().sort_by_key(|&site| self.surplus(site, quotas));
         while let Some(site) = short.pop_front() {
             if self.surplus(site, quotas) >= 0 || self.appetite(site) != Appetite::Share {
                 continue;

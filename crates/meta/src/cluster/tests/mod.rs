@@ -135,7 +135,7 @@ impl Cluster {
 
     fn status(&mut self) -> Status {
         let survey = self.survey();
-        status::describe(&survey, &Chronicle::default(), self.steward.plan(&survey).len(), &[])
+        status::describe(&survey, &Chronicle::default(), self.steward.plan(&survey), &[])
     }
 
     fn seats(&self, server: u64) -> usize {
