@@ -14,6 +14,7 @@ mod local;
 mod mount;
 mod process;
 mod progress;
+mod run;
 mod soak;
 mod stripes;
 mod values;
@@ -60,6 +61,8 @@ enum Command {
     Format(format::Format),
     /// Mount the file system, and serve the mount
     Mount(mount::Mount),
+    /// Run a program so that its reads and writes on a mount go straight to the servers
+    Run(run::Run),
     /// Show health, servers, capacity and rebuild progress
     Status(admin::status::ShowStatus),
     /// Show a file's layout, down to its servers
@@ -93,6 +96,7 @@ impl Command {
             Command::Store(store) => store.run(),
             Command::Format(format) => format.run(),
             Command::Mount(mount) => mount.run(),
+            Command::Run(run) => run.run(),
             Command::Status(status) => status.run(),
             Command::Getstripe(get) => get.run(),
             Command::Setstripe(set) => set.run(),
@@ -113,7 +117,9 @@ struct Usage(String);
 
 fn main() -> ExitCode {
     let command = Cli::parse().command;
-    process::raise_open_file_limit();
+    if !matches!(command, Command::Run(_)) {
+        process::raise_open_file_limit();
+    }
     let Err(error) = command.run() else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })

@@ -88,8 +88,13 @@ impl File {
     }
 
     /// Takes note of a truncate or a new mtime, which spares the next write its second round.
-    pub(crate) fn learn(&self, generation: Generation, after: Timestamp) {
+    pub fn learn(&self, generation: Generation, after: Timestamp) {
         self.shared.writer.learn(generation, after);
+    }
+
+    /// What it has learnt so far: see [`Self::learn`].
+    pub(crate) fn learnt(&self) -> (Generation, Timestamp) {
+        self.shared.writer.learnt()
     }
 
     /// The file's id.

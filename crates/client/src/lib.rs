@@ -5,6 +5,7 @@
 //! `peer` whose `gauge` tells if it is an outlier. Storage servers heal and compact through this code too.
 //!
 //! A [`Client`] adds `names`, and a `session`: the lease under which it opens and locks files.
+//! A guest has neither: it has a `wallet` of capabilities, which its mount's client gave it.
 
 mod canvass;
 mod compact;
@@ -19,6 +20,7 @@ mod read;
 mod round;
 mod servers;
 mod session;
+mod wallet;
 mod write;
 
 pub use error::{Error, Result};
@@ -29,3 +31,4 @@ pub use peer::Miss;
 pub use protocol::namespace;
 pub use servers::{Options, Servers};
 pub use session::Handle;
+pub use wallet::Wallet;

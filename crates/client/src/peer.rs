@@ -7,19 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
-use protocol::Mark;
 use protocol::store::{Answer, Marks, Refusal, Request};
 use protocol::wire::{self, Call};
+use protocol::{MAX_MARKS, Mark};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use transport::{Link, Message};
 
+use crate::Wallet;
 use crate::gauge::{Gauge, Reading};
 
 /// How long marks wait for a write to ride on.
 const MARK_DELAY: Duration = Duration::from_millis(200);
-/// Marks beyond this many are dropped. Members then count holders themselves.
-const MAX_MARKS: usize = 8192;
 
 /// Why a call to one server gave nothing.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -40,6 +39,8 @@ pub(crate) type Reply<C> = Result<(<C as Call>::Reply, Bytes), Miss>;
 
 pub(crate) struct Peer {
     link: Link,
+    /// A guest's.
+    wallet: Option<Arc<Wallet>>,
     gauge: Mutex<Gauge>,
     /// Bytes of unacknowledged fragments whose writes have returned.
     trailing: AtomicUsize,
@@ -55,9 +56,10 @@ struct Outbox {
 }
 
 impl Peer {
-    pub(crate) fn new(link: Link) -> Self {
+    pub(crate) fn new(link: Link, wallet: Option<Arc<Wallet>>) -> Self {
         Self {
             link,
+            wallet,
             gauge: Mutex::new(Gauge::new(Instant::now())),
             trailing: AtomicUsize::new(0),
             relieved: Notify::new(),
@@ -72,7 +74,11 @@ impl Peer {
         bulk: Bytes,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
         let bulk = if bulk.is_empty() { Vec::new() } else { vec![bulk] };
-        let pending = self.link.call(Message { head: wire::encode::<Request>(&call.into()), bulk });
+        let head = match &self.wallet {
+            Some(wallet) => wallet.present(call.into()),
+            None => wire::encode::<Request>(&call.into()),
+        };
+        let pending = self.link.call(Message { head, bulk });
         async move {
             let message = pending.await?;
             let reply = wire::decode::<Answer<C::Reply>>(&message.head)??;
@@ -116,7 +122,8 @@ impl Peer {
         Trailing { peer: self.clone(), bytes }
     }
 
-    /// Queues a mark, to go with the next write or after a short while.
+    /// Queues a mark, to go with the next write or after a short while. If there is no room for it, members
+    /// count holders themselves.
     pub(crate) fn mark(self: &Arc<Self>, host: &Host, mark: Mark) {
         let mut outbox = self.outbox.lock();
         if outbox.marks.len() < MAX_MARKS {

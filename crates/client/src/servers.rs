@@ -19,7 +19,7 @@ use transport::{Credential, Link, Service};
 
 use crate::gauge::{Proof, Reading};
 use crate::peer::{Miss, Peer};
-use crate::{Error, MetaLink, Result};
+use crate::{Error, MetaLink, Result, Wallet};
 
 /// Ask others once a read has taken this many times the usual.
 const HEDGE_FACTOR: u32 = 3;
@@ -54,6 +54,7 @@ pub struct Servers(Arc<Shared>);
 struct Shared {
     host: Host,
     credential: Credential,
+    wallet: Option<Arc<Wallet>>,
     options: Options,
     /// By address. The rosters own the peers, so a server that has left every group is forgotten.
     peers: Mutex<BTreeMap<String, Weak<Peer>>>,
@@ -94,6 +95,7 @@ impl Servers {
     pub fn new(host: &Host, credential: Credential, options: Options) -> Self {
         Self(Arc::new(Shared {
             host: host.clone(),
+            wallet: credential.claim().map(|_| Arc::default()),
             credential,
             options,
             peers: Mutex::default(),
@@ -130,6 +132,16 @@ impl Servers {
     /// Whether it has learnt a group, in any epoch.
     pub fn knows(&self, group: GroupId) -> bool {
         self.0.rosters.read().contains_key(&group)
+    }
+
+    /// A group, in the latest epoch that it has learnt.
+    pub fn group(&self, group: GroupId) -> Option<Group> {
+        self.roster(group).ok().map(|roster| roster.group.clone())
+    }
+
+    /// Its capabilities, if its credential is a guest's.
+    pub fn wallet(&self) -> Option<&Wallet> {
+        self.0.wallet.as_deref()
     }
 
     /// Asks one member of a group, telling it of the epoch if it is behind.
@@ -178,8 +190,12 @@ impl Servers {
         self.0.rosters.read().get(&group).cloned().ok_or(Error::UnknownGroup(group))
     }
 
-    /// Starts to ask the metadata service for a group, unless it is being asked already.
-    pub(crate) fn consult_directory(&self, group: GroupId) {
+    /// Starts to ask the metadata service for a group, unless it is being asked already. A guest cannot, and
+    /// leaves a note for whoever can ask its mount.
+    pub fn consult_directory(&self, group: GroupId) {
+        if let Some(wallet) = self.wallet() {
+            return wallet.note_deserted(group);
+        }
         let Ok(directory) = self.0.directory.clone().try_lock_owned() else { return };
         let servers = self.clone();
         self.0.host.detach(async move {
@@ -223,7 +239,7 @@ impl Servers {
         let mut peers = self.0.peers.lock();
         peers.get(address).and_then(Weak::upgrade).unwrap_or_else(|| {
             let link = Link::new(&self.0.host, address, Service::Store, self.0.credential.clone());
-            let peer = Arc::new(Peer::new(link));
+            let peer = Arc::new(Peer::new(link, self.0.wallet.clone()));
             peers.retain(|_, peer| peer.strong_count() > 0);
             peers.insert(address.to_owned(), Arc::downgrade(&peer));
             peer

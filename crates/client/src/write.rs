@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use layout::Stripe;
 use parking_lot::Mutex;
+use protocol::guest::Receipt;
 use protocol::quorum::{Standing, Tally};
 use protocol::store::{Ack, Refusal, Write};
 use protocol::{
@@ -61,6 +62,11 @@ impl Writer {
         *known = after.max(*known);
     }
 
+    pub(crate) fn learnt(&self) -> (Generation, Timestamp) {
+        let generation = self.last.lock().generation;
+        (generation, *self.after.lock())
+    }
+
     /// Returns once the record is complete, and above every record that was complete when it began.
     pub(crate) async fn write(
         &self,
@@ -109,13 +115,17 @@ impl Writer {
         }
         last.counter = now.max(last.counter.max(above.counter).saturating_add(1));
         let time = Timestamp(now.max(self.after.lock().0.saturating_add(1)));
-        Header {
+        let mut header = Header {
             file: self.file,
             version: *last,
             epoch: roster.group.epoch,
             time,
             stripe: draft.stripe.clone(),
+        };
+        if servers.wallet().is_some() {
+            header.version.writer = header.guest_writer();
         }
+        header
     }
 }
 
@@ -229,8 +239,9 @@ impl Sending<'_> {
     async fn leave_stragglers(self) {
         let Self { servers, roster, header, fragments, round, acks } = self;
         let waiting = round.waiting();
-        let mark =
-            Mark { group: roster.group.id, header: header.clone(), holders: acks.into_keys().collect() };
+        let receipts = acks.values().fold(Receipt::default(), |all, ack| all ^ ack.receipt);
+        let holders = acks.into_keys().collect();
+        let mark = Mark { group: roster.group.id, header: header.clone(), holders, receipts };
         let calls = round.into_stragglers();
         let mut tail = Tail { servers: servers.clone(), roster: roster.clone(), mark, calls, waiting };
 
@@ -288,8 +299,11 @@ impl Tail {
     async fn hear_one(&mut self) {
         if let Some((seat, reply)) = self.calls.next().await {
             self.waiting.remove(seat);
-            if reply.is_ok() {
+            if let Ok((ack, _)) = reply
+                && !self.mark.holders.contains(seat)
+            {
                 self.mark.holders.insert(seat);
+                self.mark.receipts = self.mark.receipts ^ ack.receipt;
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use client::namespace::{Attributes, Changes, Kind, SetTime};
 use fuser::{Errno, FileHandle, INodeNo, SetAttr, TimeOrNow};
 use parking_lot::Mutex;
@@ -54,18 +55,20 @@ impl Volume {
     /// taken another, which may have been measured earlier. It never drops a store to its page cache, and
     /// storing the last byte raises the size. That byte could overwrite a shared mapping's, though.
     async fn insist_on_size(&self, file: &OpenFile, size: u64) -> Result<()> {
-        let (Some(last), Some(kernel), false) =
-            (size.checked_sub(1), self.kernel.get().cloned(), self.options.shared_maps)
-        else {
-            return Ok(());
-        };
-        let (node, byte) = (file.node(), file.handle.read(last, 1).await?);
+        if let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) {
+            self.raise_size(file, last, file.handle.read(last, 1).await?).await;
+        }
+        Ok(())
+    }
+
+    /// Makes the kernel's cached size cover the byte at `last`.
+    pub(crate) async fn raise_size(&self, file: &OpenFile, last: u64, byte: Bytes) {
+        let (node, Some(kernel)) = (file.node(), self.kernel.get().cloned()) else { return };
         // The store waits for the page, which may be waiting for a read of ours.
         let stored = tokio::task::spawn_blocking(move || kernel.store(node, last, &byte)).await;
         if let Ok(Err(error)) = stored {
             tracing::warn!("cannot tell the kernel a file's size: {error}");
         }
-        Ok(())
     }
 
     pub(crate) async fn set_attributes(

@@ -8,6 +8,7 @@ use client::Handle;
 use client::namespace::{Attributes, OpenOptions, Permissions};
 use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::RwLock;
+use protocol::guest::Right;
 
 use crate::lanes::{Place, file_of};
 use crate::names::Found;
@@ -18,12 +19,21 @@ use crate::volume::{Failure, Result, Volume};
 pub(crate) struct OpenFile {
     pub handle: Handle,
     place: Place,
+    /// As it was opened, which is when the kernel checked permissions.
+    flags: OpenFlags,
     failed_write: AtomicBool,
 }
 
 impl OpenFile {
     pub(crate) fn node(&self) -> INodeNo {
         self.place.node()
+    }
+
+    pub(crate) fn allows(&self, right: Right) -> bool {
+        matches!(
+            (self.flags.0 & libc::O_ACCMODE, right),
+            (libc::O_RDWR, _) | (libc::O_RDONLY, Right::Read) | (libc::O_WRONLY, Right::Write)
+        )
     }
 
     pub(crate) fn note_failed_write(&self) {
@@ -43,9 +53,9 @@ pub(crate) struct OpenFiles {
 }
 
 impl OpenFiles {
-    fn insert(&self, handle: Handle, place: Place) -> FileHandle {
+    fn insert(&self, handle: Handle, place: Place, flags: OpenFlags) -> FileHandle {
         let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
-        let file = OpenFile { handle, place, failed_write: AtomicBool::new(false) };
+        let file = OpenFile { handle, place, flags, failed_write: AtomicBool::new(false) };
         self.files.write().insert(number, Arc::new(file));
         number
     }
@@ -73,7 +83,7 @@ impl Volume {
         } else {
             self.client.open(file).await
         };
-        Ok(self.files.insert(opened.map_err(Failure::of_inode)?, place))
+        Ok(self.files.insert(opened.map_err(Failure::of_inode)?, place, flags))
     }
 
     /// The kernel believes that the name is free, but another node may have just taken it. Unless that file
@@ -101,7 +111,7 @@ impl Volume {
         }
         self.set_id.observe(&attributes);
         let place = self.lanes.enter_any(attributes.id, caller.thread, self.wants_own_lane(flags));
-        Ok((Found { node: place.node(), attributes }, self.files.insert(created.handle, place)))
+        Ok((Found { node: place.node(), attributes }, self.files.insert(created.handle, place, flags)))
     }
 
     /// Appends take turns in any case.

@@ -4,8 +4,8 @@
 //! page cache, so a call on one mount sees every call that has returned on another.
 //!
 //! A request comes in through `requests`, and `door` hands it to a task and goes back for the next. The task
-//! calls a method of `volume::Volume`, in `names`, `attributes`, `files`, `data`, `locks` or `xattrs`, and
-//! `replies` turns the result into the kernel's terms. Three modules make up for what FUSE lacks:
+//! calls a method of `volume::Volume`, in `names`, `attributes`, `files`, `data`, `locks`, `xattrs` or
+//! `guests`, and `replies` turns the result into the kernel's terms. Three modules make up for what FUSE lacks:
 //!
 //! - `lanes` lets the ranks on one node grow a file side by side;
 //! - `trails` tells what a request is for from the one before it;
@@ -16,6 +16,7 @@ mod budget;
 mod data;
 mod door;
 mod files;
+mod guests;
 mod lanes;
 mod locks;
 mod mount;

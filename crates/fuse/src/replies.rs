@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 use client::namespace::{Attributes, Capacity, Entry, Kind, Lock, LockMode, MAX_NAME};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr,
-    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr,
+    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
+    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 
 use crate::data::Loaned;
@@ -48,6 +48,7 @@ macro_rules! reply {
 reply!(ReplyEmpty, (), |reply, ()| reply.ok());
 reply!(ReplyData, Vec<u8>, |reply, bytes| reply.data(&bytes));
 reply!(ReplyData, Loaned, |reply, read| reply.data(&read.bytes));
+reply!(ReplyIoctl, Vec<u8>, |reply, bytes| reply.ioctl(bytes.len() as i32, &bytes));
 reply!(ReplyWrite, u32, |reply, length| reply.written(length));
 reply!(ReplyCopyFileRange, u64, |reply, length| reply.copied(length));
 reply!(ReplyOpen, FileHandle, |reply, file| reply.opened(file, OPEN_FLAGS));

@@ -10,6 +10,7 @@ use fuser::*;
 
 use crate::data::Write;
 use crate::door::Door;
+use crate::guests::Ioctl;
 use crate::lanes::file_of;
 use crate::locks::LockRequest;
 use crate::names::{kind, permissions, rename_mode};
@@ -237,6 +238,14 @@ impl Filesystem for Door {
     ) {
         let end = offset.saturating_add(length);
         self.answer(request, reply, async move |volume, _| volume.allocate(file, end, mode).await);
+    }
+
+    fn ioctl(
+        &self, request: &Request, node: INodeNo, file: FileHandle, flags: IoctlFlags, command: u32,
+        input: &[u8], _: u32, reply: ReplyIoctl,
+    ) {
+        let ioctl = Ioctl::new(node, file, flags, command, input);
+        self.answer(request, reply, async move |volume, caller| volume.answer_guest(caller.uid, ioctl).await);
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {

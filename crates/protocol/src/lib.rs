@@ -4,6 +4,7 @@
 //! plain values. Writers, readers, joiners and settlers all call the same ones.
 
 pub mod cluster;
+pub mod guest;
 pub mod meta;
 pub mod namespace;
 pub mod quorum;
@@ -23,5 +24,5 @@ pub use group::{At, Former, Group, Member, Seats};
 pub use ids::{Boot, Epoch, FileId, Generation, ServerId, Timestamp, WriterId};
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
-pub use record::{Cut, Fact, Header, Holding, Mark, Sighting, Version};
+pub use record::{Cut, Fact, Header, Holding, MAX_MARKS, Mark, Sighting, Version};
 pub use sabotage::*;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use layout::{GroupId, Stripe};
 use serde::{Deserialize, Serialize};
 
+use crate::guest::Receipt;
 use crate::{Epoch, FileId, Generation, Seats, Timestamp, WriterId};
 
 /// Orders records: each byte of a file is the byte of the highest complete record that covers it.
@@ -93,6 +94,9 @@ pub enum Fact {
     },
 }
 
+/// The most marks in one message.
+pub const MAX_MARKS: usize = 8192;
+
 /// Says that a record is complete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
@@ -102,6 +106,8 @@ pub struct Mark {
     pub header: Header,
     /// Members that acknowledged it in its own epoch, and so need not be told of it.
     pub holders: Seats,
+    /// Theirs, combined, if the writer is a guest.
+    pub receipts: Receipt,
 }
 
 /// How a member knows of a record.

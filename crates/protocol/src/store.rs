@@ -8,6 +8,7 @@ use layout::{GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::GraveCursor;
+use crate::guest::Receipt;
 use crate::quorum::Standing;
 use crate::size::Outline;
 use crate::{At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Sighting, Version};
@@ -66,6 +67,9 @@ pub enum Refusal {
     /// The caller may not ask that.
     #[error("permission denied")]
     Denied,
+    /// The guest's capability has run out. Try again with a new one.
+    #[error("the capability has expired")]
+    Expired,
     /// The request makes no sense.
     #[error("bad request: {0}")]
     Invalid(String),
@@ -102,6 +106,8 @@ pub struct Ack {
     pub highest: Version,
     /// The chunk's floor.
     pub floor: Version,
+    /// For a guest, which needs it to mark the record.
+    pub receipt: Receipt,
 }
 
 /// Marks that found no write to ride on.

@@ -1,8 +1,9 @@
 //! The storage server.
 //!
 //! It has a seat in each of several groups, and keeps a `book` for each: the records and facts that it
-//! knows. `serve` answers requests from those books, and `seats` says which epoch each is in. Everything
-//! else is one of the `chores`, by which the members of a group keep one another whole.
+//! knows. `serve` answers requests from those books, and `seats` says which epoch each is in. Requests
+//! from users' processes pass through `guests` first. Everything else is one of the `chores`, by which the
+//! members of a group keep one another whole.
 //!
 //! A request checks the epoch and changes the book under one lock, and is answered only when all that it
 //! saw or did is on disk.
@@ -10,6 +11,7 @@
 mod book;
 mod chores;
 mod fragments;
+mod guests;
 mod meter;
 mod pace;
 mod seats;

@@ -116,7 +116,7 @@ impl Seats {
         self.member(at.group).ok_or(Refusal::NotReady)
     }
 
-    fn check_epoch(&self, at: At) -> Answer<()> {
+    pub(crate) fn check_epoch(&self, at: At) -> Answer<()> {
         match self.groups.get(&at.group) {
             _ if self.phase != Phase::Registered => Err(Refusal::NotReady),
             Some(group) if group.epoch == at.epoch => Ok(()),

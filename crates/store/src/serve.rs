@@ -25,10 +25,14 @@ const READS: usize = 16;
 
 impl Handler for Server {
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, message: Message) -> BoxFuture<'static, Message> {
-        match wire::decode(&message.head) {
-            _ if caller.claim.is_some() => ready(refuse(Refusal::Denied)).boxed(),
+        let invalid = |malformed: wire::Malformed| Refusal::Invalid(malformed.to_string());
+        let request = match &caller.claim {
+            Some(claim) => wire::decode(&message.head).map_err(invalid).and_then(|it| self.admit(claim, it)),
+            None => wire::decode(&message.head).map_err(invalid),
+        };
+        match request {
             Ok(request) => self.dispatch(caller.clone(), request, message.into_bulk()),
-            Err(malformed) => ready(refuse(Refusal::Invalid(malformed.to_string()))).boxed(),
+            Err(refusal) => ready(refuse(refusal)).boxed(),
         }
     }
 }
@@ -87,7 +91,9 @@ impl Server {
                 return Ok(Err(Refusal::NotReady));
             }
             let (highest, floor) = book.store(&write.header, fragment)?;
-            Ok(Ok(Ack { standing: member.standing, highest, floor }))
+            let receipt =
+                caller.claim.as_ref().map(|_| self.receipt(at.group, &write.header, member.tenure.seat));
+            Ok(Ok(Ack { standing: member.standing, highest, floor, receipt: receipt.unwrap_or_default() }))
         });
         let ack = self.answer(stored).await?;
         if write.priority == Priority::Client {
@@ -99,7 +105,7 @@ impl Server {
     /// Marks hold in any epoch, and nobody waits for them to reach the disk.
     async fn mark(&self, marks: &[Mark]) -> Answer<()> {
         self.vault.room().await;
-        for Mark { group, header, holders } in marks {
+        for Mark { group, header, holders, .. } in marks {
             let _not_our_group = self.in_group(*group, |member, book| {
                 if member.check(header).is_ok() { book.mark(header, *holders) } else { Ok(()) }
             });

@@ -62,7 +62,7 @@ impl fmt::Debug for ClusterKey {
 }
 
 /// What a caller proves that it holds: the cluster key, or a secret delegated for one claim.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credential {
     secret: [u8; 32],
     claim: Option<Bytes>,
@@ -72,6 +72,11 @@ impl Credential {
     /// The claim, if this is a guest's credential.
     pub fn claim(&self) -> Option<&Bytes> {
         self.claim.as_ref()
+    }
+
+    /// The cluster key, unless this is a guest's credential.
+    pub fn key(&self) -> Option<ClusterKey> {
+        self.claim.is_none().then_some(ClusterKey(self.secret))
     }
 
     /// The result compares in constant time.

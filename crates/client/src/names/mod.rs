@@ -13,7 +13,7 @@ use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::namespace::{Answer, Request};
 use protocol::wire::Call;
-use transport::Credential;
+use transport::{ClusterKey, Credential};
 
 pub use attributes::Stripes;
 pub use open::Created;
@@ -27,6 +27,8 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     host: Host,
+    /// The cluster key, and a name that no other client has, with which it vouches for its guests.
+    patron: Option<(ClusterKey, u64)>,
     meta: MetaLink,
     servers: Servers,
     session: Arc<Session>,
@@ -47,12 +49,14 @@ impl Client {
         let meta =
             MetaLink::new(host, meta.to_vec(), credential.clone()).with_deadline(Some(options.deadline));
         let session = Session::begin(meta.clone(), options.deadline).await?;
+        let patron = credential.key().map(|key| (key, host.random()));
         let servers = Servers::new(host, credential, options);
         servers.set_directory(meta.clone());
         let kept = session.clone();
         let keeper = Mutex::new(Some(host.spawn(async move { kept.keep().await })));
         Ok(Self(Arc::new(Shared {
             host: host.clone(),
+            patron,
             meta,
             servers,
             session,
@@ -83,6 +87,10 @@ impl Client {
 
     pub(crate) fn host(&self) -> &Host {
         &self.0.host
+    }
+
+    pub(crate) fn patron(&self) -> Option<&(ClusterKey, u64)> {
+        self.0.patron.as_ref()
     }
 
     pub(crate) fn session(&self) -> &Arc<Session> {

@@ -4,9 +4,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use protocol::FileId;
+use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
 use protocol::namespace::Refusal;
+use protocol::{FileId, Timestamp, wire};
 use tokio::time::Instant;
+use transport::Credential;
 
 use super::{Descriptor, OpenFile, Reservation, Session, State};
 use crate::file::Guard;
@@ -40,6 +42,21 @@ impl Handle {
     /// The file's data path.
     pub fn file(&self) -> &File {
         &self.0.file
+    }
+
+    /// Lets one of this node's users go straight to the servers. The caller answers for the right.
+    ///
+    /// There is none for a descriptor that holds a lock or has lost one, for a guest's I/O has no guard.
+    pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
+        let Opened { client, watch, file } = &*self.0;
+        let (key, patron) = client.patron().filter(|_| !watch.has_locks())?;
+        let (generation, after) = file.learnt();
+        let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
+        let terms = Terms { file: file.id(), right, unit: file.layout().unit, generation, expires };
+        let claim = wire::encode(&(patron, user));
+        let capability = Capability { terms, signature: key.mac(Terms::CONTEXT, &terms.for_guest(&claim)) };
+        let deadline = client.servers().options().deadline;
+        Some(Pass { credential: key.delegate(claim), capability, after, deadline })
     }
 
     /// Another descriptor on a file that the client has open already.
@@ -104,6 +121,12 @@ impl Drop for Opened {
 }
 
 impl Watch {
+    fn has_locks(&self) -> bool {
+        self.session.state.lock().files.get(&self.id).is_some_and(|OpenFile { holdings, .. }| {
+            holdings.is_lost(self.descriptor) || holdings.is_locked_through(self.descriptor)
+        })
+    }
+
     /// Whether I/O may go on, or `None` while that depends on the next renewal.
     fn permits(&self, state: &State) -> Option<bool> {
         let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return Some(true) };

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use protocol::size::{Outline, Reach};
 use protocol::store::{Cursor, News};
-use protocol::{Cut, Fact, FileId, Seats, Version};
+use protocol::{Cut, Fact, FileId, Generation, Seats, Version};
 
 use super::schema::{CHUNKS, CUTS, Entry, OBJECTS, Object, object_key};
 use super::{Book, Result};
@@ -29,6 +29,11 @@ impl Book<'_, '_> {
         }
         self.tables.put(OBJECTS, &object_key(self.tenure, file), &object);
         Ok(())
+    }
+
+    /// The generation of the newest cut that is known.
+    pub(crate) fn generation(&self, file: FileId) -> Result<Generation> {
+        Ok(self.object(file)?.outline.generation)
     }
 
     pub(super) fn object(&self, file: FileId) -> Result<Object> {

@@ -1,0 +1,54 @@
+//! `run`: becomes a program, with the preload library in it and in all that it starts.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+
+const LIBRARY: &str = "libstripeline_preload.so";
+
+/// Where the library is, from the binary's directory: as built, as built for tests, and as installed.
+const PLACES: [&str; 4] = [".", "deps", "../lib/stripeline", "../lib"];
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  stripeline run -- dd if=/dev/zero of=/mnt/scratch/big bs=64M count=64
+  mpirun -n 512 stripeline run -- ./model")]
+pub struct Run {
+    /// The preload library [default: the one that came with this binary]
+    #[arg(long, value_name = "FILE", env = "STRIPELINE_PRELOAD")]
+    library: Option<PathBuf>,
+    /// The program, and its arguments
+    #[arg(value_name = "CMD", required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+impl Run {
+    pub fn run(self) -> Result<()> {
+        let mut preload = self.library()?.into_os_string();
+        if let Some(others) = env::var_os("LD_PRELOAD").filter(|others| !others.is_empty()) {
+            // Ours goes last, so that profilers still see the calls that it takes.
+            preload = OsString::from_iter([&others, ":".as_ref(), &preload]);
+        }
+        let (program, arguments) = self.command.split_first().context("there is no program to run")?;
+        let error = Command::new(program).args(arguments).env("LD_PRELOAD", preload).exec();
+        Err(error).with_context(|| format!("cannot run {}", program.display()))
+    }
+
+    fn library(&self) -> Result<PathBuf> {
+        let binary = env::current_exe().context("cannot find this binary")?;
+        let mut places = PLACES.iter().map(|place| binary.with_file_name(place).join(LIBRARY));
+        let library = self.library.clone().or_else(|| places.find(|place| place.exists())).with_context(|| {
+            format!("there is no {LIBRARY} beside {}; build it with `cargo build --release`", binary.display())
+        })?;
+        let library = fs::canonicalize(&library).with_context(|| format!("cannot use {}", library.display()))?;
+        let is_plain = !library.as_os_str().as_bytes().iter().any(|byte| b": ".contains(byte));
+        ensure!(is_plain, "the loader cannot take {}; move it to a path with no space or colon", library.display());
+        Ok(library)
+    }
+}

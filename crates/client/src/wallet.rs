@@ -1,0 +1,51 @@
+//! A guest's capabilities. Each request takes along the one that it needs, so renewing one disturbs no link.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use protocol::guest::{Capability, Need, Right, Visit};
+use protocol::store::Request;
+use protocol::{FileId, GroupId, wire};
+
+/// What a guest has from its mount, and what it needs from it.
+#[derive(Default)]
+pub struct Wallet {
+    capabilities: RwLock<BTreeMap<(FileId, Right), Capability>>,
+    deserted: Mutex<BTreeSet<GroupId>>,
+}
+
+impl Wallet {
+    /// Keeps a capability, in place of an earlier one.
+    pub fn keep(&self, capability: Capability) {
+        self.capabilities.write().insert((capability.terms.file, capability.terms.right), capability);
+    }
+
+    /// Drops those for a file.
+    pub fn discard(&self, file: FileId) {
+        self.capabilities.write().retain(|&(other, _), _| other != file);
+    }
+
+    /// The groups of which no member has lately answered. All may have been replaced.
+    pub fn take_deserted(&self) -> BTreeSet<GroupId> {
+        std::mem::take(&mut self.deserted.lock())
+    }
+
+    pub(crate) fn note_deserted(&self, group: GroupId) {
+        self.deserted.lock().insert(group);
+    }
+
+    /// The head of the message that makes a request.
+    pub(crate) fn present(&self, request: Request) -> Bytes {
+        let held = self.capabilities.read();
+        let capability = match Need::of(&request) {
+            Need::Right(file, right) => held.get(&(file, right)),
+            Need::Any(file) => {
+                let both = held.range((file, Right::Read)..=(file, Right::Write)).map(|(_, it)| it);
+                both.max_by_key(|it| it.terms.expires)
+            }
+            Need::Nothing | Need::Key => None,
+        };
+        wire::encode(&Visit { capability: capability.copied(), request })
+    }
+}

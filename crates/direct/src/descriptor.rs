@@ -1,0 +1,96 @@
+//! Recognizes a descriptor on a mount, and puts questions to the mount through it.
+
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use layout::Layout;
+use protocol::guest::{IOCTL, IOCTL_BYTES, Question, Right, Told};
+use protocol::{Group, GroupId, wire};
+use rustix::fs::{AtFlags, FileType, StatxFlags, statx};
+use transport::Credential;
+
+pub(crate) type Pass = protocol::guest::Pass<Credential>;
+
+/// How many groups are asked for at a time. Fewer may fit in the answer.
+const GROUPS: usize = 256;
+
+/// The minor number of the last device that proved to be some other file system.
+static FOREIGN: AtomicU32 = AtomicU32::new(u32::MAX);
+
+/// An open file that may be on a mount.
+pub(crate) struct Descriptor<'a> {
+    fd: BorrowedFd<'a>,
+    device: u32,
+    cached_size: u64,
+}
+
+/// The layout of a file on a mount.
+pub fn layout_of(fd: BorrowedFd) -> Option<Layout> {
+    Descriptor::recognize(fd)?.layout()
+}
+
+impl<'a> Descriptor<'a> {
+    /// Rules out nearly everything else with one system call, which no file system is asked about.
+    pub(crate) fn recognize(fd: BorrowedFd<'a>) -> Option<Self> {
+        let (flags, wanted) = (AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::SIZE);
+        let cached = statx(fd, c"", flags, wanted).ok()?;
+        let is_file = FileType::from_raw_mode(cached.stx_mode.into()) == FileType::RegularFile;
+        let may_be_fuse = cached.stx_dev_major == 0 && cached.stx_dev_minor != FOREIGN.load(Relaxed);
+        (is_file && may_be_fuse).then_some(Self { fd, device: cached.stx_dev_minor, cached_size: cached.stx_size })
+    }
+
+    /// The size that the kernel believed in when the call began.
+    pub(crate) fn cached_size(&self) -> u64 {
+        self.cached_size
+    }
+
+    pub(crate) fn pass(&self, right: Right) -> Option<Pass> {
+        let Told::Pass(pass) = self.ask(&Question::Pass(right))? else { return None };
+        Some(pass)
+    }
+
+    pub(crate) fn layout(&self) -> Option<Layout> {
+        let mut groups = Vec::new();
+        loop {
+            let Told::Layout(page) = self.ask(&Question::Layout(groups.len() as u32))? else { return None };
+            if page.groups.is_empty() {
+                return Some(Layout { groups, ..page }).filter(|layout| layout.check().is_ok());
+            }
+            groups.extend(page.groups);
+        }
+    }
+
+    pub(crate) fn groups(&self, wanted: &[GroupId]) -> Option<Vec<Group>> {
+        let mut groups = Vec::new();
+        while groups.len() < wanted.len() {
+            let next = wanted[groups.len()..].iter().copied().take(GROUPS).collect();
+            match self.ask(&Question::Groups(next))? {
+                Told::Groups(more) if !more.is_empty() => groups.extend(more),
+                _ => return None,
+            }
+        }
+        Some(groups)
+    }
+
+    /// A group of which no member answers, as the mount knows it.
+    pub(crate) fn deserted(&self, group: GroupId) -> Option<Group> {
+        let Told::Groups(mut groups) = self.ask(&Question::Deserted(group))? else { return None };
+        groups.pop()
+    }
+
+    /// Mappings, `copy_file_range` and asynchronous reads stop at the size that the kernel believes in.
+    pub(crate) fn note_growth(&self, last: u64, byte: u8) {
+        self.ask(&Question::Grown { last, byte });
+    }
+
+    fn ask(&self, question: &Question) -> Option<Told<Credential>> {
+        let mut buffer = Vec::from(wire::encode(question));
+        buffer.resize(IOCTL_BYTES, 0);
+        // SAFETY: the buffer has the size that the command declares.
+        let length = unsafe { libc::ioctl(self.fd.as_raw_fd(), IOCTL as _, buffer.as_mut_ptr()) };
+        if length < 0 && std::io::Error::last_os_error().raw_os_error() == Some(libc::ENOTTY) {
+            FOREIGN.store(self.device, Relaxed);
+        }
+        wire::decode(buffer.get(..usize::try_from(length).ok()?)?).ok()
+    }
+}

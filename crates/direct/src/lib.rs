@@ -1,0 +1,74 @@
+//! From a descriptor on a mount straight to the storage servers, inside a user's process.
+//!
+//! The kernel keeps the descriptor and all its state, and nothing is remembered by its number. Each call asks
+//! the mount afresh (`descriptor`) which file it is, and for a capability. So `dup`, `close`, `fork` and `exec`
+//! need no watching, and whatever the mount will not allow is left to the kernel.
+//!
+//! `process` keeps the connections and layouts that outlast a call. A `transfer` cuts a call into batches,
+//! and runs them in the `annex`: threads whose descriptors the program cannot reach.
+
+#![allow(unsafe_code, reason = "this is the edge between a C program and the client")]
+
+mod annex;
+mod descriptor;
+mod process;
+mod transfer;
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+
+pub use descriptor::layout_of;
+use descriptor::Descriptor;
+use process::{Process, Visit};
+pub use protocol::guest::Right;
+use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::process::{Resource, getrlimit};
+pub use transfer::Extent;
+
+/// A smaller call gains nothing, for asking the mount costs as much as handing it the bytes.
+pub const LEAST_CALL: usize = 32 << 10;
+
+/// Leave to make one call on a descriptor without the kernel.
+pub struct Shortcut<'a> {
+    descriptor: Descriptor<'a>,
+    right: Right,
+    visit: Arc<Visit>,
+}
+
+impl<'a> Shortcut<'a> {
+    /// `None` if the call must go through the kernel, which is also how it gets its error, if it deserves one.
+    pub fn new(fd: BorrowedFd<'a>, right: Right) -> Option<Self> {
+        let descriptor = Descriptor::recognize(fd)?;
+        if right == Right::Write && is_write_special(fd) {
+            return None;
+        }
+        let pass = descriptor.pass(right)?;
+        let visit = Process::current().visit(&descriptor, pass)?;
+        Some(Self { descriptor, right, visit })
+    }
+
+    /// Reads or writes the extents, all at once. Returns where the file ends, if that cut any of them short.
+    ///
+    /// # Safety
+    /// Each extent's memory must be there to be read, or for a read to be written, until this returns.
+    pub unsafe fn transfer(&self, extents: &[Extent]) -> io::Result<Option<u64>> {
+        let Self { descriptor, right, visit } = self;
+        let plan = transfer::Plan::new(&visit.file, *right, extents, descriptor.cached_size())?;
+        // The annex returns only when the last task that has these addresses is gone.
+        let end = visit.annex.run(|errand| plan.carry_out(errand), || visit.tend(descriptor, *right))??;
+        if *right == Right::Write {
+            let furthest = extents.iter().filter(|extent| extent.len > 0).max_by_key(|extent| extent.end());
+            if let Some(extent) = furthest.filter(|extent| extent.end() > descriptor.cached_size()) {
+                // SAFETY: it is the last byte of an extent.
+                descriptor.note_growth(extent.end() - 1, unsafe { *extent.base.add(extent.len - 1) });
+            }
+        }
+        Ok(end)
+    }
+}
+
+/// An append takes a lock, and only the kernel enforces a limit on the size of files.
+fn is_write_special(fd: BorrowedFd) -> bool {
+    !fcntl_getfl(fd).is_ok_and(|flags| !flags.contains(OFlags::APPEND)) || getrlimit(Resource::Fsize).current.is_some()
+}

@@ -1,0 +1,88 @@
+//! Answers the preload library and the C API, which ask by ioctl before they go straight to the servers.
+//!
+//! The kernel names the open file, and said at its `open` what it may be used for. A guest's word decides
+//! nothing. Whatever needs more than the data path gets no pass, and so goes through the kernel.
+
+use fuser::{Errno, FileHandle, INodeNo, IoctlFlags};
+use layout::MAX_FILE_SIZE;
+use protocol::guest::{IOCTL, IOCTL_BYTES, Question, Right, Told};
+use protocol::{Group, GroupId, wire};
+use transport::Credential;
+
+use crate::files::OpenFile;
+use crate::volume::{Result, Volume};
+
+/// The most groups in a page of a layout. An id takes at most five bytes.
+const LAYOUT_PAGE: usize = IOCTL_BYTES / 8;
+
+/// An ioctl, in the kernel's terms.
+pub(crate) struct Ioctl {
+    pub node: INodeNo,
+    pub file: FileHandle,
+    pub question: Option<Question>,
+}
+
+impl Ioctl {
+    /// A directory's handle is no open file's, though it may have the number of one.
+    pub(crate) fn new(
+        node: INodeNo,
+        file: FileHandle,
+        flags: IoctlFlags,
+        command: u32,
+        input: &[u8],
+    ) -> Self {
+        let is_ours = command == IOCTL && !flags.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        Self { node, file, question: is_ours.then(|| postcard::from_bytes(input).ok()).flatten() }
+    }
+}
+
+impl Volume {
+    pub(crate) async fn answer_guest(&self, uid: u32, ioctl: Ioctl) -> Result<Vec<u8>> {
+        let question = ioctl.question.ok_or(Errno::ENOTTY)?;
+        let file = self.files.get(ioctl.file)?;
+        if file.node() != ioctl.node {
+            return Err(Errno::EBADF.into());
+        }
+        let told: Told<Credential> = match question {
+            Question::Pass(right) => {
+                self.check_right(&file, right)?;
+                Told::Pass(file.handle.pass(uid, right).ok_or(Errno::EOPNOTSUPP)?)
+            }
+            Question::Layout(from) => {
+                let mut layout = file.handle.layout().clone();
+                layout.groups = layout.groups.into_iter().skip(from as usize).take(LAYOUT_PAGE).collect();
+                Told::Layout(layout)
+            }
+            Question::Groups(wanted) => Told::Groups(self.groups_that_fit(wanted)),
+            Question::Deserted(group) => {
+                self.client.servers().consult_directory(group);
+                Told::Groups(self.groups_that_fit(vec![group]))
+            }
+            Question::Grown { last, byte } => {
+                self.check_right(&file, Right::Write)?;
+                self.raise_size(&file, last.min(MAX_FILE_SIZE - 1), vec![byte].into()).await;
+                Told::Noted
+            }
+        };
+        Ok(wire::encode(&told).into())
+    }
+
+    fn check_right(&self, file: &OpenFile, right: Right) -> Result<()> {
+        if !file.allows(right) {
+            return Err(Errno::EBADF.into());
+        }
+        // Only the kernel keeps a mapping coherent, and asks for set-id bits to be cleared.
+        let is_set_id = right == Right::Write && self.set_id.may_include(file.handle.id());
+        if self.options.shared_maps || is_set_id { Err(Errno::EOPNOTSUPP.into()) } else { Ok(()) }
+    }
+
+    fn groups_that_fit(&self, wanted: Vec<GroupId>) -> Vec<Group> {
+        let mut size = wire::encode(&Told::<Credential>::Groups(Vec::new())).len() + size_of::<u32>();
+        let known = wanted.into_iter().map_while(|group| self.client.servers().group(group));
+        let fits = |group: &Group| {
+            size += wire::encode(group).len();
+            size <= IOCTL_BYTES
+        };
+        known.take_while(fits).collect()
+    }
+}

@@ -1,0 +1,124 @@
+//! One read or write, in C's terms: checks its arguments, moves the file position, and sets `errno`.
+//!
+//! The position stays in the kernel, where `dup`, `fork` and `exec` share it as they should.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::os::fd::BorrowedFd;
+use std::panic::catch_unwind;
+use std::{io, slice};
+
+use direct::{Extent, LEAST_CALL, Right, Shortcut};
+use libc::{iovec, ssize_t};
+
+thread_local! {
+    /// Set while this thread is in the shortcut, so that a signal handler's call goes to the kernel.
+    static BUSY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The caller's buffer.
+#[derive(Clone, Copy)]
+pub(crate) enum Memory {
+    Whole(*const c_void, usize),
+    Parts(*const iovec, c_int),
+}
+
+/// Where in the file.
+#[derive(Clone, Copy)]
+pub(crate) enum At {
+    Position,
+    Offset(i64),
+}
+
+impl At {
+    /// As `preadv2` takes it.
+    pub(crate) fn either(offset: i64) -> Self {
+        if offset == -1 { Self::Position } else { Self::Offset(offset) }
+    }
+}
+
+/// Makes the call and gives its result, or gives `None` and has had no effect.
+///
+/// # Safety
+/// `memory` must be as the system call requires.
+pub(crate) unsafe fn offer(fd: c_int, right: Right, memory: Memory, at: At) -> Option<ssize_t> {
+    let whole;
+    let parts = match memory {
+        Memory::Whole(base, len) => {
+            whole = [iovec { iov_base: base.cast_mut(), iov_len: len }];
+            &whole[..]
+        }
+        Memory::Parts(parts, count @ 1..=libc::UIO_MAXIOV) if !parts.is_null() => {
+            // SAFETY: the caller's promise.
+            unsafe { slice::from_raw_parts(parts, count as usize) }
+        }
+        Memory::Parts(..) => return None,
+    };
+    let len = length(parts).filter(|&len| len >= LEAST_CALL as i64)?;
+    if fd < 0 || BUSY.replace(true) {
+        return None;
+    }
+    // SAFETY: `errno` is this thread's own, and the rest is the caller's promise.
+    let result = unsafe {
+        let (errno, before) = (libc::__errno_location(), *libc::__errno_location());
+        let outcome = catch_unwind(|| uncancelled(|| take_shortcut(fd, right, parts, len, at)));
+        let outcome = outcome.unwrap_or(Some(Err(io::Error::from_raw_os_error(libc::EIO))));
+        *errno = match &outcome {
+            Some(Err(error)) => error.raw_os_error().unwrap_or(libc::EIO),
+            _ => before,
+        };
+        outcome.map(|outcome| outcome.map_or(-1, |done| done as ssize_t))
+    };
+    BUSY.set(false);
+    result
+}
+
+/// `None` if the kernel would refuse the buffer.
+fn length(parts: &[iovec]) -> Option<i64> {
+    parts.iter().try_fold(0i64, |sum, part| {
+        let is_there = part.iov_len == 0 || !part.iov_base.is_null();
+        sum.checked_add(part.iov_len.try_into().ok()?).filter(|_| is_there)
+    })
+}
+
+/// A thread that was cancelled in here would free a buffer that the client's threads still use.
+fn uncancelled<T>(work: impl FnOnce() -> T) -> T {
+    unsafe extern "C" {
+        safe fn pthread_setcancelstate(state: c_int, before: &mut c_int) -> c_int;
+    }
+    const DISABLE: c_int = 1;
+    let mut before = 0;
+    pthread_setcancelstate(DISABLE, &mut before);
+    let result = work();
+    pthread_setcancelstate(before, &mut 0);
+    result
+}
+
+unsafe fn take_shortcut(fd: c_int, right: Right, parts: &[iovec], len: i64, at: At) -> Option<io::Result<i64>> {
+    // SAFETY: it is not -1, and any other number that is not open gives errors.
+    let shortcut = Shortcut::new(unsafe { BorrowedFd::borrow_raw(fd) }, right)?;
+    let start = match at {
+        At::Offset(offset) => offset.checked_add(len).and((offset >= 0).then_some(offset))?,
+        // The range is claimed in one step, so those who share the position never get the same bytes.
+        At::Position => advance(fd, len)? - len,
+    };
+    let extents = Vec::from_iter(parts.iter().scan(start as u64, |offset, part| {
+        let extent = Extent { offset: *offset, base: part.iov_base.cast(), len: part.iov_len };
+        *offset = extent.end();
+        Some(extent)
+    }));
+    // SAFETY: the caller's promise.
+    let end = unsafe { shortcut.transfer(&extents) };
+    let done = end.map(|end| extents.iter().map(|extent| extent.len_before(end) as i64).sum());
+    let unused = len - done.as_ref().unwrap_or(&0);
+    if matches!(at, At::Position) && unused > 0 {
+        advance(fd, -unused);
+    }
+    Some(done)
+}
+
+/// Moves the file position, and returns where it then is.
+fn advance(fd: c_int, by: i64) -> Option<i64> {
+    // SAFETY: no memory is involved.
+    Some(unsafe { libc::lseek(fd, by, libc::SEEK_CUR) }).filter(|&position| position >= 0)
+}

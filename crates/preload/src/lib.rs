@@ -1,0 +1,102 @@
+//! The library that `stripeline run` preloads. It stands in for libc's reads and writes, and for nothing else.
+//!
+//! Each function offers its `call` to the shortcut. If that declines, the next library's function of the same
+//! name gets it, with `errno` as it was. So every complaint about an argument is the kernel's own.
+
+#![allow(unsafe_code, reason = "these are C functions")]
+
+mod call;
+
+use std::ffi::{c_int, c_void};
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+use call::{At, Memory, offer};
+use direct::Right::{Read, Write};
+use libc::{iovec, off_t, off64_t, size_t, ssize_t};
+
+/// Defines functions that try `$shortcut` first, each under all of its names.
+macro_rules! interpose {
+    ($($($name:ident),+ $arguments:tt => $shortcut:expr;)*) => {
+        $($(interpose!(@one $name $arguments => $shortcut);)+)*
+
+        /// `dlsym` may not be called from a signal handler, as `write` may. So this runs as the library loads.
+        #[used]
+        #[unsafe(link_section = ".init_array")]
+        static LOOK_AHEAD: extern "C" fn() = {
+            extern "C" fn look_ahead() {
+                $($($name::NEXT.find();)+)*
+            }
+            look_ahead
+        };
+    };
+    (@one $name:ident ($($argument:ident: $type:ty),*) => $shortcut:expr) => {
+        mod $name {
+            pub(super) static NEXT: super::Next = super::Next::new(concat!(stringify!($name), "\0"));
+        }
+
+        /// # Safety
+        /// As for libc's function. A thread may be cancelled in that, which unwinds through this one.
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C-unwind" fn $name($($argument: $type),*) -> ssize_t {
+            // SAFETY: the caller answers for the memory, and the next function has this one's signature.
+            unsafe {
+                if let Some(result) = $shortcut {
+                    return result;
+                }
+                let next: unsafe extern "C-unwind" fn($($type),*) -> ssize_t = std::mem::transmute($name::NEXT.find());
+                next($($argument),*)
+            }
+        }
+    };
+}
+
+interpose! {
+    read(fd: c_int, base: *mut c_void, len: size_t) => offer(fd, Read, Memory::Whole(base, len), At::Position);
+    write(fd: c_int, base: *const c_void, len: size_t) => offer(fd, Write, Memory::Whole(base, len), At::Position);
+    readv(fd: c_int, parts: *const iovec, count: c_int) => offer(fd, Read, Memory::Parts(parts, count), At::Position);
+    writev(fd: c_int, parts: *const iovec, count: c_int) => offer(fd, Write, Memory::Parts(parts, count), At::Position);
+
+    pread, pread64(fd: c_int, base: *mut c_void, len: size_t, offset: off64_t) =>
+        offer(fd, Read, Memory::Whole(base, len), At::Offset(offset));
+    pwrite, pwrite64(fd: c_int, base: *const c_void, len: size_t, offset: off64_t) =>
+        offer(fd, Write, Memory::Whole(base, len), At::Offset(offset));
+    preadv, preadv64(fd: c_int, parts: *const iovec, count: c_int, offset: off64_t) =>
+        offer(fd, Read, Memory::Parts(parts, count), At::Offset(offset));
+    pwritev, pwritev64(fd: c_int, parts: *const iovec, count: c_int, offset: off64_t) =>
+        offer(fd, Write, Memory::Parts(parts, count), At::Offset(offset));
+
+    // Flags are the kernel's business.
+    preadv2, preadv64v2(fd: c_int, parts: *const iovec, count: c_int, offset: off64_t, flags: c_int) =>
+        if flags == 0 { offer(fd, Read, Memory::Parts(parts, count), At::either(offset)) } else { None };
+    pwritev2, pwritev64v2(fd: c_int, parts: *const iovec, count: c_int, offset: off64_t, flags: c_int) =>
+        if flags == 0 { offer(fd, Write, Memory::Parts(parts, count), At::either(offset)) } else { None };
+
+    // With `_FORTIFY_SOURCE`. If there is too little room, libc aborts the program.
+    __read_chk(fd: c_int, base: *mut c_void, len: size_t, room: size_t) =>
+        if len <= room { offer(fd, Read, Memory::Whole(base, len), At::Position) } else { None };
+    __pread_chk, __pread64_chk(fd: c_int, base: *mut c_void, len: size_t, offset: off64_t, room: size_t) =>
+        if len <= room { offer(fd, Read, Memory::Whole(base, len), At::Offset(offset)) } else { None };
+}
+
+const _: () = assert!(size_of::<off_t>() == size_of::<off64_t>(), "the plain and the 64 functions must be alike");
+
+/// The function that the program would have called without this library.
+struct Next {
+    /// Ends with a NUL.
+    name: &'static str,
+    address: AtomicPtr<c_void>,
+}
+
+impl Next {
+    const fn new(name: &'static str) -> Self {
+        Self { name, address: AtomicPtr::new(std::ptr::null_mut()) }
+    }
+
+    fn find(&self) -> *mut c_void {
+        if self.address.load(Relaxed).is_null() {
+            // SAFETY: the name is a C string.
+            self.address.store(unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr().cast()) }, Relaxed);
+        }
+        self.address.load(Relaxed)
+    }
+}

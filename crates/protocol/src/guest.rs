@@ -1,0 +1,191 @@
+//! Guests: users' processes, which talk straight to the storage servers and never see the cluster key.
+//!
+//! A guest puts a [`Question`] to its mount, by an ioctl on an open descriptor, and gets a [`Pass`]. It shows
+//! the pass's [`Capability`] with each request. A guest may lie, so nothing that other nodes would have to act
+//! on is taken on its word: its marks need [`Receipt`]s, and its versions are bound to their headers.
+
+use std::ops::BitXor;
+use std::time::Duration;
+
+use layout::{GroupId, Layout};
+use serde::{Deserialize, Serialize};
+
+use crate::store::Request;
+use crate::{FileId, Generation, Group, Header, Timestamp, Version, WriterId, wire};
+
+/// How long a capability lasts. The clocks of a mount and a server must agree to within this.
+pub const LIFETIME: Duration = Duration::from_secs(600);
+
+/// The size of the ioctl's buffer, which takes a [`Question`] in and brings its [`Told`] back.
+pub const IOCTL_BYTES: usize = 16_000;
+
+/// `_IOWR('S', 0x51, [u8; IOCTL_BYTES])`. It returns the length of the answer.
+pub const IOCTL: u32 = 3 << 30 | (IOCTL_BYTES as u32) << 16 | (b'S' as u32) << 8 | 0x51;
+
+/// What a guest may do with a file. Either right lets it learn the size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Right {
+    /// Read it.
+    Read,
+    /// Write it.
+    Write,
+}
+
+/// What a capability allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The one file.
+    pub file: FileId,
+    /// The one right.
+    pub right: Right,
+    /// The file's stripe unit, which its records must have.
+    pub unit: u32,
+    /// A generation that has begun. A later one counts only on a server that has its cut.
+    pub generation: Generation,
+    /// When it ends, by the mount's clock.
+    pub expires: Timestamp,
+}
+
+/// Terms, signed for one guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capability {
+    /// What it allows.
+    pub terms: Terms,
+    /// By the cluster key, of [`Terms::for_guest`].
+    pub signature: [u8; 32],
+}
+
+impl Terms {
+    /// The context of a capability's signature.
+    pub const CONTEXT: &str = "capability";
+
+    /// What is signed. It includes the claim that the guest connects with, so nobody else can use it.
+    pub fn for_guest(&self, claim: &[u8]) -> bytes::Bytes {
+        wire::encode(&(self, claim))
+    }
+}
+
+/// A guest's request, as it travels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Visit {
+    /// For the request's [`Need`].
+    pub capability: Option<Capability>,
+    /// The request.
+    pub request: Request,
+}
+
+/// What a guest must have for a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Nothing.
+    Nothing,
+    /// A capability for this file.
+    Any(FileId),
+    /// A capability for this file, with this right.
+    Right(FileId, Right),
+    /// The cluster key, which it has not.
+    Key,
+}
+
+impl Need {
+    /// What a request needs.
+    pub fn of(request: &Request) -> Self {
+        use crate::Fact::Spilled;
+        use crate::store::Priority::Client;
+        match request {
+            Request::Marks(_) | Request::Learn(_) => Self::Nothing,
+            Request::Measure(call) => Self::Any(call.file),
+            Request::Decide(call) => Self::Any(call.header.file),
+            Request::Lookup(call) if call.floor.is_none() => Self::Right(call.file, Right::Read),
+            Request::Fetch(call) if call.priority == Client => Self::Right(call.header.file, Right::Read),
+            Request::Write(call) if call.priority == Client => Self::Right(call.header.file, Right::Write),
+            Request::Announce(call) => match call.0[..] {
+                [(_, file, Spilled)] => Self::Right(file, Right::Write),
+                _ => Self::Key,
+            },
+            _ => Self::Key,
+        }
+    }
+
+    /// Whether these terms, or none, are enough.
+    pub fn is_met_by(self, terms: Option<&Terms>) -> bool {
+        match (self, terms) {
+            (Self::Nothing, _) => true,
+            (Self::Any(file), Some(terms)) => terms.file == file,
+            (Self::Right(file, right), Some(terms)) => (terms.file, terms.right) == (file, right),
+            _ => false,
+        }
+    }
+}
+
+/// A member's signature on its acknowledgement to a guest. Those of several members combine into one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt(pub u64);
+
+impl BitXor for Receipt {
+    type Output = Self;
+
+    fn bitxor(self, other: Self) -> Self {
+        Self(self.0 ^ other.0)
+    }
+}
+
+impl Header {
+    /// The writer id that a guest must give this record: a digest of all the rest. Members and readers tell
+    /// records apart by their versions, so a guest must not be able to give two of them the same one.
+    pub fn guest_writer(&self) -> WriterId {
+        let rest = Self { version: Version { writer: WriterId(0), ..self.version }, ..self.clone() };
+        WriterId(first_word(blake3::hash(&wire::encode(&rest)).as_bytes()))
+    }
+}
+
+/// The first 64 bits of a digest.
+pub fn first_word(digest: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|at| digest[at]))
+}
+
+/// What a guest asks of its mount, about the descriptor that it asks through.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// May it go straight to the servers, for one call? It is told a [`Pass`], or an error if not.
+    Pass(Right),
+    /// The file's layout, with a page of its groups, from this one on. The last page is empty.
+    Layout(u32),
+    /// As many of these groups as fit, from the first, as the mount knows them.
+    Groups(Vec<GroupId>),
+    /// No member of this group answers. The mount tells what it knows, and asks the service for next time.
+    Deserted(GroupId),
+    /// A write has made the file longer than the kernel believes.
+    Grown {
+        /// The offset of its last byte.
+        last: u64,
+        /// That byte.
+        byte: u8,
+    },
+}
+
+/// The answer to a [`Question`]. `C` is the credential with which the guest connects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Told<C> {
+    /// To [`Question::Pass`].
+    Pass(Pass<C>),
+    /// To [`Question::Layout`].
+    Layout(Layout),
+    /// To [`Question::Groups`] and [`Question::Deserted`].
+    Groups(Vec<Group>),
+    /// To [`Question::Grown`].
+    Noted,
+}
+
+/// Leave to go straight to the servers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pass<C> {
+    /// The same for all the files of one user on one mount, so that they share connections.
+    pub credential: C,
+    /// For the descriptor's file.
+    pub capability: Capability,
+    /// Writes must be dated later than this.
+    pub after: Timestamp,
+    /// The mount's deadline for a call.
+    pub deadline: Duration,
+}

@@ -1,0 +1,78 @@
+//! What a guest may ask. It may be hostile, and must be able to harm nothing but a file that it may write.
+//!
+//! Each of its requests is checked here, in full, and is then served like anyone's.
+
+use std::collections::BTreeSet;
+
+use protocol::guest::{Capability, Need, Receipt, Terms, Visit, first_word};
+use protocol::store::{Answer, Learn, Marks, Measure, Refusal, Request, Write};
+use protocol::{GroupId, Header, MAX_MARKS, Mark, Seat, wire};
+
+use crate::server::Server;
+
+/// Counters and times from here on are refused, so that others can always go above a guest's.
+const END_OF_TIME: u64 = 1 << 63;
+/// More groups than any server is in.
+const MAX_MEASURED: usize = 4096;
+
+impl Server {
+    /// The request, if the guest with this claim may make it.
+    pub(crate) fn admit(&self, claim: &[u8], Visit { capability, request }: Visit) -> Answer<Request> {
+        let terms = capability.map(|capability| self.honour(claim, capability)).transpose()?;
+        let is_allowed = Need::of(&request).is_met_by(terms.as_ref())
+            && match (&request, &terms) {
+                (Request::Write(write), Some(terms)) => self.may_write(write, terms)?,
+                (Request::Marks(Marks(marks)), _) => self.are_proven(marks),
+                (Request::Measure(measure), _) => is_modest(measure),
+                // Only an epoch that changes nothing gets through. The service or a peer will tell of a new one.
+                (Request::Learn(Learn(group)), _) => {
+                    self.seats.lock().check_epoch(group.at()).map(|()| true)?
+                }
+                _ => true,
+            };
+        if is_allowed { Ok(request) } else { Err(Refusal::Denied) }
+    }
+
+    /// What a member gives a guest for a record that it has acknowledged.
+    pub(crate) fn receipt(&self, group: GroupId, header: &Header, seat: Seat) -> Receipt {
+        Receipt(first_word(&self.config.key.mac("receipt", &wire::encode(&(group, header, seat)))))
+    }
+
+    fn honour(&self, claim: &[u8], Capability { terms, signature }: Capability) -> Answer<Terms> {
+        if !self.config.key.verify(Terms::CONTEXT, &terms.for_guest(claim), &signature) {
+            return Err(Refusal::Denied);
+        }
+        if self.host.wall_nanos() > terms.expires.0 { Err(Refusal::Expired) } else { Ok(terms) }
+    }
+
+    fn may_write(&self, Write { group, header, marks, .. }: &Write, terms: &Terms) -> Answer<bool> {
+        // A record in a generation that never begins could not be cut, and its file would have no size.
+        let generation = header.version.generation;
+        if generation > terms.generation
+            && generation > self.in_group(*group, |_, book| book.generation(header.file))?.value
+        {
+            return Err(Refusal::NotReady);
+        }
+        Ok(header.stripe.chunk.unit == terms.unit
+            && (1..END_OF_TIME).contains(&header.version.counter)
+            && header.time.0 < END_OF_TIME
+            && header.version.writer == header.guest_writer()
+            && self.are_proven(marks))
+    }
+
+    /// A false mark would have the group try for ever to heal a record that too few members hold.
+    fn are_proven(&self, marks: &[Mark]) -> bool {
+        let is_proven = |Mark { group, header, holders, receipts }: &Mark| {
+            let expected = holders.iter().map(|seat| self.receipt(*group, header, seat));
+            holders.len() > header.stripe.code.k()
+                && expected.fold(Receipt::default(), |all, one| all ^ one) == *receipts
+        };
+        marks.len() <= MAX_MARKS && marks.iter().all(is_proven)
+    }
+}
+
+/// An answer is far larger than its question, so no group may be named twice.
+fn is_modest(Measure { groups, .. }: &Measure) -> bool {
+    groups.len() <= MAX_MEASURED
+        && BTreeSet::from_iter(groups.iter().map(|at| at.group)).len() == groups.len()
+}
