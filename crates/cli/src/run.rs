@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 
 const LIBRARY: &str = "libstripeline_preload.so";
 
-/// Where the library is, from the binary's directory: as built, as built for tests, and as installed.
-const PLACES: [&str; 4] = [".", "deps", "../lib/stripeline", "../lib"];
+/// Where the library is, from the binary's directory: as built, and as installed.
+const PLACES: [&str; 3] = [".", "../lib/stripeline", "../lib"];
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -33,7 +33,7 @@ impl Run {
         let mut preload = self.library()?.into_os_string();
         if let Some(others) = env::var_os("LD_PRELOAD").filter(|others| !others.is_empty()) {
             // Ours goes last, so that profilers still see the calls that it takes.
-            preload = OsString::from_iter([&others, ":".as_ref(), &preload]);
+            preload = OsString::from_iter([others.as_os_str(), ":".as_ref(), &preload]);
         }
         let (program, arguments) = self.command.split_first().context("there is no program to run")?;
         let error = Command::new(program).args(arguments).env("LD_PRELOAD", preload).exec();
@@ -43,12 +43,21 @@ impl Run {
     fn library(&self) -> Result<PathBuf> {
         let binary = env::current_exe().context("cannot find this binary")?;
         let mut places = PLACES.iter().map(|place| binary.with_file_name(place).join(LIBRARY));
-        let library = self.library.clone().or_else(|| places.find(|place| place.exists())).with_context(|| {
-            format!("there is no {LIBRARY} beside {}; build it with `cargo build --release`", binary.display())
-        })?;
-        let library = fs::canonicalize(&library).with_context(|| format!("cannot use {}", library.display()))?;
+        let library =
+            self.library.clone().or_else(|| places.find(|place| place.exists())).with_context(|| {
+                format!(
+                    "there is no {LIBRARY} beside {}; build it with `cargo build --release`",
+                    binary.display()
+                )
+            })?;
+        let library =
+            fs::canonicalize(&library).with_context(|| format!("cannot use {}", library.display()))?;
         let is_plain = !library.as_os_str().as_bytes().iter().any(|byte| b": ".contains(byte));
-        ensure!(is_plain, "the loader cannot take {}; move it to a path with no space or colon", library.display());
+        ensure!(
+            is_plain,
+            "the loader cannot take {}; move it to a path with no space or colon",
+            library.display()
+        );
         Ok(library)
     }
 }

@@ -32,11 +32,16 @@ pub fn layout_of(fd: BorrowedFd) -> Option<Layout> {
 impl<'a> Descriptor<'a> {
     /// Rules out nearly everything else with one system call, which no file system is asked about.
     pub(crate) fn recognize(fd: BorrowedFd<'a>) -> Option<Self> {
-        let (flags, wanted) = (AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::SIZE);
+        let (flags, wanted) =
+            (AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::SIZE);
         let cached = statx(fd, c"", flags, wanted).ok()?;
         let is_file = FileType::from_raw_mode(cached.stx_mode.into()) == FileType::RegularFile;
         let may_be_fuse = cached.stx_dev_major == 0 && cached.stx_dev_minor != FOREIGN.load(Relaxed);
-        (is_file && may_be_fuse).then_some(Self { fd, device: cached.stx_dev_minor, cached_size: cached.stx_size })
+        (is_file && may_be_fuse).then_some(Self {
+            fd,
+            device: cached.stx_dev_minor,
+            cached_size: cached.stx_size,
+        })
     }
 
     /// The size that the kernel believed in when the call began.

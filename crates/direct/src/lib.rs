@@ -14,12 +14,13 @@ mod descriptor;
 mod process;
 mod transfer;
 
+use std::ffi::c_int;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
-pub use descriptor::layout_of;
 use descriptor::Descriptor;
+pub use descriptor::layout_of;
 use process::{Process, Visit};
 pub use protocol::guest::Right;
 use rustix::fs::{OFlags, fcntl_getfl};
@@ -68,7 +69,21 @@ impl<'a> Shortcut<'a> {
     }
 }
 
+/// Holds off `pthread_cancel`, which would free a buffer that the annex still uses.
+pub fn uncancelled<T>(work: impl FnOnce() -> T) -> T {
+    unsafe extern "C" {
+        safe fn pthread_setcancelstate(state: c_int, before: &mut c_int) -> c_int;
+    }
+    const DISABLE: c_int = 1;
+    let mut before = 0;
+    pthread_setcancelstate(DISABLE, &mut before);
+    let result = work();
+    pthread_setcancelstate(before, &mut 0);
+    result
+}
+
 /// An append takes a lock, and only the kernel enforces a limit on the size of files.
 fn is_write_special(fd: BorrowedFd) -> bool {
-    !fcntl_getfl(fd).is_ok_and(|flags| !flags.contains(OFlags::APPEND)) || getrlimit(Resource::Fsize).current.is_some()
+    !fcntl_getfl(fd).is_ok_and(|flags| !flags.contains(OFlags::APPEND))
+        || getrlimit(Resource::Fsize).current.is_some()
 }

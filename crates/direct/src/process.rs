@@ -112,7 +112,8 @@ impl Stay {
             }
         }
         let layout = descriptor.layout()?;
-        let unknown = Vec::from_iter(layout.groups.iter().copied().filter(|&group| !self.servers.knows(group)));
+        let unknown =
+            Vec::from_iter(layout.groups.iter().copied().filter(|&group| !self.servers.knows(group)));
         let visit = Arc::new(Visit {
             annex,
             file: File::new(&self.servers, terms.file, layout, terms.generation, pass.after),

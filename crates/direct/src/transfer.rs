@@ -134,7 +134,8 @@ impl Batch {
 
     async fn write(self, file: &File) -> client::Result<()> {
         // SAFETY: the task's errand keeps the caller, whose memory this is, waiting.
-        let parts = Vec::from_iter(self.0.iter().map(|part| unsafe { slice::from_raw_parts(part.base, part.len) }));
+        let parts =
+            Vec::from_iter(self.0.iter().map(|part| unsafe { slice::from_raw_parts(part.base, part.len) }));
         let sent = match parts[..] {
             [only] => file.write(self.offset(), only),
             _ => file.write(self.offset(), &parts.concat()),
@@ -145,7 +146,9 @@ impl Batch {
     async fn read(self, file: &File, size: u64) -> client::Result<End> {
         let (offset, len) = (self.offset(), self.len());
         // SAFETY: as in `write`.
-        let mut parts = Vec::from_iter(self.0.iter().map(|part| unsafe { slice::from_raw_parts_mut(part.base, part.len) }));
+        let mut parts = Vec::from_iter(
+            self.0.iter().map(|part| unsafe { slice::from_raw_parts_mut(part.base, part.len) }),
+        );
         let read = match &mut parts[..] {
             [only] if self.end() <= size => file.read_into(offset, only).await?,
             parts => scatter(&file.read(offset, len).await?, parts),

@@ -8,7 +8,7 @@ use std::os::fd::BorrowedFd;
 use std::panic::catch_unwind;
 use std::{io, slice};
 
-use direct::{Extent, LEAST_CALL, Right, Shortcut};
+use direct::{Extent, LEAST_CALL, Right, Shortcut, uncancelled};
 use libc::{iovec, ssize_t};
 
 thread_local! {
@@ -81,20 +81,13 @@ fn length(parts: &[iovec]) -> Option<i64> {
     })
 }
 
-/// A thread that was cancelled in here would free a buffer that the client's threads still use.
-fn uncancelled<T>(work: impl FnOnce() -> T) -> T {
-    unsafe extern "C" {
-        safe fn pthread_setcancelstate(state: c_int, before: &mut c_int) -> c_int;
-    }
-    const DISABLE: c_int = 1;
-    let mut before = 0;
-    pthread_setcancelstate(DISABLE, &mut before);
-    let result = work();
-    pthread_setcancelstate(before, &mut 0);
-    result
-}
-
-unsafe fn take_shortcut(fd: c_int, right: Right, parts: &[iovec], len: i64, at: At) -> Option<io::Result<i64>> {
+unsafe fn take_shortcut(
+    fd: c_int,
+    right: Right,
+    parts: &[iovec],
+    len: i64,
+    at: At,
+) -> Option<io::Result<i64>> {
     // SAFETY: it is not -1, and any other number that is not open gives errors.
     let shortcut = Shortcut::new(unsafe { BorrowedFd::borrow_raw(fd) }, right)?;
     let start = match at {

@@ -16,7 +16,7 @@ use libc::{iovec, off_t, off64_t, size_t, ssize_t};
 
 /// Defines functions that try `$shortcut` first, each under all of its names.
 macro_rules! interpose {
-    ($($($name:ident),+ $arguments:tt => $shortcut:expr;)*) => {
+    ($([$($name:ident),+] $arguments:tt => $shortcut:expr;)*) => {
         $($(interpose!(@one $name $arguments => $shortcut);)+)*
 
         /// `dlsym` may not be called from a signal handler, as `write` may. So this runs as the library loads.
@@ -51,34 +51,39 @@ macro_rules! interpose {
 }
 
 interpose! {
-    read(fd: c_int, base: *mut c_void, len: size_t) => offer(fd, Read, Memory::Whole(base, len), At::Position);
-    write(fd: c_int, base: *const c_void, len: size_t) => offer(fd, Write, Memory::Whole(base, len), At::Position);
-    readv(fd: c_int, parts: *const iovec, count: c_int) => offer(fd, Read, Memory::Parts(parts, count), At::Position);
-    writev(fd: c_int, parts: *const iovec, count: c_int) => offer(fd, Write, Memory::Parts(parts, count), At::Position);
+    [read](fd: c_int, base: *mut c_void, len: size_t) =>
+        offer(fd, Read, Memory::Whole(base, len), At::Position);
+    [write](fd: c_int, base: *const c_void, len: size_t) =>
+        offer(fd, Write, Memory::Whole(base, len), At::Position);
+    [readv](fd: c_int, parts: *const iovec, count: c_int) =>
+        offer(fd, Read, Memory::Parts(parts, count), At::Position);
+    [writev](fd: c_int, parts: *const iovec, count: c_int) =>
+        offer(fd, Write, Memory::Parts(parts, count), At::Position);
 
-    pread, pread64(fd: c_int, base: *mut c_void, len: size_t, offset: off64_t) =>
+    [pread, pread64](fd: c_int, base: *mut c_void, len: size_t, offset: off64_t) =>
         offer(fd, Read, Memory::Whole(base, len), At::Offset(offset));
-    pwrite, pwrite64(fd: c_int, base: *const c_void, len: size_t, offset: off64_t) =>
+    [pwrite, pwrite64](fd: c_int, base: *const c_void, len: size_t, offset: off64_t) =>
         offer(fd, Write, Memory::Whole(base, len), At::Offset(offset));
-    preadv, preadv64(fd: c_int, parts: *const iovec, count: c_int, offset: off64_t) =>
+    [preadv, preadv64](fd: c_int, parts: *const iovec, count: c_int, offset: off64_t) =>
         offer(fd, Read, Memory::Parts(parts, count), At::Offset(offset));
-    pwritev, pwritev64(fd: c_int, parts: *const iovec, count: c_int, offset: off64_t) =>
+    [pwritev, pwritev64](fd: c_int, parts: *const iovec, count: c_int, offset: off64_t) =>
         offer(fd, Write, Memory::Parts(parts, count), At::Offset(offset));
 
     // Flags are the kernel's business.
-    preadv2, preadv64v2(fd: c_int, parts: *const iovec, count: c_int, offset: off64_t, flags: c_int) =>
+    [preadv2, preadv64v2](fd: c_int, parts: *const iovec, count: c_int, offset: off64_t, flags: c_int) =>
         if flags == 0 { offer(fd, Read, Memory::Parts(parts, count), At::either(offset)) } else { None };
-    pwritev2, pwritev64v2(fd: c_int, parts: *const iovec, count: c_int, offset: off64_t, flags: c_int) =>
+    [pwritev2, pwritev64v2](fd: c_int, parts: *const iovec, count: c_int, offset: off64_t, flags: c_int) =>
         if flags == 0 { offer(fd, Write, Memory::Parts(parts, count), At::either(offset)) } else { None };
 
     // With `_FORTIFY_SOURCE`. If there is too little room, libc aborts the program.
-    __read_chk(fd: c_int, base: *mut c_void, len: size_t, room: size_t) =>
+    [__read_chk](fd: c_int, base: *mut c_void, len: size_t, room: size_t) =>
         if len <= room { offer(fd, Read, Memory::Whole(base, len), At::Position) } else { None };
-    __pread_chk, __pread64_chk(fd: c_int, base: *mut c_void, len: size_t, offset: off64_t, room: size_t) =>
+    [__pread_chk, __pread64_chk](fd: c_int, base: *mut c_void, len: size_t, offset: off64_t, room: size_t) =>
         if len <= room { offer(fd, Read, Memory::Whole(base, len), At::Offset(offset)) } else { None };
 }
 
-const _: () = assert!(size_of::<off_t>() == size_of::<off64_t>(), "the plain and the 64 functions must be alike");
+const _: () =
+    assert!(size_of::<off_t>() == size_of::<off64_t>(), "the plain and the 64 functions must be alike");
 
 /// The function that the program would have called without this library.
 struct Next {

@@ -1,0 +1,5 @@
+//! Tells the linker the library's name, and that `dlclose` must leave it be, for its threads never end.
+
+fn main() {
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libstripeline.so,-z,nodelete");
+}
