@@ -4,7 +4,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use layout::Layout;
-use protocol::guest::{IOCTL, IOCTL_BYTES, Question, Right, Told};
+use protocol::guest::{self, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Told};
 use protocol::{Group, GroupId, wire};
 use rustix::fs::{AtFlags, FileType, StatxFlags, statx};
 use transport::Credential;
@@ -90,9 +90,11 @@ impl<'a> Descriptor<'a> {
 
     fn ask(&self, question: &Question) -> Option<Told<Credential>> {
         let mut buffer = Vec::from(wire::encode(question));
-        buffer.resize(IOCTL_BYTES, 0);
+        let is_small = matches!(question, Question::Pass(_) | Question::Grown { .. });
+        buffer.resize(if is_small { SMALL_BUFFER } else { LARGE_BUFFER }, 0);
         // SAFETY: the buffer has the size that the command declares.
-        let length = unsafe { libc::ioctl(self.fd.as_raw_fd(), IOCTL as _, buffer.as_mut_ptr()) };
+        let length =
+            unsafe { libc::ioctl(self.fd.as_raw_fd(), guest::ioctl(buffer.len()) as _, buffer.as_mut_ptr()) };
         if length < 0 && std::io::Error::last_os_error().raw_os_error() == Some(libc::ENOTTY) {
             FOREIGN.store(self.device, Relaxed);
         }

@@ -5,7 +5,7 @@
 
 use fuser::{Errno, FileHandle, INodeNo, IoctlFlags};
 use layout::MAX_FILE_SIZE;
-use protocol::guest::{IOCTL, IOCTL_BYTES, Question, Right, Told};
+use protocol::guest::{self, LARGE_BUFFER, Question, Right, Told};
 use protocol::{Group, GroupId, wire};
 use transport::Credential;
 
@@ -13,13 +13,14 @@ use crate::files::OpenFile;
 use crate::volume::{Result, Volume};
 
 /// The most groups in a page of a layout. An id takes at most five bytes.
-const LAYOUT_PAGE: usize = IOCTL_BYTES / 8;
+const LAYOUT_PAGE: usize = LARGE_BUFFER / 8;
 
 /// An ioctl, in the kernel's terms.
 pub(crate) struct Ioctl {
-    pub node: INodeNo,
-    pub file: FileHandle,
-    pub question: Option<Question>,
+    node: INodeNo,
+    file: FileHandle,
+    question: Option<Question>,
+    room: usize,
 }
 
 impl Ioctl {
@@ -31,8 +32,13 @@ impl Ioctl {
         command: u32,
         input: &[u8],
     ) -> Self {
-        let is_ours = command == IOCTL && !flags.contains(IoctlFlags::FUSE_IOCTL_DIR);
-        Self { node, file, question: is_ours.then(|| postcard::from_bytes(input).ok()).flatten() }
+        let is_ours = command == guest::ioctl(input.len()) && !flags.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        Self {
+            node,
+            file,
+            room: input.len(),
+            question: is_ours.then(|| postcard::from_bytes(input).ok()).flatten(),
+        }
     }
 }
 
@@ -64,7 +70,8 @@ impl Volume {
                 Told::Noted
             }
         };
-        Ok(wire::encode(&told).into())
+        let told = wire::encode(&told);
+        if told.len() <= ioctl.room { Ok(told.into()) } else { Err(Errno::ERANGE.into()) }
     }
 
     fn check_right(&self, file: &OpenFile, right: Right) -> Result<()> {
@@ -81,7 +88,7 @@ impl Volume {
         let known = wanted.into_iter().map_while(|group| self.client.servers().group(group));
         let fits = |group: &Group| {
             size += wire::encode(group).len();
-            size <= IOCTL_BYTES
+            size <= LARGE_BUFFER
         };
         known.take_while(fits).collect()
     }

@@ -16,11 +16,15 @@ use crate::{FileId, Generation, Group, Header, Timestamp, Version, WriterId, wir
 /// How long a capability lasts. The clocks of a mount and a server must agree to within this.
 pub const LIFETIME: Duration = Duration::from_secs(600);
 
-/// The size of the ioctl's buffer, which takes a [`Question`] in and brings its [`Told`] back.
-pub const IOCTL_BYTES: usize = 16_000;
+/// Room for any [`Question`] or [`Told`].
+pub const LARGE_BUFFER: usize = 16_000;
+/// Room for those that come with every call. The kernel copies the whole buffer.
+pub const SMALL_BUFFER: usize = 256;
 
-/// `_IOWR('S', 0x51, [u8; IOCTL_BYTES])`. It returns the length of the answer.
-pub const IOCTL: u32 = 3 << 30 | (IOCTL_BYTES as u32) << 16 | (b'S' as u32) << 8 | 0x51;
+/// `_IOWR('S', 0x51, [u8; buffer])`. It takes a [`Question`], gives a [`Told`], and returns that one's length.
+pub const fn ioctl(buffer: usize) -> u32 {
+    3 << 30 | (buffer as u32) << 16 | (b'S' as u32) << 8 | 0x51
+}
 
 /// What a guest may do with a file. Either right lets it learn the size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
