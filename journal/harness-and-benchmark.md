@@ -30,3 +30,16 @@ go until it had heard from all. Reporting the upper bound alone would add up to 
 A random stream from a generator would be hard to check at any offset, and would cost a small client a good part of its
 cores. Each 4 KiB page is one random page XORed with a word drawn for that page, so no eight bytes repeat, and any byte
 out of place shows. Making and checking the bytes are inside the timed phases.
+
+## A wrong guess: the allocator
+
+Every write allocates and frees about 1.25 MiB, so we expected glibc to keep handing that memory back to the kernel and
+faulting it in again. With 12 servers and 2 mounts, writing and reading 2 GiB through the library and 2 GiB through the
+mounts, twice each way, on a machine too busy for wall times to mean anything:
+
+| | servers' page faults | servers' CPU | mounts' page faults | mounts' CPU |
+|---|---|---|---|---|
+| glibc's defaults | 187k, 188k | 24.5 s, 24.5 s | 53k, 50k | 7.2 s, 7.6 s |
+| trim at 64 MiB, mmap from 32 MiB | 179k, 177k | 24.7 s, 24.1 s | 50k, 49k | 7.2 s, 7.2 s |
+
+No gain, so the daemons keep the system's allocator as it comes.
