@@ -22,13 +22,15 @@ fn everything() -> Lock {
 }
 
 async fn unlock(handle: &Handle) {
-    handle.unlock(LockFamily::Range, OWNER, Lock::EVERYTHING).await.unwrap();
+    handle.unlock(LockFamily::Range, OWNER, Lock::EVERYTHING).await.expect("the holder unlocks");
 }
 
 /// One file, open on three machines named `a`, `b` and `c`.
 async fn shared_file(site: &mut Site) -> [Handle; 3] {
     site.cluster(5).await;
-    let open = async |name| site.client(name).await.create_path("f", OpenOptions::default()).await.unwrap();
+    let open = async |name| {
+        site.client(name).await.create_path("f", OpenOptions::default()).await.expect("the file opens")
+    };
     [open("a").await, open("b").await, open("c").await]
 }
 
