@@ -149,7 +149,15 @@ impl Servers {
     where
         C: Call<Request = Request> + Clone,
     {
-        let peer = self.peer(&group.member(seat).address);
+        self.ask_at(group, &group.member(seat).address, call, bulk).await
+    }
+
+    /// Like [`Self::ask`], for a member or a former.
+    pub async fn ask_at<C>(&self, group: &Group, address: &str, call: C, bulk: Bytes) -> crate::peer::Reply<C>
+    where
+        C: Call<Request = Request> + Clone,
+    {
+        let peer = self.peer(address);
         match peer.call(call.clone(), bulk.clone()).await {
             Err(Miss::Refused(Refusal::Behind)) => peer.call(Learn(group.clone()), Bytes::new()).await?,
             reply => return reply,

@@ -39,6 +39,8 @@ pub(crate) struct Member {
     pub(crate) standing: Standing,
     /// A replacement acknowledges no write while the server that it replaced could still serve a read.
     pub(crate) fenced: bool,
+    /// See [`Trust::heir`].
+    pub(crate) heir: bool,
     /// The first epoch of this run, and where the log then ended. No peer can have read anything between.
     pub(crate) started: (Epoch, Cursor),
     /// Unmarked records that were inherited or abandoned, at the last count.
@@ -116,6 +118,14 @@ impl Seats {
         self.member(at.group).ok_or(Refusal::NotReady)
     }
 
+    /// The book that it keeps for a seat that it has left, if it is in exactly that epoch.
+    pub(crate) fn former_tenure(&self, at: At, seat: Seat) -> Answer<Tenure> {
+        self.check_epoch(at)?;
+        let kept = self.tenure(at.group).filter(|tenure| tenure.seat == seat);
+        let has_left = |tenure: &Tenure| self.groups[&at.group].member(tenure.seat).since > tenure.since;
+        kept.filter(has_left).ok_or(Refusal::NotReady)
+    }
+
     pub(crate) fn check_epoch(&self, at: At) -> Answer<()> {
         match self.groups.get(&at.group) {
             _ if self.phase != Phase::Registered => Err(Refusal::NotReady),
@@ -143,7 +153,7 @@ impl Member {
     }
 
     pub(crate) fn trust(&self) -> Trust {
-        Trust { blank: self.standing == Standing::Blank, fenced: self.fenced }
+        Trust { blank: self.standing == Standing::Blank, fenced: self.fenced, heir: self.heir }
     }
 }
 
@@ -236,7 +246,11 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
     let newborn = joined == Epoch::FIRST;
     let replacement = tenure.since > Epoch::FIRST;
     let wiped = !newborn && !book::has_registered(tables)?;
-    let trust = book::open(tables, tenure, Trust { blank: replacement || wiped, fenced: replacement })?;
+    let trust = book::open(
+        tables,
+        tenure,
+        Trust { blank: replacement || wiped, fenced: replacement, heir: replacement && !wiped },
+    )?;
     let standing = match (newborn, trust.blank) {
         (_, true) => Standing::Blank,
         (false, false) if sabotaged(Sabotage::TrustOldDisk) => Standing::CaughtUp,
@@ -245,5 +259,14 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
     };
     tracing::debug!(group = %group.id, seat = %tenure.seat, ?standing, trust.fenced, "joining");
     let started = (joined, book::head(tables, tenure)?);
-    Ok(Member { tenure, group, standing, fenced: trust.fenced, started, undecided: 0, term })
+    Ok(Member {
+        tenure,
+        group,
+        standing,
+        fenced: trust.fenced,
+        heir: trust.heir,
+        started,
+        undecided: 0,
+        term,
+    })
 }

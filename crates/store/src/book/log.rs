@@ -3,11 +3,12 @@
 //! An entry goes when its record or fact does, and whatever covers that is logged too. So the log is never
 //! longer than the book, and whoever reads it to the end knows all that the book does.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use layout::MAX_SEATS;
 use protocol::store::{Cursor, News};
-use protocol::{Epoch, Header, Seat, Seats};
+use protocol::{Epoch, Header, Seat, Seats, Version};
 use vault::Table;
 
 use super::schema::{CURSORS, LEDGERS, LOG, Logged, RECORDS, RecordKey, UNMARKED, WANTED, log_key};
@@ -52,6 +53,31 @@ impl Book<'_, '_> {
     /// A page of the marked records whose fragments are missing, after one of them.
     pub(crate) fn wanted(&self, after: Option<&Header>) -> Result<Vec<Entry>> {
         self.page_of(WANTED, after)
+    }
+
+    /// Whether more may follow these.
+    pub(crate) fn is_full_page(&self, page: &[Entry]) -> bool {
+        page.len() == self.tuning.page_limit
+    }
+
+    /// Whether there are unmarked records for which this member counts as blank.
+    pub(crate) fn has_blank_headers(&self) -> Result<bool> {
+        Ok(!self.blank_headers()?.is_empty())
+    }
+
+    /// The seat is known never to have acknowledged any of them but those in `known`.
+    pub(crate) fn clear_blanks_but(&mut self, known: &BTreeSet<Version>) -> Result<()> {
+        let mut strangers =
+            self.blank_headers()?.into_iter().filter(|it| !known.contains(&it.header.version));
+        strangers
+            .try_for_each(|entry| self.replace(Some(&entry), Some(&Entry { blank: false, ..entry.clone() })))
+    }
+
+    fn blank_headers(&self) -> Result<Vec<Entry>> {
+        let unmarked = self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, 0..=u64::MAX));
+        let entries =
+            unmarked.filter_map(|row| row.and_then(|(key, ())| self.tables.get(RECORDS, &key)).transpose());
+        entries.filter(|entry| !matches!(entry, Ok(it) if !it.blank || it.fragment.is_some())).collect()
     }
 
     pub(crate) fn head(&self) -> Result<Cursor> {

@@ -68,6 +68,10 @@ pub(crate) fn open(tables: &mut Tables, tenure: Tenure, at_first: Trust) -> Resu
     Ok(trust)
 }
 
+pub(crate) fn trust(tables: &Tables, tenure: Tenure) -> Result<Option<Trust>> {
+    tables.get(TENURES, &tenure)
+}
+
 /// Where a book's log ends.
 pub(crate) fn head(tables: &Tables, tenure: Tenure) -> Result<Cursor> {
     Ok(ledger(tables, tenure)?.head)

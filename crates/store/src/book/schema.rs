@@ -140,6 +140,8 @@ impl Key for RecordKey {
 pub(crate) struct Trust {
     pub(crate) blank: bool,
     pub(crate) fenced: bool,
+    /// It is a replacement, and is not known to have lost anything of its own since.
+    pub(crate) heir: bool,
 }
 
 /// How far the service's tombstones have been read.

@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use protocol::Seat;
 use protocol::cluster::GraveCursor;
 use protocol::quorum::{Standing, Tally, fence_quorum};
 use protocol::store::{Answer, Cursor, Follow, News, Page, Refusal, Start};
 use tokio::time::{sleep, timeout};
 
-use super::Post;
+use super::{Post, succeed};
 use crate::book::{self, Book, Result};
 use crate::seats::Member;
 use crate::server::Server;
@@ -26,7 +26,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 pub(super) async fn run(post: Post) {
-    join_all(post.others().map(|peer| follow(&post, peer))).await;
+    join(join_all(post.others().map(|peer| follow(&post, peer))), succeed::run(&post)).await;
 }
 
 async fn follow(post: &Post, peer: Seat) {
@@ -50,11 +50,7 @@ async fn survey(post: &Post, peer: Seat, own_standing: Standing) -> Option<()> {
     while let Some(News::Unmarked(last)) = page.news.pop().filter(|_| !page.last) {
         page = read_page(post, peer, Start::Unmarked(Some(last))).await?;
     }
-    // The peer has forgotten the records of deleted files, so its silence on those needs their tombstones.
-    let graves = read_log(post, peer, Start::Log).await?;
-    while post.step(|_, book| book::graves(book.tables)).ok()?.complete < graves {
-        sleep(PAUSE).await;
-    }
+    await_graves(post, read_log(post, peer, Start::Log).await?).await?;
     let counted = post.step(|member, book| {
         if member.standing == own_standing {
             member.term.witnesses.insert(peer, standing);
@@ -62,6 +58,14 @@ async fn survey(post: &Post, peer: Seat, own_standing: Standing) -> Option<()> {
         member.try_catch_up(book)
     });
     counted.ok()
+}
+
+/// A peer has forgotten the records of deleted files, so its silence on those needs their tombstones.
+pub(super) async fn await_graves(post: &Post, graves: GraveCursor) -> Option<()> {
+    while post.step(|_, book| book::graves(book.tables)).ok()?.complete < graves {
+        sleep(PAUSE).await;
+    }
+    Some(())
 }
 
 /// Reads a peer's log to its end. Returns the tombstones that the peer had then.
@@ -97,15 +101,21 @@ impl Member {
         let (first_epoch, head) = self.started;
         let went_back =
             page.followed > head && (self.tenure.since..first_epoch).contains(&page.followed.epoch);
-        if went_back && self.standing == Standing::Joining {
+        if went_back && (self.standing == Standing::Joining || self.standing == Standing::Blank && self.heir)
+        {
             tracing::warn!(rare = "disk went back", group = %self.group.id, "this disk is older than it was");
-            self.standing = Standing::Blank;
+            (self.standing, self.heir) = (Standing::Blank, false);
             self.term.witnesses.clear();
             book.set_trust(self.trust());
         }
         if !page.fenced {
-            self.term.unfenced.insert(peer);
+            self.note_unfenced(peer, book);
         }
+    }
+
+    /// Notes that whoever could serve a read from this seat in an earlier epoch has left it.
+    pub(super) fn note_unfenced(&mut self, seat: Seat, book: &mut Book) {
+        self.term.unfenced.insert(seat);
         if self.fenced && self.term.unfenced.len() >= fence_quorum(self.group.code) {
             tracing::debug!(rare = "fence lifted", group = %self.group.id);
             self.fenced = false;
@@ -130,33 +140,49 @@ impl Member {
 impl Server {
     /// The other side: answers a peer that follows this member.
     pub(crate) async fn inform(&self, Follow { at, seat, from }: Follow) -> Answer<Page> {
+        if self.seats.lock().former_tenure(at, seat).is_ok() {
+            return self.bequeath(Follow { at, seat, from }).await;
+        }
         if let Start::News(cursor) = from {
             let mut news = self.seats.lock().member_at(at)?.note_collected(seat, cursor)?.subscribe();
             let _ = timeout(LONG_POLL, news.wait_for(|&latest| latest > cursor)).await;
         }
-        let page = self.in_epoch(at, |member, book| {
-            let (news, next, last) = match &from {
-                Start::Unmarked(after) => {
-                    let unmarked =
-                        book.unmarked(after.as_ref().filter(|after| member.check(after).is_ok()))?;
-                    let last = unmarked.len() < self.config.tuning.page_limit;
-                    (
-                        unmarked.into_iter().map(|entry| News::Unmarked(entry.header)).collect(),
-                        Cursor::default(),
-                        last,
-                    )
-                }
-                Start::News(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
-                    (Vec::new(), book.head()?, true)
-                }
-                Start::News(cursor) => book.excerpt(*cursor, Some(seat))?,
-                Start::Log(cursor) => book.excerpt(*cursor, None)?,
-            };
-            let (followed, graves) = (book.cursor(seat)?, book::graves(book.tables)?.read);
-            Ok(Page { standing: member.standing, fenced: member.fenced, news, next, last, followed, graves })
+        let page = self.in_epoch(at, |member, book| match &from {
+            Start::News(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
+                page_of(book, seat, &Start::Log(book.head()?), member.standing, member.fenced)
+            }
+            Start::Unmarked(Some(after)) if member.check(after).is_err() => {
+                page_of(book, seat, &Start::Unmarked(None), member.standing, member.fenced)
+            }
+            _ => page_of(book, seat, &from, member.standing, member.fenced),
         });
         self.durable(page?).await
     }
+}
+
+/// A page of a book, for the peer in `seat`.
+pub(super) fn page_of(
+    book: &Book,
+    seat: Seat,
+    from: &Start,
+    standing: Standing,
+    fenced: bool,
+) -> Result<Page> {
+    let (news, next, last) = match from {
+        Start::Unmarked(after) => {
+            let unmarked = book.unmarked(after.as_ref())?;
+            let last = !book.is_full_page(&unmarked);
+            (
+                unmarked.into_iter().map(|entry| News::Unmarked(entry.header)).collect(),
+                Cursor::default(),
+                last,
+            )
+        }
+        Start::News(cursor) => book.excerpt(*cursor, Some(seat))?,
+        Start::Log(cursor) => book.excerpt(*cursor, None)?,
+    };
+    let (followed, graves) = (book.cursor(seat)?, book::graves(book.tables)?.read);
+    Ok(Page { standing, fenced, news, next, last, followed, graves })
 }
 
 impl Member {

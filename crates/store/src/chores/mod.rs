@@ -8,6 +8,7 @@ mod heal;
 mod heartbeat;
 mod scrub;
 mod settle;
+mod succeed;
 
 use std::sync::Arc;
 
