@@ -8,19 +8,37 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use protocol::cluster::{Objection, Retire, Retirement};
 use simhost::{Dice, Image, Latency, Node, Stop};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon, Role};
 use crate::workload::Workload;
 use crate::{Failure, inspection};
 
+/// The rare paths at which faults like to strike, and how long one lies in wait.
+const CUES: [&str; 14] = [
+    "second round",
+    "skipped a member",
+    "floor set",
+    "inherited a header",
+    "marked by counting",
+    "new epoch to settle",
+    "settled by filling in",
+    "settled by dropping",
+    "healed a fragment",
+    "move",
+    "replace",
+    "fence lifted",
+    "formers released",
+    "snapshot installed",
+];
+const AMBUSH: Duration = Duration::from_secs(8);
 const LONGEST_MILLIS: u64 = 30_000;
 /// By this time after a loss, the cluster's word on its health is no longer about what went before.
 const NOTICE: Duration = Duration::from_secs(2);
-const HOUR_MILLIS: i64 = 3_600_000;
+pub(crate) const HOUR_MILLIS: i64 = 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -38,6 +56,8 @@ pub(crate) enum Fault {
     SlowLink,
     SlowDisk,
     ClockJump,
+    /// Some clients cannot reach one server, so that their records have no more holders than they must.
+    BlindSpot,
     /// A client dies, often with its last write delivered to only some members.
     ClientDeath,
     FullDisk,
@@ -57,7 +77,8 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub(crate) const ALL: [(u32, Self); 20] = [
+    pub(crate) const ALL: [(u32, Self); 21] = [
+        (4, Self::BlindSpot),
         (4, Self::Crash),
         (4, Self::PowerLoss),
         (1, Self::Blackout),
@@ -82,7 +103,7 @@ impl Fault {
 
     /// Whether the design promises that applications ride it out.
     pub(crate) fn is_single(self) -> bool {
-        !matches!(self, Self::Blackout | Self::Partition | Self::FullDisk)
+        !matches!(self, Self::Blackout | Self::Partition | Self::BlindSpot | Self::FullDisk)
     }
 
     fn is_loss(self) -> bool {
@@ -107,11 +128,12 @@ impl<'a> Faults<'a> {
 
     /// One episode, from beginning to end.
     pub(crate) async fn strike(&self, fault: Fault) -> Result<(), Failure> {
+        let culprit = self.await_cue().await;
         let alone = fault.is_loss() || self.cluster.plan.gentle;
         if alone && self.loss_unhealed.replace(true) {
             return Ok(());
         }
-        self.inflict(fault).await;
+        self.inflict(fault, culprit).await;
         // Rot goes unnoticed until something reads it, so the cluster's word does not end that loss.
         if alone && fault != Fault::Rot {
             sleep(NOTICE).await;
@@ -132,8 +154,25 @@ impl<'a> Faults<'a> {
         }
     }
 
-    async fn inflict(&self, fault: Fault) {
-        let (daemon, time) = (self.daemon(), self.time());
+    /// Waits for a moment at which a fault is likely to hurt. May name the machine to aim at.
+    async fn await_cue(&self) -> Option<Node> {
+        match self.dice.range(0..3) {
+            0 => sleep(self.dice.millis(0..=100)).await,
+            1 => drop(timeout(AMBUSH, self.workload.next_acknowledgement()).await),
+            _ => {
+                let cues = [0; 4].map(|_| Box::pin(self.cluster.world.next_rare(self.dice.pick(&CUES))));
+                let (culprit, ..) = timeout(AMBUSH, select_all(cues)).await.ok()?;
+                sleep(self.dice.millis(0..=10)).await;
+                return culprit.filter(|_| self.dice.chance(0.5));
+            }
+        }
+        None
+    }
+
+    async fn inflict(&self, fault: Fault, culprit: Option<Node>) {
+        let aimed_at =
+            self.cluster.daemons().into_iter().find(|daemon| Some(&daemon.node) == culprit.as_ref());
+        let (daemon, time) = (aimed_at.unwrap_or_else(|| self.daemon()), self.time());
         let machine = if self.cluster.plan.gentle || self.dice.chance(0.8) {
             daemon.node.clone()
         } else {
@@ -146,6 +185,11 @@ impl<'a> Faults<'a> {
             Fault::Pause => during(fault, &machine, time, Node::pause, Node::resume).await,
             Fault::Isolation => self.isolate(&machine).await,
             Fault::Partition => self.partition().await,
+            Fault::BlindSpot => {
+                let blind: Vec<_> =
+                    self.workload.machines().into_iter().filter(|_| self.dice.chance(0.6)).collect();
+                self.cut(time * 2, |from, to| blind.contains(from) && *to == daemon.node).await;
+            }
             Fault::Resets => announce(fault, &machine).reset_connections(self.dice.pick(&[0.3, 1.0])),
             Fault::SlowLink => {
                 let slow = |node: &Node| node.set_link_latency(Some(self.slowness()));
@@ -196,6 +240,9 @@ impl<'a> Faults<'a> {
 
     async fn black_out(&self) {
         tracing::debug!("blackout");
+        if self.dice.chance(0.7) {
+            self.cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
+        }
         join_all(self.cluster.daemons().iter().map(|daemon| self.stop(daemon, Stop::PowerOff))).await;
     }
 
@@ -277,8 +324,10 @@ impl<'a> Faults<'a> {
     }
 
     fn rot(&self, daemon: &Daemon) {
-        for _ in 0..self.dice.spread(1..=8) {
-            let place = daemon.node.rot(|path| !path.ends_with("ballast"));
+        // Most of a log is dead, so it takes many flips to hit a fragment.
+        let (flips, suffix) = self.dice.pick(&[(8, ""), (8, "index"), (300, ".log")]);
+        for _ in 0..self.dice.range(1..=flips) {
+            let place = daemon.node.rot(|path| path.ends_with(suffix));
             tracing::debug!(?place, "flips a bit on {}", daemon.node.name());
         }
     }

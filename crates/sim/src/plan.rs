@@ -6,7 +6,7 @@ use std::time::Duration;
 use layout::Code;
 use simhost::{Dice, Latency};
 
-use crate::faults::Fault;
+use crate::faults::{Fault, HOUR_MILLIS};
 use crate::workload::Deed;
 
 /// Longer than any outage in a run.
@@ -40,6 +40,10 @@ pub struct Plan {
     /// Files stay within about this size.
     pub(crate) span: u64,
     pub(crate) bursts: usize,
+    /// The most calls of one worker in one burst.
+    pub(crate) burst_calls: usize,
+    /// How wrong a client's clock may be when it starts, in milliseconds.
+    pub(crate) clock_skew: i64,
     pub(crate) deeds: Vec<(u32, Deed)>,
     pub(crate) faults: Vec<(u32, Fault)>,
     /// The share of bursts that meet a new fault.
@@ -93,7 +97,9 @@ impl Plan {
             trailing_budget: dice.pick(&[8 << 10, 1 << 20]),
             names: dice.range(1..=3),
             span: dice.spread(u64::from(chunk) / 2 + 1..=u64::from(chunk) * 6),
-            bursts: dice.range(5..=25),
+            bursts: dice.range(4..=20),
+            burst_calls: dice.pick(&[2, 5, 5, 12]),
+            clock_skew: dice.pick(&[0, 20, HOUR_MILLIS]),
             deeds: some_of(dice, Deed::OCCASIONAL).into_iter().chain(Deed::USUAL).collect(),
             faults: some_of(dice, Fault::ALL),
             fault_share: dice.pick(&[0.2, 0.5, 0.9]),

@@ -7,7 +7,7 @@ use checker::{Summary, Violation};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use simhost::{Abort, Tracing, World};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::faults::Faults;
@@ -104,11 +104,7 @@ async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
         faults.back_up();
         workload.burst();
         while !plan.faults.is_empty() && dice.chance(plan.fault_share * 0.7) {
-            let (faults, fault, delay) = (&faults, dice.weighted(&plan.faults), dice.millis(0..=100));
-            episodes.push(async move {
-                sleep(delay).await;
-                faults.strike(fault).await
-            });
+            episodes.push(faults.strike(dice.weighted(&plan.faults)));
         }
     }
     episodes.try_collect::<()>().await?;

@@ -15,13 +15,12 @@ use client::{Client, Error, Handle};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use simhost::{Dice, Node, World};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Plan;
 use crate::cluster::Cluster;
 
-const MOST_CALLS_IN_A_BURST: usize = 6;
 /// Well short of how long a gentle run's faults last, so that no call can simply wait one out.
 const LONGEST_GENTLE_CALL: Duration = Duration::from_secs(20);
 
@@ -30,6 +29,7 @@ const LONGEST_GENTLE_CALL: Duration = Duration::from_secs(20);
 pub(crate) enum Deed {
     Write,
     Read,
+    ReadAll,
     Stat,
     /// Many short writes, end to end, which invite compaction.
     Scribble,
@@ -44,7 +44,8 @@ pub(crate) enum Deed {
 }
 
 impl Deed {
-    pub(crate) const USUAL: [(u32, Self); 3] = [(20, Self::Write), (20, Self::Read), (4, Self::Stat)];
+    pub(crate) const USUAL: [(u32, Self); 4] =
+        [(20, Self::Write), (12, Self::Read), (8, Self::ReadAll), (4, Self::Stat)];
     pub(crate) const OCCASIONAL: [(u32, Self); 8] = [
         (1, Self::LockedWrite),
         (1, Self::Scribble),
@@ -69,6 +70,7 @@ struct Shared {
     ledger: Mutex<Ledger>,
     /// Changes at each burst. `false` ends the workers, each of which holds a receiver.
     storm: watch::Sender<bool>,
+    acknowledged: Notify,
 }
 
 #[derive(Default)]
@@ -95,7 +97,15 @@ impl Workload {
         let dice = world.dice().fork();
         let hot = [0; 2].map(|_| dice.range(0..plan.span));
         let (ledger, storm) = (Mutex::default(), watch::Sender::new(true));
-        Self(Arc::new(Shared { world: world.clone(), plan: plan.clone(), dice, hot, ledger, storm }))
+        Self(Arc::new(Shared {
+            world: world.clone(),
+            plan: plan.clone(),
+            dice,
+            hot,
+            ledger,
+            storm,
+            acknowledged: Notify::new(),
+        }))
     }
 
     pub(crate) fn machines(&self) -> Vec<Node> {
@@ -105,6 +115,8 @@ impl Workload {
     /// Starts a client and its workers. Any that was on the machine has died.
     pub(crate) fn start_client(&self, cluster: &Cluster, machine: &Node) {
         let (host, number) = (machine.boot(), self.enrol(machine.name()));
+        let skew = self.0.plan.clock_skew;
+        machine.set_clock_error(self.0.dice.range(-skew..=skew));
         let connecting = connect(cluster, &host);
         let bells: Vec<_> = (0..self.0.plan.workers).map(|_| self.0.storm.subscribe()).collect();
         let workload = self.clone();
@@ -131,6 +143,11 @@ impl Workload {
     pub(crate) async fn finish(&self) {
         self.0.storm.send_replace(false);
         self.0.storm.closed().await;
+    }
+
+    /// Resolves as the next write returns.
+    pub(crate) async fn next_acknowledgement(&self) {
+        self.0.acknowledged.notified().await;
     }
 
     pub(crate) fn names(&self) -> Vec<String> {
@@ -216,7 +233,7 @@ impl Worker {
     async fn work(mut self, mut bell: watch::Receiver<bool>) {
         let dice = self.workload.0.dice.clone();
         while *bell.borrow() && bell.changed().await.is_ok() {
-            for _ in 0..dice.range(0..=MOST_CALLS_IN_A_BURST) {
+            for _ in 0..dice.range(0..=self.workload.0.plan.burst_calls) {
                 sleep(dice.millis(0..=20)).await;
                 let deed = if self.open.is_some() {
                     dice.weighted(&self.workload.0.plan.deeds)
@@ -236,6 +253,7 @@ impl Worker {
         match deed {
             Deed::Write => self.write(offset, len).await,
             Deed::Read => self.read(offset, len).await,
+            Deed::ReadAll => self.read(0, self.workload.0.plan.span).await,
             Deed::Stat => self.stat().await.map(drop),
             Deed::Scribble => {
                 let step = len.div_ceil(40).min(dice.spread(1..=200));
@@ -262,7 +280,9 @@ impl Worker {
             Stamp(*stamps)
         };
         let write = async { handle.write(offset, &stamp.bytes(offset, len as usize)).await };
-        self.record(Call::Write { file, offset, len, stamp }, write, done).await
+        self.record(Call::Write { file, offset, len, stamp }, write, done).await?;
+        self.workload.0.acknowledged.notify_waiters();
+        Some(())
     }
 
     /// Once a lock has been granted to another, no write that its old holder begins may succeed.

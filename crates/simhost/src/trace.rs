@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt::{Debug, Write};
 use std::sync::{Arc, Once};
 
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tracing::field::{Field, Visit};
 use tracing::span::{Attributes, Id, Record};
@@ -29,6 +30,8 @@ pub enum Tracing {
 struct Log {
     start: Instant,
     rare: BTreeMap<String, u64>,
+    /// Those who wait for a rare event, to be told which machine logged it.
+    waiting: Vec<(String, oneshot::Sender<Option<Arc<str>>>)>,
 }
 
 thread_local! {
@@ -46,12 +49,19 @@ pub(crate) fn begin(tracing: Tracing) {
         catch_panics();
     });
     TRACING.set(tracing);
-    LOG.set(Some(Log { start: Instant::now(), rare: BTreeMap::new() }));
+    LOG.set(Some(Log { start: Instant::now(), rare: BTreeMap::new(), waiting: Vec::new() }));
 }
 
 pub(crate) fn end() -> BTreeMap<String, u64> {
     TRACING.set(Tracing::Off);
     LOG.take().map(|log| log.rare).unwrap_or_default()
+}
+
+/// Resolves when a rare event is next logged, with the name of the machine that logged it.
+pub(crate) async fn next_rare(path: &str) -> Option<Arc<str>> {
+    let (tell, told) = oneshot::channel();
+    LOG.with_borrow_mut(|log| log.as_mut().map(|log| log.waiting.push((path.to_owned(), tell))));
+    told.await.ok()?
 }
 
 /// Puts a machine's name on the events that `work` logs.
@@ -115,6 +125,9 @@ impl Subscriber for Tracer {
         LOG.with_borrow_mut(|log| {
             let Some(log) = log else { return };
             if let Some(path) = line.rare {
+                for (_, tell) in log.waiting.extract_if(.., |(awaited, _)| *awaited == path) {
+                    drop(tell.send(SPEAKER.with_borrow(Clone::clone)));
+                }
                 *log.rare.entry(path).or_default() += 1;
             }
             if let Some(text) = line.text {

@@ -101,6 +101,11 @@ impl World {
         self.nodes.lock().entry(name.to_owned()).or_insert_with(make).clone()
     }
 
+    /// Waits until some machine logs this `rare` event, so that a fault can strike just then.
+    pub async fn next_rare(&self, path: &str) -> Option<Node> {
+        Some(self.node(&trace::next_rare(path).await?))
+    }
+
     /// Sets the delay of every message.
     pub fn set_latency(&self, latency: Latency) {
         self.network.set_latency(latency);

@@ -96,6 +96,7 @@ impl Book<'_, '_> {
             Some((_, logged)) => self.unlog(logged),
             None => {}
         }
+        tracing::debug!(rare = "floor set", %file, chunk, ?version);
         summary.floor = Some((version, self.log_fact(file, Fact::Floor { chunk, version })?));
         self.tables.put(CHUNKS, &key, &summary);
         Ok(())
