@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use protocol::ServerId;
 use protocol::status::{Rates, ServerState, ServerStatus, Status};
+use tokio::time::Instant;
 
 use super::pulse::Pulse;
-use super::status::Chronicle;
 use super::survey::Survey;
 
 /// A server is slow if its writes take this many times the median, and at least [`NOTICEABLE_MICROS`].
@@ -22,6 +23,11 @@ const BUSY_BYTES: u64 = 100 << 10;
 /// With fewer voting storage servers than this, a metadata node is not meant to vote.
 const VOTING_SERVERS: usize = 4;
 
+/// Any disk stalls now and then. A server is named only once it has been slow in this many samples in a row.
+const SAMPLES: u32 = 4;
+/// It is then remembered for the time from one checkpoint to the next.
+const REMEMBERED: Duration = Duration::from_secs(20 * 60);
+
 /// The most sentences of one kind.
 const MOST_NAMED: usize = 8;
 
@@ -30,7 +36,7 @@ type Remark<'a> = &'a dyn Fn(&ServerStatus) -> Option<String>;
 
 /// How a server falls short of its peers.
 #[derive(Clone, Copy, Debug)]
-pub enum Slowness {
+enum Slowness {
     Latency { micros: u64, median: u64 },
     Throughput { percent: u64 },
 }
@@ -53,8 +59,34 @@ impl fmt::Display for Slowness {
     }
 }
 
-/// The servers that are far behind their peers now.
-pub fn slow_servers(survey: &Survey) -> BTreeMap<ServerId, Slowness> {
+/// The servers that are, or lately were, far behind their peers.
+#[derive(Default)]
+pub struct Laggards {
+    streaks: BTreeMap<ServerId, u32>,
+    /// When each was last slow, and how.
+    named: BTreeMap<ServerId, (Instant, Slowness)>,
+}
+
+impl Laggards {
+    /// Called once a second.
+    pub fn sample(&mut self, survey: &Survey) {
+        let slow = slow_servers(survey);
+        self.streaks.retain(|id, _| slow.contains_key(id));
+        self.named.retain(|_, (when, _)| survey.now - *when < REMEMBERED);
+        for (id, how) in slow {
+            *self.streaks.entry(id).or_default() += 1;
+            if self.is_slow(id) {
+                self.named.insert(id, (survey.now, how));
+            }
+        }
+    }
+
+    pub fn is_slow(&self, server: ServerId) -> bool {
+        self.streaks.get(&server).is_some_and(|&streak| streak >= SAMPLES)
+    }
+}
+
+fn slow_servers(survey: &Survey) -> BTreeMap<ServerId, Slowness> {
     let seated = |&id: &ServerId| survey.live(id).filter(|pulse| !pulse.report.seats.is_empty());
     let pulses: Vec<&Pulse> = survey.roster.servers.keys().filter_map(seated).collect();
     let intake = |pulse: &Pulse| pulse.rates.write_bytes / pulse.report.seats.len() as u64;
@@ -76,7 +108,7 @@ pub fn slow_servers(survey: &Survey) -> BTreeMap<ServerId, Slowness> {
 }
 
 /// What an administrator should know, worst first.
-pub fn of(status: &Status, survey: &Survey, chronicle: &Chronicle) -> Vec<String> {
+pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> {
     let mut findings = Vec::new();
     if status.unavailable_groups > 0 {
         let (count, groups) = (status.unavailable_groups, status.groups);
@@ -84,20 +116,17 @@ pub fn of(status: &Status, survey: &Survey, chronicle: &Chronicle) -> Vec<String
             "{count} of {groups} groups have too few members up: calls wait until servers return"
         ));
     }
-    let slow_now = slow_servers(survey);
     let remarks: [Remark; 5] = [
         &|server| down(server, survey),
-        &|server| survey.live(server.id).filter(|pulse| pulse.is_failing()).map(|_| FAILING.to_owned()),
+        &|server| survey.is_failing(server.id).then(|| FAILING.to_owned()),
         &|server| {
             let full = server.full && survey.is_up(server.id);
             full.then(|| format!("is {}% full; delete files or add servers", server.space.percent_full()))
         },
-        &|server| match (slow_now.get(&server.id), chronicle.slow.get(&server.id)) {
-            (Some(how), _) => Some(format!("is slow: {how}")),
-            (None, Some((when, how))) => {
-                Some(format!("was slow {} s ago: {how}", (survey.now - *when).as_secs()))
-            }
-            (None, None) => None,
+        &|server| {
+            let (when, how) = laggards.named.get(&server.id)?;
+            let ago = (survey.now - *when).as_secs();
+            Some(if server.slow { format!("is slow: {how}") } else { format!("was slow {ago} s ago: {how}") })
         },
         &|server| (server.state == ServerState::Draining).then(|| "is being drained".to_owned()),
     ];

@@ -98,8 +98,8 @@ impl Pulse {
         self.report.seats.iter().fold(0, |sum, seat| sum.saturating_add(seat.wanted_bytes))
     }
 
-    /// Whether it answers, but cannot be relied on to keep what it is sent.
-    pub fn is_failing(&self) -> bool {
+    /// Whether it has lately shown that it cannot keep what it is sent.
+    pub fn is_suspect(&self) -> bool {
         self.distrusted_until.is_some_and(|until| self.heard < until)
     }
 

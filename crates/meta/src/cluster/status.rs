@@ -14,7 +14,7 @@ use protocol::status::{Bandwidth, ClientStatus, Health, Rates, Rebuild, ServerSt
 use tokio::time::Instant;
 
 use super::Service;
-use super::findings::{self, Slowness};
+use super::findings::{self, Laggards};
 use super::placement::Move;
 use super::pulse::{self, Pulse};
 use super::survey::{NEARLY_FULL, Survey};
@@ -26,9 +26,6 @@ const HISTORY: usize = 600;
 
 const MOST_CLIENTS: usize = 100;
 
-/// How long a slow server is remembered: the time from one checkpoint to the next.
-const SLOWNESS_KEPT: Duration = Duration::from_secs(20 * 60);
-
 /// What the leader remembers of the recent past.
 #[derive(Default)]
 pub struct Chronicle {
@@ -36,8 +33,7 @@ pub struct Chronicle {
     next_sample: Option<Instant>,
     /// What the servers had healed when the cluster was last whole.
     healed_before: u64,
-    /// The last time that each server was slow, and how.
-    pub slow: BTreeMap<ServerId, (Instant, Slowness)>,
+    laggards: Laggards,
 }
 
 impl Chronicle {
@@ -55,8 +51,7 @@ impl Chronicle {
         if balanced && survey.roster.groups.iter().all(|group| survey.health(group) == Health::Ok) {
             self.healed_before = healed(survey);
         }
-        self.slow.extend(findings::slow_servers(survey).into_iter().map(|(id, how)| (id, (survey.now, how))));
-        self.slow.retain(|_, (when, _)| survey.now - *when < SLOWNESS_KEPT);
+        self.laggards.sample(survey);
     }
 }
 
@@ -92,9 +87,8 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
     let groups_that_are = |health| healths.iter().filter(|&&other| other == health).count();
     let moving = if plan.is_empty() { Health::Ok } else { Health::Degraded };
 
-    let slow = findings::slow_servers(survey);
     let row = |server: &Server| {
-        server_status(survey, server, voters.contains(&server.id), slow.contains_key(&server.id))
+        server_status(survey, server, voters.contains(&server.id), chronicle.laggards.is_slow(server.id))
     };
     let mut servers: Vec<ServerStatus> = survey.roster.servers.values().map(row).collect();
     servers.sort_by(|a, b| (a.address.len(), &a.address).cmp(&(b.address.len(), &b.address)));
@@ -115,7 +109,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
         voters_whole: false,
         requests: BTreeMap::new(),
     };
-    status.findings = findings::of(&status, survey, chronicle);
+    status.findings = findings::of(&status, survey, &chronicle.laggards);
     status
 }
 

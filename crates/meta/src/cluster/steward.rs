@@ -122,8 +122,13 @@ impl Steward {
         // After an outage, members return one by one. The last ones deserve some grace from then on.
         let steady = can_replace(survey, group, survey.tuning.short_grace());
         let possible = can_replace(survey, group, Duration::ZERO);
-        let is_lost = |id| possible && survey.is_gone(id) || steady && survey.is_overdue(id, grace);
-        group.code.seats().filter(|&seat| is_lost(server(seat))).collect()
+        let is_lost = |&seat: &Seat| {
+            // One that keeps restarting is never silent for long, nor up for long enough to be moved.
+            let flaps = survey.is_failing(server(seat)) && survey.report(group, seat).is_none();
+            possible && (flaps || survey.is_gone(server(seat)))
+                || steady && survey.is_overdue(server(seat), grace)
+        };
+        group.code.seats().filter(is_lost).collect()
     }
 }
 

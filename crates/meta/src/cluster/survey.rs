@@ -67,6 +67,13 @@ impl Survey {
         self.roster.servers.get(&server).is_none_or(|server| server.duty == Duty::Gone)
     }
 
+    /// Whether a server shows signs of failing. When many do, the fault is not theirs.
+    pub fn is_failing(&self, server: ServerId) -> bool {
+        let suspects = || self.pulses.values().filter(|pulse| pulse.is_suspect()).count();
+        self.pulses.get(&server).is_some_and(Pulse::is_suspect)
+            && suspects() <= self.pulses.len().div_ceil(10)
+    }
+
     /// The servers that are up and meant to hold their share.
     pub fn serving(&self) -> impl Iterator<Item = &Server> {
         self.roster.servers.values().filter(|server| server.duty == Duty::Serve && self.is_up(server.id))
@@ -150,10 +157,13 @@ impl Survey {
         let room_elsewhere = all.get(all.len() / 2).is_some_and(|&median| median + 10 <= FILLING);
 
         let site = |server: &Server| {
-            let failing = self.live(server.id).is_some_and(Pulse::is_failing);
+            let failing = self.is_failing(server.id);
             let appetite = match fullness(server) {
-                _ if failing || server.duty != Duty::Serve => Appetite::Nothing,
                 None => Appetite::Nothing,
+                _ if server.duty != Duty::Serve || failing && self.roster.is_seated(server.id) => {
+                    Appetite::Nothing
+                }
+                _ if failing => Appetite::Sated,
                 Some(NEARLY_FULL..) if room_elsewhere && !self.is_unloading(server.id) => Appetite::Shedding,
                 Some(FILLING..) if room_elsewhere => Appetite::Sated,
                 Some(_) => Appetite::Share,

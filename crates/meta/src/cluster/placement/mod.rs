@@ -34,7 +34,7 @@ pub struct Site {
 pub enum Appetite {
     /// Its share, by capacity.
     Share,
-    /// No more than it has.
+    /// No more than it has, except to replace a lost member where no other server can.
     Sated,
     /// One fewer than it has, if another server can take it.
     Shedding,

@@ -1,9 +1,11 @@
+use std::sync::Arc;
+
 use layout::{GroupId, Seat};
 use protocol::ServerId;
-use protocol::cluster::{Objection, Retire, Retirement, Space};
+use protocol::cluster::{Heartbeat, Objection, Retire, Retirement, Space};
 use protocol::status::{Health, ServerState};
 
-use super::super::{Command, retire};
+use super::super::{Command, Tuning, retire};
 use super::Cluster;
 
 impl Cluster {
@@ -231,4 +233,17 @@ async fn a_server_that_keeps_restarting_without_catching_up_is_emptied() {
     cluster.pass(10);
     assert_eq!(cluster.seats(3), 0);
     assert!(cluster.status().findings.iter().any(|finding| finding.contains("(host3) is failing")));
+}
+
+#[tokio::test]
+async fn a_server_that_only_ever_registers_is_replaced_though_it_is_never_silent_for_long() {
+    let mut cluster = Cluster::formatted(12).await;
+    for _ in 0..12 {
+        cluster.start(3);
+        cluster.stop([3]);
+        let report = Heartbeat { seats: Vec::new(), ..cluster.heartbeat(&cluster.roster(), 3) };
+        cluster.attendance.hear(Arc::new(report), cluster.now, &Tuning::default());
+        cluster.pass(15);
+    }
+    assert_eq!((cluster.seats(3), cluster.status().health), (0, Health::Ok));
 }

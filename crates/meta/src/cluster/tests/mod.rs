@@ -1,6 +1,7 @@
 //! The tables and the steward together, with servers whose reports the test dictates.
 
 mod files;
+mod findings;
 mod groups;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::Host;
-use protocol::cluster::{Heartbeat, Register, SeatReport, Space};
+use protocol::cluster::{Heartbeat, Register, SeatReport, Space, Traffic};
 use protocol::quorum::Standing;
 use protocol::status::Status;
 use protocol::{Boot, Group, Seats, ServerId};
@@ -28,6 +29,7 @@ struct Cluster {
     vault: Vault,
     attendance: Attendance,
     steward: Steward,
+    chronicle: Chronicle,
     started: Instant,
     now: Instant,
     /// The servers that send heartbeats.
@@ -35,6 +37,7 @@ struct Cluster {
     /// Those of them that never finish healing.
     lagging: BTreeSet<u64>,
     disks: BTreeMap<u64, Space>,
+    traffic: BTreeMap<u64, Traffic>,
     _directory: tempfile::TempDir,
 }
 
@@ -45,11 +48,13 @@ impl Cluster {
             vault: Vault::open(&Host::real(), directory.path(), vault::Options::default()).await.unwrap(),
             attendance: Attendance::default(),
             steward: Steward::default(),
+            chronicle: Chronicle::default(),
             started: Instant::now(),
             now: Instant::now(),
             running: BTreeSet::new(),
             lagging: BTreeSet::new(),
             disks: BTreeMap::new(),
+            traffic: BTreeMap::new(),
             _directory: directory,
         };
         (0..servers).for_each(|server| cluster.start(server));
@@ -88,6 +93,7 @@ impl Cluster {
                 self.attendance.hear(Arc::new(self.heartbeat(&roster, server)), self.now, &Tuning::default());
             }
             let survey = self.survey();
+            self.chronicle.record(&survey, true);
             self.steward.decide(&survey).into_iter().for_each(|command| self.apply(command));
         }
     }
@@ -109,6 +115,7 @@ impl Cluster {
             boot,
             space,
             seats: roster.groups_of(server).map(seat).collect(),
+            traffic: self.traffic.get(&id).copied().unwrap_or_default(),
             ..Heartbeat::default()
         }
     }
@@ -135,7 +142,7 @@ impl Cluster {
 
     fn status(&mut self) -> Status {
         let survey = self.survey();
-        status::describe(&survey, &Chronicle::default(), self.steward.plan(&survey), &[])
+        status::describe(&survey, &self.chronicle, self.steward.plan(&survey), &[])
     }
 
     fn seats(&self, server: u64) -> usize {
