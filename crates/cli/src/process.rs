@@ -34,7 +34,7 @@ impl Threads {
 
     /// Runs a daemon: in the foreground, logging to stderr, and ending at its first panic.
     pub fn serve(self, usual: usize, daemon: impl Future<Output = Result<()>>) -> Result<()> {
-        log_to_stderr("info,openraft=off");
+        log_to_stderr("info,openraft=off,fuser=error");
         abort_on_panic();
         let runtime = self.runtime(usual)?;
         let outcome = runtime.block_on(daemon);

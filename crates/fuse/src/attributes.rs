@@ -1,6 +1,7 @@
 //! Reading and changing attributes, and keeping the kernel's own idea of a file's size from doing harm.
 
 use std::collections::HashSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,8 +56,10 @@ impl Volume {
     /// taken another, which may have been measured earlier. It never drops a store to its page cache, and
     /// storing the last byte raises the size. That byte could overwrite a shared mapping's, though.
     async fn insist_on_size(&self, file: &OpenFile, size: u64) -> Result<()> {
-        if let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) {
+        let is_news = file.sought_end.load(Ordering::Acquire) != size;
+        if let Some(last) = size.checked_sub(1).filter(|_| is_news && !self.options.shared_maps) {
             self.raise_size(file, last, file.handle.read(last, 1).await?).await;
+            file.sought_end.store(size, Ordering::Release);
         }
         Ok(())
     }
