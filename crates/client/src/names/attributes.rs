@@ -5,8 +5,8 @@
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Attributes, Body, Capacity, Changes, Describe, GetXattr, Inode, ListXattrs, Refusal, RemoveXattr,
-    SetAttributes, SetStriping, SetXattr, StatFs, Striping, XattrMode,
+    Attributes, AwaitCut, Body, Capacity, Changes, Describe, GetXattr, Inode, ListXattrs, Refusal,
+    RemoveXattr, SetAttributes, SetStriping, SetTime, SetXattr, StatFs, Striping, XattrMode,
 };
 use protocol::{FileId, Group, Timestamp};
 
@@ -42,10 +42,14 @@ impl Client {
 
     /// Changes an inode, and returns its attributes as they then are.
     pub async fn set_attributes(&self, id: FileId, changes: Changes) -> Result<Attributes> {
-        // A new mtime must outrank every write so far, whatever the writers' clocks said.
-        let before = if changes.mtime.is_some() { self.inspect(id).await?.1 } else { None };
+        // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
+        let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
+        let before = if is_chosen { self.inspect(id).await?.1 } else { None };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
         let inode = self.ask(SetAttributes { id, changes, written }).await?;
+        if changes.size.is_some() {
+            self.await_cut(&inode).await?;
+        }
         let Some(size) = changes.size.or(before.map(|measure| measure.size)) else {
             return self.measured(inode).await;
         };
@@ -100,6 +104,13 @@ impl Client {
     /// Sets the striping that a directory hands down to the files and directories made in it from now on.
     pub async fn set_default_striping(&self, directory: FileId, striping: Striping) -> Result<()> {
         self.ask(SetStriping { directory, striping }).await
+    }
+
+    /// Waits for the truncate that a reply has committed. It will take effect, so there is no deadline.
+    pub(super) async fn await_cut(&self, inode: &Inode) -> Result<()> {
+        let Body::File(contents) = &inode.body else { return Ok(()) };
+        let cut = AwaitCut { id: inode.attributes.id, generation: contents.generation };
+        Ok(self.meta().with_deadline(None).call(cut).await?)
     }
 
     /// The attributes of an inode that has just been fetched.

@@ -38,6 +38,7 @@ impl Client {
     /// Opens a regular file and empties it.
     pub async fn open_truncated(&self, id: FileId) -> Result<Handle> {
         let (reservation, inode) = self.with_hold(|hold| self.ask(Open { id, truncate: true, hold })).await?;
+        self.await_cut(&inode).await?;
         self.adopt_or_open(reservation, &inode).await
     }
 
@@ -51,6 +52,9 @@ impl Client {
     ) -> Result<Created> {
         let create = |hold| self.ask(Create { place: Place::new(parent, name), permissions, options, hold });
         let (reservation, Opened { inode, existed }) = self.with_hold(create).await?;
+        if existed && options.truncate {
+            self.await_cut(&inode).await?;
+        }
         let handle = self.adopt_or_open(reservation, &inode).await?;
         let attributes =
             if existed && !options.truncate { self.measured(inode).await? } else { inode.attributes };

@@ -1,8 +1,8 @@
 //! Changes to an inode: chmod, chown, utimens, truncate, and a directory's default striping.
 
 use layout::MAX_FILE_SIZE;
-use protocol::Timestamp;
 use protocol::namespace::{Body, Changes, Inode, Refusal, SetAttributes, SetStriping, SetTime, Time};
+use protocol::{Generation, Timestamp};
 
 use super::schema::{Detail, Directory, Node};
 use super::{Edit, Stop, make, require};
@@ -15,11 +15,7 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     let mut node = Node::load(edit.tables, call.id)?;
     let atime = resolve(atime, edit.now)?;
     let mtime = resolve(mtime.or(size.map(|_| SetTime::Now)), edit.now)?;
-    if let Some(size) = size {
-        require(size <= MAX_FILE_SIZE, Refusal::TooLarge)?;
-        let layout = node.layout()?;
-        edit.cut = Some((call.id, cluster::truncate(edit.tables, call.id, layout, size)?));
-    }
+    let cut = size.map(|size| truncate(edit, &node, size)).transpose()?;
 
     let attributes = &mut node.attributes;
     attributes.mode = mode.unwrap_or(attributes.mode) & MODE_BITS;
@@ -33,8 +29,7 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     node.save_changed(edit);
 
     let mut inode = node.report(edit.tables)?;
-    if let (Some((_, generation)), Body::File(contents)) = (edit.cut, &mut inode.body) {
-        // It will be complete by the time that the reply leaves.
+    if let (Some(generation), Body::File(contents)) = (cut, &mut inode.body) {
         contents.generation = generation;
     }
     Ok(inode)
@@ -46,6 +41,11 @@ pub fn set_striping(edit: &mut Edit, call: SetStriping) -> Result<(), Stop> {
     make::choose_layout(edit.tables, call.striping)?;
     node.save_changed(edit);
     Ok(())
+}
+
+fn truncate(edit: &mut Edit, file: &Node, size: u64) -> Result<Generation, Stop> {
+    require(size <= MAX_FILE_SIZE, Refusal::TooLarge)?;
+    Ok(cluster::truncate(edit.tables, file.attributes.id, file.layout()?, size)?)
 }
 
 fn resolve(time: Option<SetTime>, now: Timestamp) -> Result<Option<Time>, Refusal> {

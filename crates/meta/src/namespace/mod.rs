@@ -3,12 +3,13 @@
 //! Every operation makes all its checks before its first change, so a refusal leaves the tables as they were.
 //! The time of day is chosen by the leader and travels in the command.
 //!
-//! An inode lives while it has a name or a hold. The command that takes the last of them buries it.
+//! An inode lives while it has a name, a hold or a place in `limbo`. The command that takes the last buries it.
 
 mod attributes;
 mod find;
 mod holds;
 mod leases;
+mod limbo;
 mod locks;
 mod make;
 mod remove;
@@ -24,7 +25,7 @@ use protocol::namespace::{
     Answer, BeginLease, Close, Create, EndLease, Link, Make, Open, Refusal, RemoveDirectory, RemoveXattr,
     Rename, SetAttributes, SetStriping, SetXattr, Unlink,
 };
-use protocol::{FileId, Generation, Timestamp, wire};
+use protocol::{FileId, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 use vault::Tables;
 
@@ -54,16 +55,11 @@ enum Change {
     Close(Close),
     BeginLease(BeginLease),
     EndLease(EndLease),
+    LeaveLimbo(Vec<FileId>),
 }
 
-/// What a command came to. A retry gets the same.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Outcome {
-    /// The encoded reply.
-    reply: Bytes,
-    /// A truncate that must be complete before the reply leaves.
-    cut: Option<(FileId, Generation)>,
-}
+/// The encoded reply to the request that a command came from. A retry gets the same.
+pub type Outcome = Bytes;
 
 impl crate::Proposal for Command {
     type Outcome = Outcome;
@@ -71,8 +67,8 @@ impl crate::Proposal for Command {
 
 /// Applies a committed command.
 pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Error> {
-    let edit = &mut Edit { tables, now: command.now, cut: None };
-    let reply = match command.change {
+    let edit = &mut Edit { tables, now: command.now };
+    match command.change {
         Change::MakeRoot => encode(make::root(edit)),
         Change::Make(call) => encode(make::make(edit, call)),
         Change::Create(call) => encode(make::create(edit, call)),
@@ -88,15 +84,14 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::Close(call) => encode(holds::close(edit, call)),
         Change::BeginLease(call) => encode(holds::begin_lease(edit, call)),
         Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),
-    }?;
-    Ok(Outcome { reply, cut: edit.cut })
+        Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
+    }
 }
 
 /// One command at work on the tables.
 struct Edit<'a, 'vault> {
     tables: &'a mut Tables<'vault>,
     now: Timestamp,
-    cut: Option<(FileId, Generation)>,
 }
 
 /// Why an operation stopped short. A refusal is an answer for the client; a failed vault ends the voter.

@@ -5,7 +5,7 @@ use protocol::namespace::{Place, Refusal};
 use vault::Tables;
 
 use super::schema::{self, Child, INODES, LISTINGS, Node};
-use super::{Edit, Stop, holds, require, xattr};
+use super::{Edit, Stop, holds, limbo, require, xattr};
 use crate::cluster;
 
 pub fn unlink(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
@@ -32,12 +32,18 @@ pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Sto
     let mut node = Node::load(edit.tables, child.id)?;
     node.attributes.links = if child.is_directory() { 0 } else { node.attributes.links - 1 };
     node.save_changed(edit);
+    if node.attributes.links == 0 && !child.is_directory() {
+        limbo::enter(edit.tables, child.id);
+    }
     bury_if_dead(edit.tables, child.id)
 }
 
 /// Every id that dies gets a grave, even one that had no bytes, so that graves merge into few runs.
 pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
-    if Node::load(tables, id)?.attributes.links > 0 || holds::is_held(tables, id)? {
+    if Node::load(tables, id)?.attributes.links > 0
+        || limbo::contains(tables, id)?
+        || holds::is_held(tables, id)?
+    {
         return Ok(());
     }
     xattr::remove_all(tables, id)?;

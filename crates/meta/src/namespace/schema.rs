@@ -28,6 +28,8 @@ pub const LEASES: Table<u64, ()> = Table::new(53);
 pub const HOLDS: Table<(u64, u64), Option<FileId>> = Table::new(54);
 /// By file, lease and hold.
 pub const HOLDERS: Table<(u64, u64, u64), ()> = Table::new(55);
+/// By inode.
+pub const LIMBO: Table<u64, ()> = Table::new(56);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {

@@ -14,7 +14,7 @@ use vault::Tables;
 
 use super::leases::Leases;
 use super::schema::COUNTS;
-use super::{Change, Command, Stop, answer, find, xattr};
+use super::{Change, Command, Stop, answer, find, limbo, xattr};
 use crate::{Deposed, Leader, cluster};
 
 /// Serves the namespace for one term.
@@ -31,12 +31,15 @@ impl Command {
     }
 }
 
+async fn keep_time(leader: Leader, leases: Arc<Leases>) -> Result<(), Deposed> {
+    futures::try_join!(leases.keep_time(), limbo::keep(&leader)).map(drop)
+}
+
 impl Service {
     /// Takes over, once everything that earlier leaders committed has been applied.
     pub fn start(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Arc<Self>, Deposed> {
         let leases = Arc::new(Leases::new(leader.clone(), cluster.clone())?);
-        let timed = leases.clone();
-        let _timekeeper = leader.host().spawn(async move { timed.keep_time().await });
+        let _timekeeper = leader.host().spawn(keep_time(leader.clone(), leases.clone()));
         Ok(Arc::new(Self { leader, cluster, leases, _timekeeper }))
     }
 
@@ -56,6 +59,9 @@ impl Service {
             Request::GetXattr(call) => return self.ask(|tables| xattr::get(tables, call)).await,
             Request::ListXattrs(call) => return self.ask(|tables| xattr::list(tables, call.0)).await,
             Request::StatFs(_) => return Ok(wire::encode(&self.capacity()?)),
+            Request::AwaitCut(call) => {
+                return Ok(wire::encode(&self.cluster.await_cut(call.id, call.generation).await?));
+            }
             Request::RenewLease(call) => return Ok(wire::encode(&self.leases.renew(call).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::EndLease(call) => {
@@ -87,11 +93,7 @@ impl Service {
     }
 
     async fn commit(&self, id: RequestId, change: Change) -> Result<Bytes, Deposed> {
-        let outcome = self.leader.propose(Some(id), Command::new(&self.leader, change)).await?;
-        if let Some((file, generation)) = outcome.cut {
-            self.cluster.await_cut(file, generation).await?;
-        }
-        Ok(outcome.reply)
+        self.leader.propose(Some(id), Command::new(&self.leader, change)).await
     }
 
     fn capacity(&self) -> Result<Capacity, Deposed> {

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use vault::Vault;
 
-use super::{Change, Command, Outcome, answer, apply, find, xattr};
+use super::{Change, Command, answer, apply, find, xattr};
 use crate::cluster;
 
 struct Tree {
@@ -37,19 +37,16 @@ impl Tree {
             cluster::Command::Found { code: Code::COPIES, unit: 4096, chunk: None, groups: vec![servers] };
         cluster::apply(&mut vault.lock(), found).unwrap();
         let mut tree = Self { vault, clock: 0, _directory: directory };
-        tree.outcome(Change::MakeRoot);
+        tree.change::<()>(Change::MakeRoot).unwrap();
         tree
-    }
-
-    fn outcome(&mut self, change: Change) -> Outcome {
-        self.clock += 1;
-        apply(&mut self.vault.lock(), Command { now: Timestamp(self.clock), change }).unwrap()
     }
 
     /// Also checks that a refusal changes nothing.
     fn change<T: DeserializeOwned>(&mut self, change: Change) -> Answer<T> {
         let before = self.vault.lock().lsn();
-        let reply: Answer<T> = wire::decode(&self.outcome(change).reply).unwrap();
+        self.clock += 1;
+        let outcome = apply(&mut self.vault.lock(), Command { now: Timestamp(self.clock), change });
+        let reply: Answer<T> = wire::decode(&outcome.unwrap()).unwrap();
         assert!(reply.is_ok() || self.vault.lock().lsn() == before);
         reply
     }
@@ -71,8 +68,11 @@ impl Tree {
         self.change(Change::Rename(Rename { from, to, mode }))
     }
 
+    /// Also ends the file's stay in limbo.
     fn unlink(&mut self, place: Place) -> Answer<()> {
-        self.change(Change::Unlink(Unlink(place)))
+        let id = self.find(place.clone())?;
+        self.change::<()>(Change::Unlink(Unlink(place)))?;
+        self.change(Change::LeaveLimbo(vec![id]))
     }
 
     fn set(&mut self, id: FileId, changes: Changes, written: u64) -> Answer<Inode> {
@@ -228,9 +228,15 @@ async fn only_a_file_that_existed_is_truncated_by_its_create() {
         let hold = Hold { lease, id: HoldId(hold) };
         Change::Create(Create { place: at(ROOT, "a"), permissions: Permissions::default(), options, hold })
     };
-    assert_eq!(tree.outcome(create(1, true)).cut, None);
-    assert!(matches!(tree.change::<Opened>(create(2, true)), Err(Refusal::Exists)));
-    assert!(tree.outcome(create(3, false)).cut.is_some());
+    let generation = |opened: Answer<Opened>| {
+        opened.map(|opened| match opened.inode.body {
+            Body::File(contents) => contents.generation.0,
+            body => panic!("{body:?}"),
+        })
+    };
+    assert_eq!(generation(tree.change(create(1, true))), Ok(0));
+    assert_eq!(generation(tree.change(create(2, true))), Err(Refusal::Exists));
+    assert_eq!(generation(tree.change(create(3, false))), Ok(1));
 }
 
 #[tokio::test]
@@ -259,6 +265,19 @@ async fn an_unlinked_file_lives_until_every_hold_is_closed_or_lapses() {
     assert_eq!(tree.links(id), Err(Refusal::NotFound));
     let other = tree.file(ROOT, "c");
     assert_eq!(tree.open(other, second, 2), Err(Refusal::Lapsed));
+}
+
+#[tokio::test]
+async fn a_file_that_is_replaced_after_its_lookup_can_still_be_opened() {
+    let mut tree = Tree::new().await;
+    let (old, lease) = (tree.file(ROOT, "latest"), tree.lease());
+    tree.file(ROOT, "next");
+    tree.rename(at(ROOT, "next"), at(ROOT, "latest"), RenameMode::Replace).unwrap();
+    tree.open(old, lease, 1).unwrap();
+    tree.change::<()>(Change::LeaveLimbo(vec![old])).unwrap();
+    assert_eq!(tree.links(old), Ok(0));
+    tree.close(lease, 1);
+    assert_eq!(tree.links(old), Err(Refusal::NotFound));
 }
 
 #[tokio::test]

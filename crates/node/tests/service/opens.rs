@@ -1,14 +1,16 @@
 //! Opens, leases and attributes, between clients on different machines.
 
+use std::pin::pin;
+
 use client::namespace::{Changes, OpenOptions, ROOT, Refusal, SetTime, Time};
 use client::{Client, Error};
 use futures::future::try_join_all;
 use protocol::FileId;
 use protocol::meta::Counters;
 use protocol::namespace::LEASE_TIME;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::site::{scenario, seconds};
+use crate::site::{scenario, seconds, voters};
 
 async fn await_burial(client: &Client, id: FileId) {
     while !matches!(client.describe(id).await, Err(Error::Refused(Refusal::NotFound))) {
@@ -114,5 +116,26 @@ fn the_latest_of_a_write_and_a_utimens_sets_the_mtime_whatever_the_clocks_say() 
         assert_eq!(ahead.stat(id).await.unwrap().mtime, old);
         behind.open(id).await.unwrap().write(1, b"y").await.unwrap();
         assert!(ahead.stat(id).await.unwrap().mtime > old);
+    });
+}
+
+#[test]
+fn a_committed_truncate_outwaits_the_deadline() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let client = site.client("a").await;
+        let handle = client.create_path("f", OpenOptions::default()).await.unwrap();
+        handle.write(0, b"too long").await.unwrap();
+        let voters = voters(client.meta()).await;
+        let idle =
+            ["s0", "s1", "s2", "s3", "s4"].into_iter().find(|name| !voters.contains(&name.to_string()));
+        let down = format!("{} {} {}", idle.unwrap(), voters[1], voters[2]);
+        site.power_off(&down);
+
+        let mut truncate = pin!(client.truncate(handle.id(), 3));
+        assert!(timeout(client::Options::default().deadline + seconds(10), &mut truncate).await.is_err());
+        site.start(&down).await;
+        truncate.await.unwrap();
+        assert_eq!(handle.read(0, 100).await.unwrap(), "too");
     });
 }

@@ -159,7 +159,7 @@ pub enum Body {
 pub struct Contents {
     /// Where its bytes go.
     pub layout: Layout,
-    /// Its last complete truncate.
+    /// Its last complete truncate, or the one that this reply has just committed.
     pub generation: Generation,
     /// The inode's mtime stands until there is a write stamped later than this.
     pub mtime_order: Timestamp,

@@ -17,7 +17,7 @@ pub use lease::{
 pub use lock::{Claim, Declare, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict, Wish};
 pub use refusal::{Answer, Refusal};
 
-use crate::{FileId, Timestamp};
+use crate::{FileId, Generation, Timestamp};
 
 /// The root directory.
 pub const ROOT: FileId = FileId(1);
@@ -59,13 +59,7 @@ crate::calls! {
         EndLease => Answer<()>,
         RenewLease => Result<(), Setback>,
         Declare => Result<Option<Verdict>, Setback>,
-    }
-}
-
-impl Request {
-    /// The name under which the service counts it. Renewals have their own, for time alone causes them.
-    pub fn kind(&self) -> &'static str {
-        self.name()
+        AwaitCut => (),
     }
 }
 
@@ -250,7 +244,7 @@ pub enum RenameMode {
     Exchange,
 }
 
-/// Changes an inode. If that truncates it, the reply waits until the cut is complete.
+/// Changes an inode. If that truncates it, see [`AwaitCut`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetAttributes {
     /// The inode.
@@ -259,6 +253,16 @@ pub struct SetAttributes {
     pub changes: Changes,
     /// The time of the file's latest write, which a new mtime must outrank.
     pub written: Timestamp,
+}
+
+/// Waits until a truncate is complete in all the file's groups. The reply to any request that truncates comes
+/// once that is committed, and gives the generation to wait for, in which nothing may be written until then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitCut {
+    /// The file.
+    pub id: FileId,
+    /// The truncate.
+    pub generation: Generation,
 }
 
 /// New values for an inode's attributes. `None` leaves one alone.
