@@ -19,7 +19,7 @@ tables; after a crash it copies again. The log is not cut while a snapshot is on
 always be further ahead than the log reaches.
 
 The alternative was to dump the tables with the state machine paused, which would have stopped the service for
-the length of the dump. We asked the vault for a frozen view instead.
+the length of the dump. So the vault was given a frozen view.
 
 ## A retried request
 
@@ -71,6 +71,14 @@ out of touch with its leader greets every second.
 `voters/choice.rs` is a pure function. A voter silent for 10 s loses its seat only if somebody can take it. While
 there is no metadata node a fifth storage server takes its seat, since four voters survive no more than three do.
 
+## A leader with a sick disk
+
+Raft replaces a leader that stops talking, not one that stops writing. With syncs of up to 3 s or 10 minutes on the
+metadata node, the first version failed `a_metadata_node_whose_disk_crawls_or_hangs_does_not_hold_up_the_service`: a
+create ran into its 60 s deadline while the heartbeats went on. Now each voter times its syncs. A leader whose sync has
+taken 2 s hands over, if another voter is well ahead of it, and a metadata node does not ask for the lead back until
+30 s after its last slow or failed sync.
+
 ## Figures
 
 Five voters in one process on loopback, with one shared disk, on a machine busy with other builds (load about 19).
@@ -86,3 +94,18 @@ went on meanwhile, and none took more than 15 ms.
 
 In the simulator a leader that loses power is replaced, and a request answered, in under 3 s on each of 150 seeds.
 With up to 50 ms of delay each way (150 ms for one message in twenty) and syncs of up to 500 ms, there was no election.
+
+As separate processes (one metadata node and six storage servers, load about 75), idle for 20 s: the leader used 0.53%
+of a core, a storage server that votes 0.15 to 0.19%, and one that does not 0.05%. From the signal to the next answer,
+three times each: 2.26 s after SIGKILL, 2.26 to 2.33 s after SIGSTOP, and 0.06 to 0.07 s after SIGTERM. With a million
+files, the service answered 2.3 to 3.1 s after every process was killed and started again. Three runs of a million creates
+at loads of 130 to 250 on 32 cores saw no election.
+
+A voter peaked at 107 to 128 MB in such a run. Wrong guess: that this was the vault's overlay. Cutting that from 8 to 3 MiB
+gave 125 to 152 MB, and was undone. `MALLOC_ARENA_MAX=2` gave 56 to 64 MB with the same binary, so about half is the C
+library's arenas.
+
+## Not done
+
+A client that can reach some voters but not the leader waits: nobody forwards for it. If every voter changes its address
+at once, they cannot find one another.

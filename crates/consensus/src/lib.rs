@@ -13,6 +13,7 @@ mod inquiry;
 mod log;
 mod machine;
 mod network;
+mod pulse;
 mod replica;
 mod roster;
 mod runtime;

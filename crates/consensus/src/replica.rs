@@ -19,6 +19,7 @@ use vault::Vault;
 
 use crate::inquiry::Testimony;
 use crate::network::{Letter, Reply, Silence};
+use crate::pulse::Pulse;
 use crate::seat::{Failure, Seat};
 use crate::{Config, Tenure, VoterId};
 
@@ -41,6 +42,7 @@ struct Shared {
     wish: watch::Sender<Wish>,
     seat: watch::Sender<Option<Arc<Seat>>>,
     tenure: watch::Sender<Option<Tenure>>,
+    pulse: Pulse,
 }
 
 /// What the keeper of the vault has been asked to do.
@@ -63,6 +65,7 @@ impl Replica {
             wish: watch::Sender::new(Wish::Resume),
             seat: watch::Sender::new(None),
             tenure: watch::Sender::new(None),
+            pulse: Pulse::default(),
         });
         let keeper = host.spawn(shared.clone().keep());
         Self { shared, keeper: tokio::sync::Mutex::new(Some(keeper)) }
@@ -104,6 +107,11 @@ impl Replica {
         }
     }
 
+    /// Whether its disk has kept up of late.
+    pub fn is_fit_to_lead(&self) -> bool {
+        self.shared.pulse.is_sound()
+    }
+
     /// The address of the leader that this voter follows.
     pub fn leader(&self) -> Option<String> {
         let metrics = self.shared.seat.borrow().as_ref()?.raft()?.server_metrics();
@@ -127,13 +135,11 @@ impl Replica {
 
     /// Hands over the lead if it has it, stops the voter, and closes its vault.
     pub async fn stop(&self) {
-        if let Some(tenure) = self.tenure() {
-            let others = tenure.members().into_iter().filter(|member| member.votes && !member.leads);
-            let fresh = others.filter(|member| member.silence.is_some_and(|silence| silence < HAND_OVER));
-            if let Some(successor) = fresh.min_by_key(|member| member.lag.unwrap_or(u64::MAX)) {
-                tenure.hand_over(successor.id).await;
-                drop(timeout(HAND_OVER, tenure.ended()).await);
-            }
+        if let Some(tenure) = self.tenure()
+            && let Some(heir) = tenure.heir()
+        {
+            tenure.hand_over(heir.id).await;
+            drop(timeout(HAND_OVER, tenure.ended()).await);
         }
         self.shared.ask_for(Wish::Stop);
         if let Some(keeper) = self.keeper.lock().await.take() {
@@ -173,6 +179,7 @@ impl Shared {
         while *self.wish.borrow() != Wish::Stop {
             let began = Instant::now();
             let Err(failure) = self.open_and_run().await else { continue };
+            self.pulse.stumble();
             tracing::error!(dir = %self.config.dir.display(), "the voter failed, and will start again: {failure}");
             if matches!(failure, Failure::Vault(vault::Error::Corrupt(_))) {
                 tracing::debug!(rare = "corrupt voter wiped");
@@ -223,6 +230,7 @@ impl Shared {
             error = vault.failed() => Err(error.into()),
             wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
             error = scrub(vault) => Err(error.into()),
+            never = self.pulse.watch(vault, &self.tenure) => match never {},
             Err(failure) = seat.run(&self.tenure) => Err(failure),
         };
         self.seat.send_replace(None);

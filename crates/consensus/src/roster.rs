@@ -10,6 +10,9 @@ use protocol::meta::Voter;
 use crate::types::VoterId;
 use crate::{Deposed, Tenure};
 
+/// A voter that has answered within this time has answered the last heartbeat.
+const AWAKE: Duration = Duration::from_millis(500);
+
 /// A node that is sent the log.
 #[derive(Clone, Debug)]
 pub struct Member {
@@ -74,6 +77,13 @@ impl Tenure {
     /// Makes these members the voters, and drops the other voters.
     pub async fn appoint(&self, voters: BTreeSet<VoterId>) -> Result<(), Deposed> {
         self.change(ChangeMembers::ReplaceAllVoters(voters)).await
+    }
+
+    /// The other voter that is best placed to take over, if any has just answered.
+    pub(crate) fn heir(&self) -> Option<Member> {
+        let others = self.members().into_iter().filter(|member| member.votes && !member.leads);
+        let awake = others.filter(|member| member.silence.is_some_and(|silence| silence < AWAKE));
+        awake.min_by_key(|member| member.lag.unwrap_or(u64::MAX))
     }
 
     /// Asks another voter to take over. If it does, or if it fails to, this tenure soon ends.

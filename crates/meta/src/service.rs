@@ -22,7 +22,7 @@ use crate::lobby::Lobby;
 use crate::office::Office;
 use crate::{Deposed, Leader, cluster, command, format};
 
-/// How often a metadata node tells the leader that it is up.
+/// How often a metadata node tells the leader that it is up, and fit to lead.
 const VOLUNTEER_EVERY: Duration = Duration::from_secs(1);
 /// How long a voter that was left out hears from no leader before its vault is wiped.
 const RETIREMENT: Duration = Duration::from_secs(30);
@@ -108,7 +108,7 @@ async fn run(front: Arc<Front>, seeds: Vec<String>, tuning: cluster::Tuning) -> 
         biased;
         wrong = greeter::greet(&front, &seeds) => wrong,
         never = lead(&front, &tuning) => match never {},
-        never = volunteer(&front.context), if front.context.node.server.is_none() => match never {},
+        never = volunteer(&front), if front.context.node.server.is_none() => match never {},
         never = retire(&front) => match never {},
     }
 }
@@ -144,11 +144,14 @@ async fn hold_office(
     office.work(charter.format).await
 }
 
-async fn volunteer(context: &Context) -> Infallible {
+async fn volunteer(front: &Front) -> Infallible {
+    let context = &front.context;
     let link = context.link.with_deadline(None);
     loop {
-        // A refusal is the greeter's to report.
-        drop(link.call(Volunteer(context.node.address.clone())).await);
+        if front.replica.is_fit_to_lead() {
+            // A refusal is the greeter's to report.
+            drop(link.call(Volunteer(context.node.address.clone())).await);
+        }
         sleep(VOLUNTEER_EVERY).await;
     }
 }

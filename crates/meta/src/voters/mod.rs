@@ -86,7 +86,7 @@ impl Whip {
         let right = self.appoint(&holders, wanted.len(), &members).await?;
         self.release(&holders, &members).await?;
         if right {
-            self.defer(&members).await;
+            self.defer(&members, &field.volunteers).await;
         }
         Ok(right)
     }
@@ -180,12 +180,13 @@ impl Whip {
 
     /// A storage server leads only while no metadata node can. Each hand-over stalls the service for a moment,
     /// so they are kept a few seconds apart.
-    async fn defer(&mut self, members: &[Member]) {
+    async fn defer(&mut self, members: &[Member], volunteers: &[Voter]) {
         let mut metadata_nodes = members.iter().filter(|member| member.votes && member.node.server.is_none());
         if self.began.elapsed() < GRACE / 5 || metadata_nodes.clone().any(|member| member.leads) {
             return;
         }
-        if let Some(successor) = metadata_nodes.find(|member| has_caught_up(member)) {
+        if let Some(successor) = metadata_nodes.find(|it| has_caught_up(it) && volunteers.contains(&it.node))
+        {
             tracing::info!(address = successor.node.address, "handing the lead to a metadata node");
             self.began = Instant::now();
             self.leader.tenure.hand_over(successor.id).await;

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use protocol::cluster::{Retire, Retirement};
 use protocol::meta::Counters;
 use protocol::namespace::ROOT;
-use simhost::World;
+use simhost::{Latency, World};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::site::{Running, await_leader, await_voters, count, make, make_all, scenario, seconds, voters};
@@ -196,4 +196,22 @@ fn requests_are_counted_by_kind_and_an_open_file_causes_none_even_with_a_server_
         }
         assert_eq!(counters().await, before);
     });
+}
+
+#[test]
+fn a_metadata_node_whose_disk_crawls_or_hangs_does_not_hold_up_the_service() {
+    for sync_millis in [3_000, 600_000] {
+        scenario(async |site| {
+            let link = site.cluster(5).await;
+            site.world.node("m0").set_disk_latency(Latency { usual: sync_millis, slow_share: 0.0, slow: 0 });
+            let mut stalled = seconds(0);
+            for name in 0..1000 {
+                let began = Instant::now();
+                make(&link, name).await;
+                stalled += began.elapsed().saturating_sub(seconds(1) / 10);
+                sleep(seconds(1) / 10).await;
+            }
+            assert!(stalled < seconds(15), "stalled for {stalled:?}");
+        });
+    }
 }

@@ -1,0 +1,63 @@
+//! Watches a voter's disk. A leader whose disk hangs goes on sending heartbeats, so Raft would never replace it,
+//! while its vault fills with what it cannot write and then takes no more.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use vault::Vault;
+
+use crate::Tenure;
+
+/// How often the disk is timed. An idle vault has nothing to sync, so that costs no I/O.
+const EVERY: Duration = Duration::from_secs(1);
+/// A sync that takes this long is a stumble, as is one that fails.
+const SLOW: Duration = Duration::from_secs(2);
+/// How long a stumble is held against a disk.
+const CONVALESCENCE: Duration = Duration::from_secs(30);
+
+/// When a disk last stumbled.
+#[derive(Default)]
+pub(crate) struct Pulse(Mutex<Option<Instant>>);
+
+impl Pulse {
+    pub fn is_sound(&self) -> bool {
+        self.0.lock().is_none_or(|stumbled| stumbled.elapsed() > CONVALESCENCE)
+    }
+
+    pub fn stumble(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    /// Times the vault's syncs, and gives up the lead while they are slow and another voter's are not.
+    pub async fn watch(&self, vault: &Vault, tenure: &watch::Sender<Option<Tenure>>) -> Infallible {
+        loop {
+            sleep(EVERY).await;
+            let lsn = vault.lock().lsn();
+            while timeout(SLOW, vault.durable(lsn)).await.is_err() {
+                self.stumble();
+                let tenure = tenure.borrow().clone();
+                if let Some(tenure) = tenure {
+                    step_aside(&tenure).await;
+                }
+            }
+        }
+    }
+}
+
+/// If every disk is slow, another leader would do no better.
+async fn step_aside(tenure: &Tenure) {
+    let own_lag = tenure.members().iter().find(|member| member.leads).and_then(|member| member.lag);
+    if let Some(heir) =
+        tenure.heir().filter(|heir| heir.lag.zip(own_lag).is_some_and(|(its, own)| its * 2 < own))
+    {
+        tracing::warn!(
+            rare = "slow leader",
+            address = heir.node.address,
+            "the disk is slow: handing over the lead"
+        );
+        tenure.hand_over(heir.id).await;
+    }
+}
