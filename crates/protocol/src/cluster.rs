@@ -98,7 +98,12 @@ pub struct SeatReport {
 impl SeatReport {
     /// Whether the member has all that it should, so that the seat's formers are no longer needed.
     pub fn is_healed(&self) -> bool {
-        self.standing == Standing::CaughtUp && !self.fenced && self.wanted == 0 && self.undecided == 0
+        self.standing == Standing::CaughtUp && self.lacks_nothing()
+    }
+
+    /// Whether it has every fragment that it, or any former of its seat, knows of.
+    pub fn lacks_nothing(&self) -> bool {
+        self.standing != Standing::Blank && !self.fenced && self.wanted == 0 && self.undecided == 0
     }
 }
 

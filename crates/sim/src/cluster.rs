@@ -45,13 +45,16 @@ pub(crate) struct Cluster {
     daemons: RefCell<Vec<Rc<Daemon>>>,
     /// How many machines there have ever been.
     made: Cell<usize>,
+    /// While a storage server's old disk is unhealed: how many seats had finished changing hands before.
+    seats_settled: Cell<Option<u64>>,
+    overstepped: Cell<bool>,
 }
 
 impl Cluster {
     pub(crate) fn start(world: &World, plan: &Plan) -> Self {
         world.set_latency(plan.latency);
         let console = world.node("admin").boot();
-        let (daemons, made) = Default::default();
+        let (daemons, made, seats_settled, overstepped) = Default::default();
         let cluster = Self {
             world: world.clone(),
             plan: plan.clone(),
@@ -59,6 +62,8 @@ impl Cluster {
             console,
             daemons,
             made,
+            seats_settled,
+            overstepped,
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
         (0..plan.servers).for_each(|_| cluster.add(Role::Store));
@@ -107,6 +112,19 @@ impl Cluster {
         sleep(time).await;
         daemon.holds.update(|holds| holds - 1);
         self.restart_if_stopped(daemon);
+    }
+
+    /// Begins or ends a time in which no seat may change hands. See [`Self::is_beyond_promises`].
+    pub(crate) fn watch_seats(&self, watch: bool) {
+        self.overstepped.set(self.is_beyond_promises());
+        self.seats_settled.set(watch.then(|| self.world.count_rare("formers released")));
+    }
+
+    /// Whether a seat was changing hands while an old disk was unhealed. A replacement is blank, so that is a
+    /// second loss, and the design promises nothing. The service decides on those, so no plan can avoid them.
+    pub(crate) fn is_beyond_promises(&self) -> bool {
+        let begun = self.world.count_rare("move") + self.world.count_rare("replace");
+        self.overstepped.get() || self.seats_settled.get().is_some_and(|settled| begun > settled)
     }
 
     pub(crate) async fn supervise(&self) -> std::convert::Infallible {

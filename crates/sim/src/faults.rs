@@ -139,6 +139,7 @@ impl<'a> Faults<'a> {
             sleep(NOTICE).await;
             inspection::await_health(self.cluster).await?;
             tracing::debug!("the loss has healed");
+            self.cluster.watch_seats(false);
             self.loss_unhealed.set(false);
         }
         Ok(())
@@ -310,6 +311,7 @@ impl<'a> Faults<'a> {
     async fn restore_backup(&self) {
         let Some((daemon, image)) = self.backup.take() else { return };
         announce(Fault::OldDisk, &daemon.node).restore(image);
+        self.cluster.watch_seats(daemon.role == Role::Store);
         self.cluster.hold_down(&daemon, self.time()).await;
     }
 

@@ -13,6 +13,8 @@ mod cluster;
 mod faults;
 mod inspection;
 mod plan;
+#[cfg(test)]
+mod regressions;
 mod scenario;
 mod workload;
 

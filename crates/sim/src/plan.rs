@@ -22,13 +22,13 @@ pub struct Plan {
     pub(crate) knows_everyone: bool,
     pub(crate) unit: u32,
     pub(crate) chunk: u32,
-    grace: Duration,
-    snapshot_every: u64,
-    settle_after: Duration,
-    compact_after: Duration,
-    compact_slack: u64,
+    pub(crate) grace: Duration,
+    pub(crate) snapshot_every: u64,
+    pub(crate) settle_after: Duration,
+    pub(crate) compact_after: Duration,
+    pub(crate) compact_slack: u64,
     /// The most entries in one answer.
-    page: usize,
+    pub(crate) page: usize,
     pub(crate) latency: Latency,
     pub(crate) disk_latency: Latency,
     pub(crate) clients: usize,
@@ -57,6 +57,25 @@ impl Plan {
         let plan = Self::draw_stormy(dice);
         let has_slack = plan.code.m() > 1 && plan.servers > plan.code.n();
         if has_slack && dice.chance(0.15) { plan.gentled() } else { plan }
+    }
+
+    /// A drawn workload on a given cluster, with sound hardware and no faults, for a test to add its own.
+    #[cfg(test)]
+    pub(crate) fn quiet(dice: &Dice, code: &str, servers: usize) -> Self {
+        let code: Code = code.parse().expect("a valid code");
+        Self {
+            code,
+            servers,
+            metadata_nodes: 1,
+            unit: 64,
+            chunk: 256 * code.k() as u32,
+            span: 2000,
+            grace: Duration::from_secs(15),
+            settle_after: Duration::from_secs(15),
+            faults: Vec::new(),
+            gentle: false,
+            ..Self::draw_stormy(dice).gentled()
+        }
     }
 
     fn gentled(mut self) -> Self {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use checker::{Summary, Violation};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
-use simhost::{Abort, Tracing, World};
+use simhost::{Abort, Dice, Tracing, World};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
@@ -22,7 +22,10 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(400);
 pub enum Failure {
     /// Clients saw what the promises rule out.
     #[error(transparent)]
-    Broken(#[from] Violation),
+    Broken(Violation),
+    /// Likewise, but after two losses at once, one of them an old disk. The design allows that.
+    #[error("beyond the promises (an old disk while a seat changed hands): {0}")]
+    Unpromised(Violation),
     /// A call failed or was slow, and no fault excuses it; or a lock did not exclude.
     #[error("{0}")]
     Error(String),
@@ -54,35 +57,57 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn simulate(seed: u64, tracing: Tracing) -> Report {
-    let simhost::Run { outcome, rare, fingerprint, elapsed } =
-        simhost::run(seed, tracing, async |world| run(&world).await);
+    stage(seed, tracing, Plan::draw, storm)
+}
+
+/// Runs `trouble` on a healthy cluster, and then demands all that must follow in the calm.
+pub(crate) fn stage(
+    seed: u64,
+    tracing: Tracing,
+    plan: impl FnOnce(&Dice) -> Plan,
+    trouble: impl AsyncFnOnce(&Cluster, &Workload) -> Result<(), Failure>,
+) -> Report {
+    let scenario = async |world: World| run(&world, plan(world.dice()), trouble).await;
+    let simhost::Run { outcome, rare, fingerprint, elapsed } = simhost::run(seed, tracing, scenario);
     Report { outcome: outcome.unwrap_or_else(|abort| Err(abort.into())), rare, fingerprint, elapsed }
 }
 
-async fn run(world: &World) -> Result<Summary, Failure> {
-    let plan = Plan::draw(world.dice());
+async fn run(
+    world: &World,
+    plan: Plan,
+    trouble: impl AsyncFnOnce(&Cluster, &Workload) -> Result<(), Failure>,
+) -> Result<Summary, Failure> {
     tracing::debug!("{plan:?}");
     let (cluster, workload) = (Cluster::start(world, &plan), Workload::new(world, &plan));
+    let life = async {
+        begin(&cluster, &workload).await?;
+        trouble(&cluster, &workload).await?;
+        calm(&cluster, &workload).await
+    };
     let ended = tokio::select! {
         biased;
-        ended = live(&cluster, &workload) => ended,
+        ended = life => ended,
         never = cluster.supervise() => match never {},
     };
     // A wrong answer matters more than whatever else went wrong, and often explains it.
-    let summary = checker::check(&workload.history())?;
+    let summary = checker::check(&workload.history()).map_err(|violation| {
+        if cluster.is_beyond_promises() { Failure::Unpromised(violation) } else { Failure::Broken(violation) }
+    })?;
     workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
     Ok(summary)
 }
 
-async fn live(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let Plan { servers, code, .. } = cluster.plan;
     let formatted =
         demand(cluster, "format", cluster.service().format(servers as u32, Some(code), |_| {})).await?;
     formatted.map_err(|error| Failure::Error(format!("format: {error}")))?;
     inspection::await_health(cluster).await?;
     workload.machines().iter().for_each(|machine| workload.start_client(cluster, machine));
+    Ok(())
+}
 
-    storm(cluster, workload).await?;
+async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     demand(cluster, "the return of every call", workload.finish()).await?;
     inspection::await_health(cluster).await?;
 
@@ -95,7 +120,7 @@ async fn live(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
 }
 
 /// Returns when the last fault has been undone, and the last loss has healed.
-async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+pub(crate) async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (plan, dice) = (&cluster.plan, cluster.world.dice().fork());
     let faults = Faults::new(cluster, workload);
     let mut episodes = FuturesUnordered::new();

@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use protocol::Sabotage;
 use simhost::Tracing;
-use stripeline_sim::{Report, simulate};
+use stripeline_sim::{Failure, Report, simulate};
 
 use crate::rare::RarePaths;
 
@@ -25,6 +25,8 @@ pub struct Totals {
     pub seeds: u64,
     /// The first line of each failure, by seed.
     pub failures: BTreeMap<u64, String>,
+    /// Seeds that gave a wrong answer where the design promises none.
+    unpromised: u64,
     pub rare: RarePaths,
     calls: usize,
     simulated: Duration,
@@ -42,7 +44,7 @@ impl Sweep {
             for seed in std::iter::from_fn(|| seeds.lock().next()) {
                 let report = simulate(seed, Tracing::Off);
                 if let (Err(failure), None) = (&report.outcome, self.sabotage) {
-                    progress.suspend(|| println!("seed {seed} failed: {failure}"));
+                    progress.suspend(|| println!("seed {seed}: {failure}"));
                 }
                 totals.lock().add(seed, report);
                 progress.inc(1);
@@ -61,6 +63,7 @@ impl Totals {
         self.rare.add(report.rare);
         match report.outcome {
             Ok(summary) => self.calls += summary.calls,
+            Err(Failure::Unpromised(_)) => self.unpromised += 1,
             Err(failure) => drop(self.failures.insert(seed, failure.to_string().lines().take(1).collect())),
         }
     }
@@ -68,11 +71,9 @@ impl Totals {
 
 impl fmt::Display for Totals {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seeds, calls, real, .. } = self;
+        let Self { seeds, unpromised, calls, real, .. } = self;
         let (failed, hours) = (self.failures.len(), self.simulated.as_secs_f64() / 3600.0);
-        write!(
-            out,
-            "{seeds} seeds, {failed} failed; {calls} calls judged; {hours:.1} simulated hours in {real:.0?}"
-        )
+        write!(out, "{seeds} seeds, {failed} failed, {unpromised} wrong beyond the promises; ")?;
+        write!(out, "{calls} calls judged; {hours:.1} simulated hours in {real:.0?}")
     }
 }

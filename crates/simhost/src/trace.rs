@@ -57,6 +57,10 @@ pub(crate) fn end() -> BTreeMap<String, u64> {
     LOG.take().map(|log| log.rare).unwrap_or_default()
 }
 
+pub(crate) fn count_rare(path: &str) -> u64 {
+    LOG.with_borrow(|log| log.as_ref()?.rare.get(path).copied()).unwrap_or(0)
+}
+
 /// Resolves when a rare event is next logged, with the name of the machine that logged it.
 pub(crate) async fn next_rare(path: &str) -> Option<Arc<str>> {
     let (tell, told) = oneshot::channel();

@@ -101,6 +101,11 @@ impl World {
         self.nodes.lock().entry(name.to_owned()).or_insert_with(make).clone()
     }
 
+    /// How often this `rare` event has been logged so far.
+    pub fn count_rare(&self, path: &str) -> u64 {
+        trace::count_rare(path)
+    }
+
     /// Waits until some machine logs this `rare` event, so that a fault can strike just then.
     pub async fn next_rare(&self, path: &str) -> Option<Node> {
         Some(self.node(&trace::next_rare(path).await?))

@@ -266,7 +266,8 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         fenced: trust.fenced,
         heir: trust.heir,
         started,
-        undecided: 0,
+        // Until they have been counted.
+        undecided: (standing != Standing::CaughtUp).into(),
         term,
     })
 }

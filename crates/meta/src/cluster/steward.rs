@@ -4,7 +4,7 @@
 //! - A seat changes hands only while the members that stay can unfence the newcomer and tell it of every
 //!   complete record. With more servers down than that, waiting is the only thing that can help.
 //! - A Move starts only when all the group's other seats are whole.
-//! - A former is let go only when its seat, or else every other seat, is healed.
+//! - A former is let go only when its successor has all that it had, or else every other seat is healed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -198,13 +198,17 @@ fn release(survey: &Survey, group: &Group) -> Option<Amendment> {
     (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
 }
 
-/// A replacement was lost in its turn, and only the seat's former could follow it. The other members have
-/// everything, so let the former go: once it has freed what it holds, it can be seated afresh.
-fn unbar(survey: &Survey, group: &Group, seat: Seat) -> Option<Amendment> {
-    let barred = group.member(seat).formers.iter().any(|former| survey.is_up(former.server));
-    let released = Seats::from_iter([seat]);
-    (barred && others_whole(survey, group, seat))
-        .then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
+/// A member is lost, and only a former could follow it. Let go of those that the group can do without: once
+/// one has freed what it holds, it can be seated afresh.
+fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
+    let is_barred = |seat: Seat| group.member(seat).formers.iter().any(|former| survey.is_up(former.server));
+    // A successor that has taken over may be unable to catch up until the lost member is replaced.
+    let is_spare = |seat| match survey.report(group, seat) {
+        _ if seat == lost => others_whole(survey, group, seat),
+        report => report.is_some_and(|report| report.at == group.at() && report.lacks_nothing()),
+    };
+    let released: Seats = group.code.seats().filter(|&seat| is_barred(seat) && is_spare(seat)).collect();
+    (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
 }
 
 /// Makes as many groups as there are servers, so that each server is again in about n.

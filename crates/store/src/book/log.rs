@@ -55,6 +55,11 @@ impl Book<'_, '_> {
         self.page_of(WANTED, after)
     }
 
+    /// How many unmarked records it has only the header of, as far as one page goes.
+    pub(crate) fn inherited(&self) -> Result<u64> {
+        Ok(self.unmarked(None)?.iter().filter(|entry| entry.fragment.is_none()).count() as u64)
+    }
+
     /// Whether more may follow these.
     pub(crate) fn is_full_page(&self, page: &[Entry]) -> bool {
         page.len() == self.tuning.page_limit

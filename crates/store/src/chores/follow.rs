@@ -131,7 +131,7 @@ impl Member {
         }
         tracing::debug!(group = %self.group.id, witnesses = ?self.term.witnesses, "caught up");
         self.standing = Standing::CaughtUp;
-        self.undecided = book.unmarked(None)?.iter().filter(|entry| entry.fragment.is_none()).count() as u64;
+        self.undecided = book.inherited()?;
         book.set_trust(self.trust());
         Ok(())
     }
