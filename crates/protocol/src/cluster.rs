@@ -91,6 +91,8 @@ pub struct SeatReport {
     pub wanted_bytes: u64,
     /// Unmarked records that it inherited, or that their writer seems to have abandoned.
     pub undecided: u64,
+    /// Whether a former may have its fragment of an unmarked record, of which it has only the header.
+    pub leans_on_formers: bool,
     /// Peers that have not yet collected news of something that they may lack.
     pub uninformed: Seats,
 }
@@ -98,12 +100,12 @@ pub struct SeatReport {
 impl SeatReport {
     /// Whether the member has all that it should, so that the seat's formers are no longer needed.
     pub fn is_healed(&self) -> bool {
-        self.standing == Standing::CaughtUp && self.lacks_nothing()
+        self.standing == Standing::CaughtUp && self.undecided == 0 && self.lacks_nothing()
     }
 
     /// Whether it has every fragment that it, or any former of its seat, knows of.
     pub fn lacks_nothing(&self) -> bool {
-        self.standing != Standing::Blank && !self.fenced && self.wanted == 0 && self.undecided == 0
+        self.standing != Standing::Blank && !self.fenced && self.wanted == 0 && !self.leans_on_formers
     }
 }
 

@@ -266,8 +266,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         fenced: trust.fenced,
         heir: trust.heir,
         started,
-        // Until they have been counted.
-        undecided: (standing != Standing::CaughtUp).into(),
+        undecided: 0,
         term,
     })
 }

@@ -9,10 +9,17 @@ use std::ops::Bound;
 use layout::MAX_SEATS;
 use protocol::store::{Cursor, News};
 use protocol::{Epoch, Header, Seat, Seats, Version};
-use vault::Table;
+use vault::{Table, Tables};
 
 use super::schema::{CURSORS, LEDGERS, LOG, Logged, RECORDS, RecordKey, UNMARKED, WANTED, log_key};
-use super::{Book, Entry, Result, is_buried, ledger};
+use super::{Book, Entry, Result, Tenure, is_buried, ledger};
+
+/// The unmarked records of which a book has only the header.
+pub(crate) fn inherited(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
+    let unmarked = tables.range(UNMARKED, RecordKey::of_files(tenure, 0..=u64::MAX));
+    let entries = unmarked.filter_map(|row| row.and_then(|(key, ())| tables.get(RECORDS, &key)).transpose());
+    entries.filter(|entry| !matches!(entry, Ok(it) if it.fragment.is_some())).collect()
+}
 
 impl Book<'_, '_> {
     /// Acts on an entry of a peer's log.
@@ -55,11 +62,6 @@ impl Book<'_, '_> {
         self.page_of(WANTED, after)
     }
 
-    /// How many unmarked records it has only the header of, as far as one page goes.
-    pub(crate) fn inherited(&self) -> Result<u64> {
-        Ok(self.unmarked(None)?.iter().filter(|entry| entry.fragment.is_none()).count() as u64)
-    }
-
     /// Whether more may follow these.
     pub(crate) fn is_full_page(&self, page: &[Entry]) -> bool {
         page.len() == self.tuning.page_limit
@@ -79,10 +81,7 @@ impl Book<'_, '_> {
     }
 
     fn blank_headers(&self) -> Result<Vec<Entry>> {
-        let unmarked = self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, 0..=u64::MAX));
-        let entries =
-            unmarked.filter_map(|row| row.and_then(|(key, ())| self.tables.get(RECORDS, &key)).transpose());
-        entries.filter(|entry| !matches!(entry, Ok(it) if !it.blank || it.fragment.is_some())).collect()
+        Ok(inherited(self.tables, self.tenure)?.into_iter().filter(|entry| entry.blank).collect())
     }
 
     pub(crate) fn head(&self) -> Result<Cursor> {

@@ -16,6 +16,7 @@ use protocol::{Epoch, Seats};
 use vault::Tables;
 
 pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
+pub(crate) use log::inherited;
 pub(crate) use schema::{ChunkKey, Entry, Tenure, Trust, entry, next_to_scrub, note_scrubbed};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
 pub(crate) use view::Blocks;

@@ -54,10 +54,8 @@ pub(super) async fn run(post: Post) {
             left_behind.filter(|header| header.epoch < post.group.epoch || age(header) >= ABANDONED);
         let due = left_behind.filter(|header| !demanded.contains(header)).chain(&demanded).cloned().collect();
         let (heard, open) = count_holders(&post, due).await;
-        // More may have been inherited during the poll.
-        let _ = post.step(|member, book| {
-            book.inherited().map(|count| member.undecided = count.max(open.len() as u64))
-        });
+        let inherited = unmarked.iter().filter(|entry| entry.fragment.is_none()).count();
+        post.update(|member| member.undecided = open.len().max(inherited) as u64);
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);
         let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);

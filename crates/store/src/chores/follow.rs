@@ -131,7 +131,7 @@ impl Member {
         }
         tracing::debug!(group = %self.group.id, witnesses = ?self.term.witnesses, "caught up");
         self.standing = Standing::CaughtUp;
-        self.undecided = book.inherited()?;
+        self.undecided = book::inherited(book.tables, self.tenure)?.len() as u64;
         book.set_trust(self.trust());
         Ok(())
     }

@@ -87,6 +87,8 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         wanted: ledger.wanted,
         wanted_bytes: ledger.wanted_bytes,
         undecided: member.undecided,
+        leans_on_formers: !member.group.member(member.tenure.seat).formers.is_empty()
+            && !book::inherited(tables, member.tenure)?.is_empty(),
         uninformed: peers
             .filter(|seat| term.collected[seat.index()] < *term.news[seat.index()].borrow())
             .collect(),

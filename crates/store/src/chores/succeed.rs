@@ -49,7 +49,6 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
                 tracing::debug!(rare = "took over from a former", group = %post.group.id, former = %former.server);
                 book.clear_blanks_but(&known)?;
                 member.standing = member.standing.max(Standing::Joining);
-                member.undecided = member.undecided.max(book.inherited()?);
                 book.set_trust(member.trust());
             }
             Ok(())

@@ -107,6 +107,7 @@ impl Cluster {
             wanted,
             wanted_bytes: wanted,
             undecided: 0,
+            leans_on_formers: false,
             uninformed: Seats::default(),
         };
         let (boot, space) = (roster.servers[&server].boot, self.disks.get(&id).copied().unwrap_or(DISK));
