@@ -203,7 +203,7 @@ pub(crate) struct Entry {
     pub(crate) header: Header,
     pub(crate) fragment: Option<Blob>,
     /// With no fragment: whether the member was blank when it inherited the header.
-    pub(super) blank: bool,
+    pub(crate) blank: bool,
     /// Its place in the log, which it gets when it is marked.
     pub(super) logged: Option<Cursor>,
 }
