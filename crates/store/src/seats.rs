@@ -58,6 +58,8 @@ pub(crate) struct Term {
     pub(crate) silent: protocol::Seats,
     /// By seat: the last entry of the log that the peer may lack.
     pub(crate) news: Vec<watch::Sender<Cursor>>,
+    /// By seat: the last of those that is a record. Facts are left out, since a busy group always has new ones.
+    pub(crate) owed: Vec<Cursor>,
     /// By seat: how far the peer has read.
     pub(crate) collected: Vec<Cursor>,
     /// Records that readers wait for.
@@ -138,7 +140,7 @@ impl Seats {
 
 impl Member {
     /// Tells the chores and the peers what a step has given them to do.
-    pub(crate) fn wake(&self, effects: &Effects) {
+    pub(crate) fn wake(&mut self, effects: &Effects) {
         if effects.wanted {
             self.term.bells.wanted.notify_one();
         }
@@ -148,6 +150,9 @@ impl Member {
         for (seat, news) in self.group.code.seats().zip(&self.term.news) {
             if effects.news_for.contains(seat) {
                 news.send_replace(effects.head);
+            }
+            if effects.records_for.contains(seat) {
+                self.term.owed[seat.index()] = effects.head;
             }
         }
     }
@@ -221,6 +226,7 @@ impl Server {
             unfenced: protocol::Seats::default(),
             silent: protocol::Seats::default(),
             news: group.code.seats().map(|_| watch::Sender::new(head)).collect(),
+            owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],
             demanded: Vec::new(),
             decisions: Decisions::default(),

@@ -207,7 +207,7 @@ impl Shared {
     pub(crate) fn trim_ballast(&self) {
         let (used, most) = (self.usage(&self.state.lock()).used, self.options.ballast_bytes);
         let least = most / 16;
-        if let Err(error) = self.directory.trim_ballast((used / 8).next_power_of_two().clamp(least, most)) {
+        if let Err(error) = self.directory.trim_ballast((used / 64).next_power_of_two().clamp(least, most)) {
             tracing::debug!(%error, "could not lay the ballast");
         }
     }

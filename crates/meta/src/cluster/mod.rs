@@ -66,6 +66,6 @@ impl Tuning {
 
     /// The grace, where waiting for a server costs more than rebuilding it.
     fn short_grace(&self) -> Duration {
-        (self.grace / 6).max(self.patience())
+        (self.grace / 6).clamp(self.patience(), heartbeats::HOLD * 10)
     }
 }

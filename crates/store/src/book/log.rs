@@ -104,9 +104,13 @@ impl Book<'_, '_> {
         let mut ledger = ledger(self.tables, self.tenure)?;
         ledger.head = Cursor { epoch: self.epoch, count: ledger.head.count + 1 };
         self.tables.put(LEDGERS, &self.tenure, &ledger);
+        let is_record = !matches!(news, News::Fact(..));
         self.tables.put(LOG, &log_key(self.tenure, ledger.head), &Logged { news, holders });
         for seat in (0..MAX_SEATS as u8).map(Seat).filter(|&seat| !holders.contains(seat)) {
             self.effects.news_for.insert(seat);
+            if is_record {
+                self.effects.records_for.insert(seat);
+            }
         }
         self.effects.head = ledger.head;
         Ok(ledger.head)

@@ -45,6 +45,8 @@ pub(crate) struct Effects {
     /// The peers that may lack something that was logged, and where the log then ended.
     pub(crate) news_for: Seats,
     pub(crate) head: Cursor,
+    /// Those of them that may lack a record, and so have something to heal.
+    pub(crate) records_for: Seats,
 }
 
 impl<'a, 'v> Book<'a, 'v> {

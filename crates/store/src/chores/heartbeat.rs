@@ -89,8 +89,6 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         undecided: member.undecided,
         leans_on_formers: !member.group.member(member.tenure.seat).formers.is_empty()
             && book::inherited(tables, member.tenure)?.iter().any(|entry| entry.blank),
-        uninformed: peers
-            .filter(|seat| term.collected[seat.index()] < *term.news[seat.index()].borrow())
-            .collect(),
+        uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })
 }
