@@ -251,7 +251,7 @@ pub enum News {
     /// A fact about a file.
     Fact(FileId, Fact),
     /// A record that may or may not be complete. These are kept apart from the log.
-    Unmarked(Header),
+    Unmarked(Header, Holding),
 }
 
 /// Part of what a member knows.

@@ -37,6 +37,17 @@ async fn fill(workload: &Workload) {
     sleep(SECOND * 3).await;
 }
 
+/// Leaves records on all the servers but the `unreached`, with no writer to finish them.
+async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
+    let (writer, mut worker) = (cluster.world.node("admin"), workload.worker(cluster).await);
+    worker.create("a", false).await.expect("all is well");
+    worker.write(0, cluster.plan.span).await.expect("all is well");
+    unreached.iter().for_each(|server| cluster.world.cut(&writer, server));
+    timeout(SECOND, worker.write(0, cluster.plan.span)).await.expect_err("too few are reached");
+    writer.reset_connections(1.0);
+    unreached.iter().for_each(|server| cluster.world.mend(&writer, server));
+}
+
 fn servers(cluster: &Cluster) -> Vec<Node> {
     cluster.with_role(Role::Store).iter().map(|daemon| daemon.node.clone()).collect()
 }
@@ -105,17 +116,34 @@ fn a_record_that_only_a_lost_former_could_have_completed_is_dropped() {
         |dice| Plan::quiet(dice, "4+2", 6),
         async |cluster, workload| {
             let (world, servers) = (&cluster.world, servers(cluster));
-            let (writer, mut worker) = (world.node("admin"), workload.worker(cluster).await);
-            worker.create("a", false).await.expect("all is well");
-            worker.write(0, cluster.plan.span).await.expect("all is well");
-            servers[3..].iter().for_each(|server| world.cut(&writer, server));
-            timeout(SECOND, worker.write(0, cluster.plan.span)).await.expect_err("three are too few");
-            writer.reset_connections(1.0);
-            servers[3..].iter().for_each(|server| world.mend(&writer, server));
+            abandon_a_write(cluster, workload, &servers[3..]).await;
             servers[5].pause();
             servers[4].wipe();
             drop(timeout(SECOND * 30, world.next_rare("settled by filling in")).await);
             servers[5].resume();
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
+    passes(
+        4,
+        |dice| Plan::quiet(dice, "4+2", 6),
+        async |cluster, workload| {
+            let (world, servers) = (&cluster.world, servers(cluster));
+            // The sixth is kept away, so that the record stays undecided while the other two seats change hands.
+            abandon_a_write(cluster, workload, &servers[3..]).await;
+            servers[5].pause();
+            servers[4].kill();
+            sleep(SECOND * 2).await;
+            servers[4].pause();
+            servers[3].wipe();
+            cluster.add(Role::Store);
+            drop(timeout(SECOND * 30, world.next_rare("replace")).await);
+            sleep(SECOND * 20).await;
+            servers[4..].iter().for_each(Node::resume);
             Ok(())
         },
     );

@@ -115,7 +115,7 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     for name in workload.names() {
         use_up(cluster, &mut worker, &name).await?;
     }
-    drop(worker);
+    worker.client.shutdown().await;
     inspection::await_emptiness(cluster).await
 }
 

@@ -24,12 +24,13 @@ pub(crate) fn inherited(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
 impl Book<'_, '_> {
     /// Acts on an entry of a peer's log.
     pub(crate) fn hear(&mut self, news: &News, blank: bool) -> Result<()> {
-        let (News::Marked(Header { file, .. }) | News::Unmarked(Header { file, .. }) | News::Fact(file, _)) =
-            news;
+        let (News::Marked(Header { file, .. })
+        | News::Unmarked(Header { file, .. }, _)
+        | News::Fact(file, _)) = news;
         match news {
             _ if is_buried(self.tables, *file)? => Ok(()),
             News::Marked(header) => self.mark(header, Seats::default()),
-            News::Unmarked(header) => self.inherit(header, blank),
+            News::Unmarked(header, _) => self.inherit(header, blank),
             News::Fact(file, fact) => self.note(*file, *fact),
         }
     }

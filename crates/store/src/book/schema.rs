@@ -213,7 +213,7 @@ impl Entry {
         self.logged.is_some()
     }
 
-    pub(super) fn holding(&self) -> Holding {
+    pub(crate) fn holding(&self) -> Holding {
         if self.fragment.is_some() { Holding::Fragment } else { Holding::Inherited { blank: self.blank } }
     }
 

@@ -47,7 +47,7 @@ async fn follow(post: &Post, peer: Seat) {
 async fn survey(post: &Post, peer: Seat, own_standing: Standing) -> Option<()> {
     let mut page = read_page(post, peer, Start::Unmarked(None)).await?;
     let standing = page.standing;
-    while let Some(News::Unmarked(last)) = page.news.pop().filter(|_| !page.last) {
+    while let Some(News::Unmarked(last, _)) = page.news.pop().filter(|_| !page.last) {
         page = read_page(post, peer, Start::Unmarked(Some(last))).await?;
     }
     await_graves(post, read_log(post, peer, Start::Log).await?).await?;
@@ -173,7 +173,10 @@ pub(super) fn page_of(
             let unmarked = book.unmarked(after.as_ref())?;
             let last = !book.is_full_page(&unmarked);
             (
-                unmarked.into_iter().map(|entry| News::Unmarked(entry.header)).collect(),
+                unmarked
+                    .into_iter()
+                    .map(|entry| News::Unmarked(entry.header.clone(), entry.holding()))
+                    .collect(),
                 Cursor::default(),
                 last,
             )

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Follow, News, Page, Refusal, Start};
-use protocol::{Former, Version};
+use protocol::{Former, Holding, Version};
 use tokio::time::sleep;
 
 use super::Post;
@@ -61,7 +61,8 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
     Some(())
 }
 
-/// Inherits all that a former knows, and notes its unmarked records in `known`. Returns the last page.
+/// Inherits all that a former knows, and notes in `known` the unmarked records that it may have acknowledged.
+/// Returns the last page.
 async fn read_book(post: &Post, former: &Former, known: &mut BTreeSet<Version>) -> Option<Page> {
     let mut from = Start::Unmarked(None);
     loop {
@@ -72,13 +73,14 @@ async fn read_book(post: &Post, former: &Former, known: &mut BTreeSet<Version>) 
         // The former may have acknowledged these, so for them its successor counts as blank.
         post.step(|_, book| page.news.iter().try_for_each(|news| book.hear(news, true))).ok()?;
         let unmarked = page.news.iter().filter_map(|news| match news {
-            News::Unmarked(header) => Some(header),
+            News::Unmarked(header, holding) => Some((header, *holding)),
             _ => None,
         });
-        known.extend(unmarked.clone().map(|header| header.version));
+        let held = unmarked.clone().filter(|(_, holding)| *holding != Holding::Inherited { blank: false });
+        known.extend(held.map(|(header, _)| header.version));
         from = match from {
             Start::Unmarked(_) if page.last => Start::Log(Cursor::default()),
-            Start::Unmarked(_) => Start::Unmarked(Some(unmarked.clone().next_back()?.clone())),
+            Start::Unmarked(_) => Start::Unmarked(Some(unmarked.clone().next_back()?.0.clone())),
             _ if page.last => return await_graves(post, page.graves).await.map(|()| page),
             _ => Start::Log(page.next),
         };
