@@ -94,6 +94,8 @@ went on meanwhile, and none took more than 15 ms.
 
 In the simulator a leader that loses power is replaced, and a request answered, in under 3 s on each of 150 seeds.
 With up to 50 ms of delay each way (150 ms for one message in twenty) and syncs of up to 500 ms, there was no election.
+Three hundred seeds of `node`'s `chaos` test (pauses, one-way cuts, power losses, old and wiped disks, under creates and
+lookups) lost no name and repeated no request.
 
 As separate processes (one metadata node and six storage servers, load about 75), idle for 20 s: the leader used 0.53%
 of a core, a storage server that votes 0.15 to 0.19%, and one that does not 0.05%. From the signal to the next answer,
