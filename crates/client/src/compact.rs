@@ -1,7 +1,7 @@
 //! Compaction: rewriting what lies below a floor as one record at the floor, all in one epoch.
 
 use layout::{Piece, Stripe};
-use protocol::{Fact, FileId, Header, Version};
+use protocol::{FileId, Header, Version};
 
 use crate::read::Reading;
 use crate::round::Stop;
@@ -27,16 +27,19 @@ impl Servers {
             return Err(Stop::Again);
         }
         let Some(range) = coverage.live else { return Ok(()) };
-        // A record that reached only k members would be undecided, and would hide bytes that can still be read.
-        let proof = Fact::Floor { chunk: piece.chunk.start, version: floor };
-        self.announce(vec![(piece.group, file, proof)]).await?;
         let live = &bytes[(range.start - piece.range.start) as usize..][..range.len()];
         let stripe =
             Stripe { code: roster.group.code, chunk: piece.chunk, range, salt: self.host().random() as u32 };
         let fragments = stripe.encode(live);
         drop(bytes);
-        let header =
-            Header { file, version: floor, epoch: roster.group.epoch, time: coverage.written, stripe };
+        let header = Header {
+            file,
+            version: floor,
+            epoch: roster.group.epoch,
+            time: coverage.written,
+            stripe,
+            compacted: true,
+        };
         write::send(self, &roster, &header, &fragments).await.map(drop)
     }
 }

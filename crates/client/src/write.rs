@@ -121,6 +121,7 @@ impl Writer {
             epoch: roster.group.epoch,
             time,
             stripe: draft.stripe.clone(),
+            compacted: false,
         };
         if servers.wallet().is_some() {
             header.version.writer = header.guest_writer();
@@ -310,6 +311,9 @@ impl Tail {
 
     /// The others hear of the record from the holders' logs.
     fn post_marks(&self) {
+        if !self.mark.header.is_complete_on(self.mark.holders.len()) {
+            return;
+        }
         for seat in self.mark.holders.iter() {
             self.roster.peer(seat).mark(self.servers.host(), self.mark.clone());
         }

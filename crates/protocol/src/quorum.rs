@@ -72,6 +72,13 @@ pub fn is_complete(code: Code, holders: usize) -> bool {
     holders > code.k() || sabotaged(Sabotage::AckAtK) && holders == code.k()
 }
 
+impl Header {
+    /// Whether the record may be marked once this many members hold it.
+    pub fn is_complete_on(&self, holders: usize) -> bool {
+        if self.compacted { holders == self.stripe.code.n() } else { is_complete(self.stripe.code, holders) }
+    }
+}
+
 /// How many members a read must hear.
 pub fn read_quorum(code: Code) -> usize {
     code.m() + usize::from(code.k() > 1)
@@ -119,9 +126,14 @@ impl Evidence {
     ///
     /// A member that has reclaimed the record is no evidence of absence. It reports the marks that cover
     /// it instead, so callers must go by those first.
-    pub fn verdict(&self, code: Code, heard: &[(Seat, Standing)]) -> Verdict {
-        if self.marked || is_complete(code, self.holders.len()) || sabotaged(Sabotage::TrustAnyRecord) {
+    pub fn verdict(&self, header: &Header, heard: &[(Seat, Standing)]) -> Verdict {
+        let (code, holders) = (header.stripe.code, self.holders.len());
+        if self.marked || header.is_complete_on(holders) || sabotaged(Sabotage::TrustAnyRecord) {
             return Verdict::Complete;
+        }
+        // Had all n ever held it, k would hold it still.
+        if header.compacted && heard.len() == code.n() && holders < code.k() {
+            return Verdict::Absent;
         }
         let lacking: Tally =
             heard.iter().filter_map(|&(seat, standing)| self.lacks(seat, standing)).collect();
@@ -172,6 +184,24 @@ mod tests {
         Code::new(4, 2).unwrap()
     }
 
+    fn header(compacted: bool) -> Header {
+        let chunk = layout::Chunk { start: 0, unit: 1, rotation: 0 };
+        let stripe = layout::Stripe { code: code(), chunk, range: 0..4, salt: 0 };
+        let (file, version, epoch, time) = Default::default();
+        Header { file, version, epoch, time, stripe, compacted }
+    }
+
+    #[test]
+    fn a_compacted_record_is_complete_only_on_every_member_and_absent_on_fewer_than_k() {
+        let heard: Vec<_> = code().seats().map(|seat| (seat, Blank)).collect();
+        let verdict = |holders| {
+            let mut evidence = Evidence::default();
+            (0..holders).for_each(|seat| evidence.add(Seat(seat), Holding::Fragment, false));
+            evidence.verdict(&header(true), &heard)
+        };
+        assert_eq!([3, 5, 6].map(verdict), [Verdict::Absent, Verdict::Undecided, Verdict::Complete]);
+    }
+
     #[test]
     fn a_witness_set_is_m_caught_up_or_one_more_with_one_blank_at_most() {
         let witness = |members: &[Standing]| Tally::from_iter(members.to_vec()).has_witness_set(code());
@@ -186,10 +216,10 @@ mod tests {
         let heard: Vec<_> = code().seats().map(|seat| (seat, CaughtUp)).collect();
         let mut evidence = Evidence::default();
         (0..4).for_each(|seat| evidence.add(Seat(seat), Holding::Fragment, false));
-        assert_eq!(evidence.verdict(code(), &heard), Verdict::Absent);
+        assert_eq!(evidence.verdict(&header(false), &heard), Verdict::Absent);
         evidence.add(Seat(4), Holding::Inherited { blank: false }, false);
-        assert_eq!(evidence.verdict(code(), &heard), Verdict::Undecided);
+        assert_eq!(evidence.verdict(&header(false), &heard), Verdict::Undecided);
         evidence.add(Seat(5), Holding::Fragment, false);
-        assert_eq!(evidence.verdict(code(), &heard), Verdict::Complete);
+        assert_eq!(evidence.verdict(&header(false), &heard), Verdict::Complete);
     }
 }

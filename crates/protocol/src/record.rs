@@ -34,6 +34,9 @@ pub struct Header {
     pub time: Timestamp,
     /// Which bytes it has, and how they are cut into fragments.
     pub stripe: Stripe,
+    /// Whether a compaction wrote it. It then only repeats what lies below it, and replaces that only once every
+    /// member has it: so background work never leaves a healed chunk less safe, nor in doubt.
+    pub compacted: bool,
 }
 
 impl Header {

@@ -54,12 +54,13 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
         if !left.meets(&header.range()) {
             continue;
         }
-        match evidence.verdict(code, &heard) {
+        match evidence.verdict(header, &heard) {
             Verdict::Complete => {
                 let spans = left.take(&header.range());
                 sources.push(Source { header: header.clone(), spans, holders: evidence.holders });
             }
             Verdict::Absent => {}
+            Verdict::Undecided if header.compacted => {}
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
     }

@@ -75,9 +75,10 @@ pub fn outline(code: Code, answers: &[(Seat, &Extent)]) -> Result<Outline, Doubt
     records.sort_by_key(|(header, _)| Reach::from(*header));
 
     while let Some((header, evidence)) = records.pop_if(|(header, _)| Reach::from(*header) > outline.reach) {
-        match evidence.verdict(code, &heard) {
+        match evidence.verdict(header, &heard) {
             Verdict::Complete => outline.reach = Reach::from(header),
             Verdict::Absent => {}
+            Verdict::Undecided if header.compacted => {}
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
     }

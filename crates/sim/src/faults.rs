@@ -365,6 +365,27 @@ impl<'a> Faults<'a> {
     }
 }
 
+/// With no client writing and all healed, two servers may be lost together. If it can, this strikes in the
+/// middle of a compaction.
+pub(crate) async fn lose_two(cluster: &Cluster) -> Result<(), Failure> {
+    let (plan, dice, mut servers) = (&cluster.plan, cluster.world.dice(), cluster.with_role(Role::Store));
+    let has_voters = servers.len() >= plan.metadata_nodes + 3;
+    if plan.code.k() < 2 || plan.code.m() < 2 || !has_voters || plan.has(Fault::Rot) {
+        return Ok(());
+    }
+    // Members take a record for abandoned, and see to it, only after a while.
+    sleep(NOTICE * 2).await;
+    inspection::await_health(cluster).await?;
+    drop(timeout(NOTICE * 3, cluster.world.next_rare("floor set")).await);
+    sleep(dice.millis(0..=40)).await;
+    tracing::debug!(rare = "two servers lost");
+    for _ in 0..2 {
+        announce(Fault::Wipe, &servers.swap_remove(dice.range(0..servers.len())).node).wipe();
+    }
+    sleep(NOTICE).await;
+    inspection::await_health(cluster).await
+}
+
 fn announce(fault: Fault, node: &Node) -> &Node {
     tracing::debug!("{fault:?} strikes {node:?}");
     node

@@ -50,6 +50,8 @@ pub struct Plan {
     pub(crate) fault_share: f64,
     /// One long fault at a time, on one daemon. Then every call must succeed, and soon.
     pub(crate) gentle: bool,
+    /// Whether two servers are lost together once all has healed, if the cluster should survive that.
+    pub(crate) twin_loss: bool,
 }
 
 impl Plan {
@@ -74,6 +76,7 @@ impl Plan {
             settle_after: Duration::from_secs(15),
             faults: Vec::new(),
             gentle: false,
+            twin_loss: false,
             ..Self::draw_stormy(dice).gentled()
         }
     }
@@ -123,6 +126,7 @@ impl Plan {
             faults: some_of(dice, Fault::ALL),
             fault_share: dice.pick(&[0.2, 0.5, 0.9]),
             gentle: false,
+            twin_loss: dice.chance(0.2),
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use simhost::{Dice, Node, Tracing};
+use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
@@ -147,6 +147,23 @@ fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
             Ok(())
         },
     );
+}
+
+#[test]
+fn two_servers_lost_in_the_middle_of_a_compaction_lose_nothing() {
+    let plan = |dice: &Dice| Plan {
+        compact_after: SECOND * 5,
+        compact_slack: 0,
+        latency: Latency { usual: 10, ..Latency::QUICK },
+        twin_loss: true,
+        ..Plan::quiet(dice, "4+2", 6)
+    };
+    passes(20, plan, async |_, workload| {
+        sleep(SECOND).await;
+        workload.burst();
+        sleep(SECOND).await;
+        Ok(())
+    });
 }
 
 #[test]

@@ -10,7 +10,7 @@ use simhost::{Abort, Dice, Tracing, World};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
-use crate::faults::Faults;
+use crate::faults::{self, Faults};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, inspection};
 
@@ -111,6 +111,9 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     demand(cluster, "the return of every call", workload.finish()).await?;
     inspection::await_health(cluster).await?;
 
+    if cluster.plan.twin_loss {
+        faults::lose_two(cluster).await?;
+    }
     let mut worker = demand(cluster, "a new client", workload.worker(cluster)).await?;
     for name in workload.names() {
         use_up(cluster, &mut worker, &name).await?;

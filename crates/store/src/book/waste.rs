@@ -8,7 +8,7 @@ use layout::{Piece, Stripe};
 use protocol::{Cut, FileId, Header, Version, WriterId};
 use vault::Tables;
 
-use super::schema::{CHUNKS, ChunkKey, Cost, Summary, UNTIDY, object_key};
+use super::schema::{CHUNKS, ChunkKey, Cost, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, object_key};
 use super::{Book, Result};
 
 /// About what a record takes in each member's index.
@@ -52,11 +52,24 @@ impl Book<'_, '_> {
             self.tables.put(UNTIDY, &key, &true);
             return Ok(None);
         }
+        if self.is_being_compacted(key)? {
+            return Ok(None);
+        }
         let generation = self.object(FileId(key.0.1))?.outline.generation;
         let counter =
             cost.highest_counter.max(summary.floor.map_or(0, |(floor, _)| floor.counter)).saturating_add(1);
         let piece = Piece { group: self.tenure.group, chunk: cost.chunk, range: cost.hull };
         Ok(Some((piece, Version { generation, counter, writer })))
+    }
+
+    /// Whether the last compaction's record still waits for some member to take it.
+    fn is_being_compacted(&self, key: ChunkKey) -> Result<bool> {
+        for row in self.tables.range(UNMARKED, RecordKey::first(key)..RecordKey::first((key.0, key.1 + 1))) {
+            if self.tables.get(RECORDS, &row?.0)?.is_some_and(|entry| entry.header.compacted) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Adds a marked record to its chunk's cost, or takes it out.

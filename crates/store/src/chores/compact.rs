@@ -38,9 +38,14 @@ async fn compact(server: &Server, chunk: ChunkKey) -> Option<()> {
     let ((tenure, file), _) = chunk;
     let writer = WriterId(server.host.random());
     let planned = server.in_group(tenure.group, |member, book| {
-        if member.tenure == tenure { book.plan_compaction(chunk, writer) } else { Ok(None) }
+        // The record would count for nothing until every member had it.
+        let is_whole = member.tenure == tenure && member.term.silent.is_empty();
+        if is_whole { book.plan_compaction(chunk, writer) } else { Ok(None) }
     });
     let (piece, floor) = planned.ok()?.value?;
+    if server.vault.space().free < piece.range.len() as u64 {
+        return None;
+    }
     server.pace.admit(2 * piece.range.len()).await;
     if server.peers.compact(FileId(file), &piece, floor).await {
         tracing::debug!(rare = "compaction", file, ?piece, ?floor);

@@ -89,7 +89,7 @@ pub(super) async fn count_holders(post: &Post, headers: Vec<Header>) -> (Seats, 
         return (post.group.code.seats().collect(), Vec::new());
     }
     let answers = poll(post, &headers).await;
-    let findings = headers.into_iter().enumerate().map(|(nth, header)| judge(post, header, nth, &answers));
+    let findings = headers.into_iter().enumerate().map(|(nth, header)| judge(header, nth, &answers));
     let (complete, open): (Vec<_>, Vec<_>) = findings.partition(|it| it.verdict == Some(Verdict::Complete));
     for Finding { header, evidence, .. } in complete {
         tracing::debug!(rare = "marked by counting", group = %post.group.id, ?header);
@@ -118,7 +118,7 @@ async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Polled> {
     answers
 }
 
-fn judge(post: &Post, header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Finding {
+fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Finding {
     let mut evidence = Evidence::default();
     let mut covered = false;
     for (&seat, polled) in answers {
@@ -130,7 +130,7 @@ fn judge(post: &Post, header: Header, nth: usize, answers: &BTreeMap<Seat, Polle
     }
     let heard: Vec<(Seat, Standing)> =
         answers.iter().map(|(&seat, polled)| (seat, polled.standing)).collect();
-    Finding { header, evidence, verdict: (!covered).then(|| evidence.verdict(post.group.code, &heard)) }
+    Finding { verdict: (!covered).then(|| evidence.verdict(&header, &heard)), header, evidence }
 }
 
 async fn hand_to_settler(post: &Post, headers: Vec<Header>) -> bool {
