@@ -15,3 +15,13 @@ it, and its vault took no more changes. It now hands over: see [metadata-service
 
 Found by a simulated test. The surviving server did not yet know that it was a voter, so it greeted the blank metadata
 node too seldom to be noticed. Any node that is out of touch with its leader now greets every second.
+
+## A committed truncate failed at the deadline
+
+Found by the fault test with too many servers down. One request both committed the truncate and waited for its cut, under
+the mount's deadline. The wait is now a request of its own, with none: `a_committed_truncate_outwaits_the_deadline`.
+
+## Opening a name that was being renamed over gave ESTALE
+
+Found by a fault run, with no fault. The file was buried between the kernel's lookup and its open, on both of the kernel's
+tries. A file now lingers after its last name: `a_file_that_is_replaced_after_its_lookup_can_still_be_opened`.
