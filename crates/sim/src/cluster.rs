@@ -7,7 +7,7 @@ use std::time::Duration;
 use client::MetaLink;
 use host::Host;
 use node::{MetaNode, StorageNode};
-use simhost::{Node, World};
+use simhost::{Latency, Node, World};
 use tokio::time::sleep;
 use transport::ClusterKey;
 
@@ -77,6 +77,12 @@ impl Cluster {
         let node = self.world.node(&format!("{}{number}", if role == Role::Meta { "meta" } else { "store" }));
         node.set_disk_latency(self.plan.disk_latency);
         self.daemons.borrow_mut().push(Rc::new(Daemon { node, role, holds: Cell::new(0) }));
+    }
+
+    /// Makes the network and every disk quick.
+    pub(crate) fn end_hiccups(&self) {
+        self.world.set_latency(Latency::QUICK);
+        self.daemons().iter().for_each(|daemon| daemon.node.set_disk_latency(Latency::QUICK));
     }
 
     /// Takes a machine away for good.

@@ -4,11 +4,11 @@
 //! or fail, but never lie. A *loss* destroys data, and the design promises nothing of a second one before
 //! the first has healed, so each waits for the cluster to say that it is whole.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join_all, select_all};
+use futures::future::{join, join_all, select_all};
 use protocol::cluster::{Objection, Retire, Retirement};
 use simhost::{Dice, Image, Latency, Node, Stop};
 use tokio::time::{sleep, timeout};
@@ -116,14 +116,15 @@ pub(crate) struct Faults<'a> {
     workload: &'a Workload,
     dice: Dice,
     loss_unhealed: Cell<bool>,
+    rotting: OnceCell<Rc<Daemon>>,
     /// An earlier copy of one daemon's disk.
     backup: RefCell<Option<(Rc<Daemon>, Image)>>,
 }
 
 impl<'a> Faults<'a> {
     pub(crate) fn new(cluster: &'a Cluster, workload: &'a Workload) -> Self {
-        let (loss_unhealed, backup) = Default::default();
-        Self { cluster, workload, dice: cluster.world.dice().fork(), loss_unhealed, backup }
+        let (loss_unhealed, rotting, backup) = Default::default();
+        Self { cluster, workload, dice: cluster.world.dice().fork(), loss_unhealed, rotting, backup }
     }
 
     /// One episode, from beginning to end.
@@ -218,13 +219,16 @@ impl<'a> Faults<'a> {
             Fault::Growth => self.grow(),
             Fault::Drain => self.drain(time).await,
             Fault::Wipe => self.wipe(&daemon).await,
+            Fault::OldDisk if !self.cluster.plan.gentle && self.dice.chance(0.5) => {
+                self.betray(&daemon).await
+            }
             Fault::OldDisk => self.restore_backup().await,
             Fault::Destruction => self.destroy(time).await,
             Fault::Decapitation => {
                 let victims = [self.cluster.with_role(Role::Meta), vec![self.server()]].concat();
                 join_all(victims.iter().map(|victim| self.wipe(victim))).await;
             }
-            Fault::Rot => self.rot(&daemon),
+            Fault::Rot => self.rot(),
         }
     }
 
@@ -309,10 +313,44 @@ impl<'a> Faults<'a> {
     }
 
     async fn restore_backup(&self) {
-        let Some((daemon, image)) = self.backup.take() else { return };
+        if let Some((daemon, image)) = self.backup.take() {
+            self.restore(&daemon, image, self.time()).await;
+        }
+    }
+
+    /// An old disk at its worst. Some machines miss a burst of calls, one that took part forgets it, and then
+    /// some or all of those who remember are cut off.
+    async fn betray(&self, traitor: &Daemon) {
+        let others =
+            self.cluster.daemons().into_iter().map(|it| it.node.clone()).filter(|it| *it != traitor.node);
+        let (mut others, mut absent): (Vec<_>, _) = (others.collect(), Vec::new());
+        for _ in 0..self.dice.range(1..=2) {
+            absent.push(others.swap_remove(self.dice.range(0..others.len())));
+        }
+        let image = traitor.node.snapshot();
+        self.workload.burst();
+        self.cut_off(&absent, self.dice.millis(100..=3000)).await;
+        absent.iter().for_each(|node| node.stop(Stop::Kill));
+        let share = self.dice.pick(&[0.4, 1.0]);
+        others.retain(|_| self.dice.chance(share));
+        let aftermath = async {
+            self.restore(traitor, image, Duration::ZERO).await;
+            for _ in 0..3 {
+                sleep(NOTICE).await;
+                self.workload.burst();
+            }
+        };
+        join(self.cut_off(&others, NOTICE * 4), aftermath).await;
+    }
+
+    async fn cut_off(&self, victims: &[Node], time: Duration) {
+        self.cut(time, |from, to| victims.contains(from) || victims.contains(to)).await;
+    }
+
+    async fn restore(&self, daemon: &Daemon, image: Image, time: Duration) {
         announce(Fault::OldDisk, &daemon.node).restore(image);
         self.cluster.watch_seats(daemon.role == Role::Store);
-        self.cluster.hold_down(&daemon, self.time()).await;
+        self.cluster.hold_down(daemon, time).await;
     }
 
     async fn destroy(&self, time: Duration) {
@@ -325,7 +363,9 @@ impl<'a> Faults<'a> {
         }
     }
 
-    fn rot(&self, daemon: &Daemon) {
+    /// Always on the same disk, so that however often it strikes, it is one loss.
+    pub(crate) fn rot(&self) {
+        let daemon = self.rotting.get_or_init(|| self.daemon());
         // Most of a log is dead, so it takes many flips to hit a fragment.
         let (flips, suffix) = self.dice.pick(&[(8, ""), (8, "index"), (300, ".log")]);
         for _ in 0..self.dice.range(1..=flips) {

@@ -167,6 +167,23 @@ fn two_servers_lost_in_the_middle_of_a_compaction_lose_nothing() {
 }
 
 #[test]
+fn a_former_can_follow_its_lost_successor_though_records_await_a_third_member() {
+    passes(
+        6,
+        |dice| Plan::quiet(dice, "2+1", 4),
+        async |cluster, workload| {
+            let (world, servers) = (&cluster.world, servers(cluster));
+            abandon_a_write(cluster, workload, &servers[..1]).await;
+            servers[0].pause();
+            world.next_rare("replace").await;
+            cluster.scrap(&cluster.with_role(Role::Store)[world.dice().range(1..4)]);
+            servers[0].resume();
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn a_move_that_begins_as_another_member_is_lost_leaves_the_group_available() {
     for code in ["1+2", "2+1"] {
         passes(

@@ -10,7 +10,7 @@ use simhost::{Abort, Dice, Tracing, World};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
-use crate::faults::{self, Faults};
+use crate::faults::{self, Fault, Faults};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, inspection};
 
@@ -108,6 +108,7 @@ async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
 }
 
 async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    cluster.end_hiccups();
     demand(cluster, "the return of every call", workload.finish()).await?;
     inspection::await_health(cluster).await?;
 
@@ -136,6 +137,10 @@ pub(crate) async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), 
         }
     }
     episodes.try_collect::<()>().await?;
+    if plan.has(Fault::Rot) {
+        // Nothing overwrites this, so only a reader or the scrubber can find it.
+        faults.rot();
+    }
     tracing::debug!("the storm is over");
     Ok(())
 }

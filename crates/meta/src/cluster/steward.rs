@@ -202,11 +202,13 @@ fn release(survey: &Survey, group: &Group) -> Option<Amendment> {
 /// one has freed what it holds, it can be seated afresh.
 fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
     let is_barred = |seat: Seat| group.member(seat).formers.iter().any(|former| survey.is_up(former.server));
-    // A successor that has taken over may be unable to catch up until the lost member is replaced.
-    let is_spare = |seat| match survey.report(group, seat) {
-        _ if seat == lost => others_whole(survey, group, seat),
-        report => report.is_some_and(|report| report.at == group.at() && report.lacks_nothing()),
+    // To catch up, or to decide their unmarked records, the others may need the lost member replaced first.
+    let lacks_nothing = |seat| {
+        survey.report(group, seat).is_some_and(|report| report.at == group.at() && report.lacks_nothing())
     };
+    let is_sound = |seat| lacks_nothing(seat) && survey.standing(group, seat) == Some(Standing::CaughtUp);
+    let others_sound = group.code.seats().all(|seat| seat == lost || is_sound(seat));
+    let is_spare = |seat| if seat == lost { others_sound } else { lacks_nothing(seat) };
     let released: Seats = group.code.seats().filter(|&seat| is_barred(seat) && is_spare(seat)).collect();
     (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
 }
