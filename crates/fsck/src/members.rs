@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use protocol::cluster::{FetchGroups, GetStatus};
 use protocol::store::{Refusal, Request};
 use protocol::wire::Call;
-use protocol::{Group, GroupId, Seat};
+use protocol::{Group, GroupId};
 use tokio::time::timeout;
 
 /// Reads queue behind those of clients, so a server that is only busy can take a while.
@@ -52,20 +52,19 @@ impl Members {
         self.silent.lock().iter().filter(|address| !address.is_empty()).cloned().collect()
     }
 
-    /// `None` if the member does not answer, or refuses.
-    pub async fn ask<C>(&self, group: &Group, seat: Seat, call: C) -> Option<(C::Reply, Bytes)>
+    /// `None` if the member or former does not answer, or refuses.
+    pub async fn ask<C>(&self, group: &Group, address: &str, call: C) -> Option<(C::Reply, Bytes)>
     where
         C: Call<Request = Request> + Clone,
     {
-        let address = &group.member(seat).address;
         if self.silent.lock().contains(address) {
             return None;
         }
-        match timeout(PATIENCE, self.servers.ask(group, seat, call, Bytes::new())).await {
+        match timeout(PATIENCE, self.servers.ask_at(group, address, call, Bytes::new())).await {
             Ok(Ok(reply)) => return Some(reply),
             Ok(Err(Miss::Refused(Refusal::Ahead(later)))) => self.learn(*later),
             Ok(Err(Miss::Refused(_))) => {}
-            Ok(Err(_)) | Err(_) => _ = self.silent.lock().insert(address.clone()),
+            Ok(Err(_)) | Err(_) => _ = self.silent.lock().insert(address.to_owned()),
         }
         None
     }
@@ -76,14 +75,4 @@ impl Members {
             *group = later;
         }
     }
-}
-
-/// The group as it is, and then with each former of a seat back in it: the places to look for a fragment.
-pub fn with_formers(group: &Group, seat: Seat) -> Vec<Group> {
-    let reseated = group.member(seat).formers.iter().map(|former| {
-        let mut group = group.clone();
-        group.members[seat.index()].address.clone_from(&former.address);
-        group
-    });
-    std::iter::once(group.clone()).chain(reseated).collect()
 }

@@ -77,7 +77,8 @@ async fn chunks_of(
     let (mut standing, mut chunks) = (Standing::CaughtUp, Vec::new());
     let mut next = Some((FileId(0), 0));
     while let Some(from) = next.and_then(|from| skip_to_wanted(tree, from)) {
-        let (page, _) = members.ask(group, seat, ListChunks { group: group.id, from }).await?;
+        let (page, _) =
+            members.ask(group, &group.member(seat).address, ListChunks { group: group.id, from }).await?;
         standing = standing.min(page.standing);
         chunks.extend(page.chunks);
         next = page.next;

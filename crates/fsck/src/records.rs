@@ -12,7 +12,7 @@ use protocol::resolve::{Plan, Source, resolve};
 use protocol::store::{Fetch, Found, Lookup, Priority, Share};
 use protocol::{Group, Header, Seat};
 
-use crate::members::{Members, with_formers};
+use crate::members::Members;
 use crate::objects::Object;
 use crate::{Problem, Report};
 
@@ -87,7 +87,7 @@ async fn look_up(
     let lookup =
         Lookup { at: group.at(), file, chunk, range: range.clone(), share: Share::None, floor: None };
     let ask = |seat| {
-        let reply = members.ask(group, seat, lookup.clone());
+        let reply = members.ask(group, &group.member(seat).address, lookup.clone());
         async move { reply.await.map(|(found, _)| (seat, found)) }
     };
     let mut answers: Vec<(Seat, Found)> =
@@ -126,8 +126,9 @@ async fn fragment(members: &Members, group: &Group, header: &Header, seat: Seat)
         blocks: blocks.clone(),
         priority: Priority::Background,
     };
-    for place in with_formers(group, seat) {
-        if let Some(((), sealed)) = members.ask(&place, seat, fetch.clone()).await
+    let member = group.member(seat);
+    for address in [&member.address].into_iter().chain(member.formers.iter().map(|former| &former.address)) {
+        if let Some(((), sealed)) = members.ask(group, address, fetch.clone()).await
             && header.stripe.verify(seat, blocks.clone(), &sealed).is_ok()
         {
             return Some((seat, sealed));

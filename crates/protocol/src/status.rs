@@ -174,9 +174,9 @@ impl Status {
 }
 
 impl Space {
-    /// How much of the disk cannot be used for more, whoever has taken it.
+    /// How much the server has taken of what it can have. What others keep on the disk counts as neither.
     pub fn percent_full(&self) -> u64 {
-        (u128::from(self.total.saturating_sub(self.free)) * 100 / u128::from(self.total.max(1))) as u64
+        (u128::from(self.used) * 100 / (u128::from(self.used) + u128::from(self.free)).max(1)) as u64
     }
 }
 

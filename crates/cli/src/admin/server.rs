@@ -17,7 +17,7 @@ const POLL: Duration = Duration::from_millis(500);
 #[derive(clap::Subcommand)]
 pub enum Server {
     /// Move everything off a live server, and return when it can be switched off
-    #[command(after_help = "Example:\n  stripeline server drain node7:7400")]
+    #[command(after_help = "Example:\n  stripeline server drain oss07:7400")]
     Drain {
         #[command(flatten)]
         target: Target,

@@ -87,7 +87,7 @@ function serverTile(server, busiest) {
   const figures = make("p", "", make("span", "", flow), make("em", "", remark), make("span", "", latency(micros)));
   const tile = make("div", `server ${flags.join(" ")}`, make("b", "", server.address), figures, make("div", "disk"));
   tile.style.setProperty("--load", throughput(server) / busiest);
-  tile.style.setProperty("--full", `${100 - (100 * server.free_bytes) / (server.total_bytes || 1)}%`);
+  tile.style.setProperty("--full", `${(100 * server.used_bytes) / (server.used_bytes + server.free_bytes || 1)}%`);
   tile.title = [server.address, server.id, server.domain, flags.join(", "), flow, latency(micros)].filter(Boolean).join("\n");
   return tile;
 }

@@ -9,7 +9,7 @@ use protocol::status::{Rates, ServerState, ServerStatus, Status};
 use tokio::time::Instant;
 
 use super::pulse::Pulse;
-use super::survey::Survey;
+use super::survey::{Survey, median};
 
 /// A server is slow if its writes take this many times the median, and at least [`NOTICEABLE_MICROS`].
 const LATENCY_FACTOR: u64 = 4;
@@ -178,9 +178,4 @@ fn catching_up(status: &Status) -> Option<String> {
         [server] => Some(format!("server {} ({}) is catching up", server.id, server.address)),
         _ => Some(format!("{} servers are catching up", behind.len())),
     }
-}
-
-fn median(mut values: Vec<u64>) -> u64 {
-    values.sort_unstable();
-    values.get(values.len() / 2).copied().unwrap_or(0)
 }

@@ -1,12 +1,17 @@
 //! Healing: a member that lacks the fragment of a marked record has its peers take turns to decode it.
 //!
-//! A rebuild is nothing more than this, by a replacement that lacks them all.
+//! A rebuild is nothing more than this, by a replacement that lacks them all. But while the seat's former
+//! answers promptly, as it does in a move, fragments are simply copied from it.
 
+use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use client::Miss;
 use futures::{StreamExt, stream};
-use protocol::store::{Answer, Rebuild, Refusal};
+use protocol::store::{Answer, Fetch, Learn, Priority, Rebuild, Refusal};
 use protocol::{Header, Seat};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -23,15 +28,28 @@ const RETRY: Duration = Duration::from_millis(500);
 /// Long enough for a peer that serves clients first.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// A former that takes longer than this is left alone until the next pass.
+const FORMER_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What the tries of one pass share.
+struct Pass {
+    room: Semaphore,
+    former_answers: AtomicBool,
+}
+
 pub(super) async fn run(post: Post) {
     let mut turn = post.server.host.random() as u32 as usize;
     loop {
-        let room = Semaphore::new(BYTES);
+        let pass = Pass { room: Semaphore::new(BYTES), former_answers: AtomicBool::new(false) };
         let tries = wanted(&post).map(|header| {
             turn += 1;
-            heal(&post, header, turn, &room)
+            heal(&post, header, turn, &pass)
         });
-        if tries.buffer_unordered(FRAGMENTS).count().await == 0 {
+        let tried = tokio::select! { biased;
+            tried = tries.buffer_unordered(FRAGMENTS).count() => tried,
+            never = hail_former(&post, &pass) => match never {},
+        };
+        if tried == 0 {
             post.bells.wanted.notified().await;
         } else {
             sleep(RETRY).await;
@@ -49,10 +67,10 @@ fn wanted(post: &Post) -> impl futures::Stream<Item = Header> {
     pages.flatten().map(|entry| entry.header)
 }
 
-async fn heal(post: &Post, header: Header, turn: usize, room: &Semaphore) -> Option<()> {
+async fn heal(post: &Post, header: Header, turn: usize, pass: &Pass) -> Option<()> {
     let (server, stripe) = (&post.server, &header.stripe);
     let bytes = stripe.sealed_len(post.seat);
-    let _room = room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
+    let _room = pass.room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
     if server.vault.space().free < bytes as u64 {
         return None;
     }
@@ -62,8 +80,14 @@ async fn heal(post: &Post, header: Header, turn: usize, room: &Semaphore) -> Opt
         let peers: Vec<Seat> = post.others().filter(|&seat| !member.term.silent.contains(seat)).collect();
         Ok(turn.checked_rem(peers.len()).filter(|_| still_wanted).map(|nth| peers[nth]))
     });
-    let rebuild = Rebuild { group: post.group.id, header: header.clone(), seat: post.seat };
-    let ((), fragment) = timeout(PATIENCE, post.ask(peer.ok()??, rebuild, Bytes::new())).await.ok()??;
+    let peer = peer.ok()??;
+    let fragment = match copy(post, &header, pass).await {
+        Some(copied) => copied,
+        None => {
+            let rebuild = Rebuild { group: post.group.id, header: header.clone(), seat: post.seat };
+            timeout(PATIENCE, post.ask(peer, rebuild, Bytes::new())).await.ok()??.1
+        }
+    };
     stripe.verify(post.seat, stripe.all_blocks(post.seat), &fragment).ok()?;
     server.vault.room().await;
     if post.step(|_, book| book.restore(&header, fragment)).ok()? {
@@ -73,6 +97,35 @@ async fn heal(post: &Post, header: Header, turn: usize, room: &Semaphore) -> Opt
         traffic.healed_bytes += bytes as u64;
     }
     Some(())
+}
+
+/// Runs beside a pass, so that a rebuild never waits to find out that the former is dead.
+async fn hail_former(post: &Post, pass: &Pass) -> Infallible {
+    if let Some(former) = post.group.member(post.seat).formers.last() {
+        let learn = Learn((*post.group).clone());
+        let answer = post.server.peers.ask_at(&post.group, &former.address, learn, Bytes::new()).await;
+        pass.former_answers.store(answer.is_ok(), Relaxed);
+    }
+    std::future::pending().await
+}
+
+/// The fragment from the seat's last former. It then crosses one link, where a decoded one costs k + 1.
+async fn copy(post: &Post, header: &Header, pass: &Pass) -> Option<Bytes> {
+    let former = post.group.member(post.seat).formers.last().filter(|_| pass.former_answers.load(Relaxed))?;
+    let (seat, blocks) = (post.seat, header.stripe.all_blocks(post.seat));
+    let fetch =
+        Fetch { group: post.group.id, header: header.clone(), seat, blocks, priority: Priority::Background };
+    match timeout(
+        FORMER_PATIENCE,
+        post.server.peers.ask_at(&post.group, &former.address, fetch, Bytes::new()),
+    )
+    .await
+    {
+        Ok(Ok(((), fragment))) => return Some(fragment),
+        Ok(Err(Miss::Refused(_))) => {}
+        Ok(Err(_)) | Err(_) => pass.former_answers.store(false, Relaxed),
+    }
+    None
 }
 
 impl Server {

@@ -247,3 +247,23 @@ async fn a_server_that_only_ever_registers_is_replaced_though_it_is_never_silent
     }
     assert_eq!((cluster.seats(3), cluster.status().health), (0, Health::Ok));
 }
+
+#[tokio::test]
+async fn a_disk_that_others_have_filled_sheds_only_what_does_not_fit_and_then_nothing_moves() {
+    let mut cluster = Cluster::formatted(5).await;
+    let live = |cluster: &mut Cluster, room: u64| {
+        for _ in 0..40 {
+            for server in 0..5 {
+                let used = 25 * (cluster.seats(server) + cluster.former_seats(server)) as u64;
+                let free = if server == 3 { room.saturating_sub(used) } else { 900 };
+                cluster.disks.insert(server, Space { used, free, total: 100_000 });
+            }
+            cluster.pass(1);
+        }
+        (cluster.seats(3), cluster.roster().revision)
+    };
+    for (room, seats) in [(200, 4), (102, 3), (52, 1), (20, 0)] {
+        let settled = live(&mut cluster, room);
+        assert_eq!((settled.0, live(&mut cluster, room)), (seats, settled));
+    }
+}
