@@ -52,6 +52,22 @@ We took the second. The plan is not stored. It is worked out from the groups as 
 nothing from the old one: 2.4 ms for 1,000 balanced servers, 4 ms for 64 to 128, and 311 ms for 500 to 1,000. It is
 cached until a group or a server changes.
 
+Measured on one busy machine, with each server's link capped at 50 Mbit/s, through the client library, 48 ranks and
+768 MiB. In MiB/s, three runs each:
+
+| | write | read |
+|---|---|---|
+| 12 servers | 56.4, 54.7, 56.5 | 66.3, 65.6, 65.9 |
+| grown to 24 | 106.2, 112.3, 96.0 | 121.3, 120.6, 116.5 |
+
+That is 1.88 times by the medians. An earlier series at 24 gave 67.7, 112.5 and 112.3; we did not find out why its
+first run was slow. The file that was written on 12 servers then read at 119.5.
+
+Spreading that file (480 MiB to move) first took 45 s, and now takes 20 s. Two things were wrong, and were mended
+together. A moved seat was healed like any other, through a peer, so each fragment crossed two links, and a peer
+that tired of waiting decoded it from k more; now it is copied straight from the former. And each new plan began
+with the same server, so up to four groups would move onto it at once; now the shortest goes first.
+
 After a loss the seats no longer divide evenly: 200 seats on 19 servers is 10.5 each, so ten have 11. That costs 4%
 more than the lost server's own share, until another is added.
 
@@ -69,7 +85,15 @@ is blocked. Three rules keep a replacement from doing harm:
 The design also cuts the grace short when a server's debt of healing keeps growing. A silent server reports no
 debt, and guessing it from its peers' traffic would rebuild every server that restarts during a checkpoint. So the
 rule is applied only to servers that answer: one whose debt grows for five minutes without once falling is
-emptied by moves, as is one that finds 1,000 damaged fragments, or starts ten times without catching up.
+emptied by moves, as is one that finds 1,000 damaged fragments, or starts ten times without catching up. If more
+than a tenth of the servers look like that, the fault is taken not to be theirs.
+
+## Full disks
+
+Fullness was first 1 - free / size. On machines whose disks were mostly other people's data, that called every
+empty server 90% full. It is now used / (used + free). A server at 90% gives up one seat at a time, while the median
+server is under 65%. It takes no seat that would bring it to 80% and well above the median: judged by its present
+fullness alone, a server with three seats would fall to 60%, and be handed the seat straight back.
 
 Requests name no server. So when a new server appears at a known address, the old one's address is struck from its
 groups in the same command; else one process could answer for two seats, and be counted twice.
@@ -84,3 +108,13 @@ carries a new epoch to its members at once.
 "ok" takes two clean roll calls in a row. News of a missed write moves from the holders (who report the peer as
 uninformed) to the peer (who reports the fragment as wanted), and one round could ask the peer just before and the
 holders just after.
+
+## Naming the slow server
+
+A slow disk shows in the server's own latency. A slow link does not, for the queue is outside the server: with its
+link at a tenth, a server's writes took 23 ms while its peers' took 50. It shows as a server that takes in far less
+than the others, and lacks fragments. Both are compared with the median.
+
+At first one slow sample was enough, and four healthy servers of 18 were blamed within two minutes, for stalls of a
+shared disk. Now it takes four seconds in a row. With that, a link cut to an eighth under load was named after 7 s,
+and no other server was.

@@ -63,7 +63,7 @@ fn within_mount(path: &Path) -> Option<PathBuf> {
 fn summary(report: &Report) -> String {
     let Report { files, records, .. } = report;
     let mut lines: Vec<String> = report.problems.iter().map(ToString::to_string).collect();
-    lines.push(format!("Checked {files} files: {} in {records} records.", bytes(report.bytes)));
+    lines.push(format!("Files checked: {files}, with {} in {records} records.", bytes(report.bytes)));
     let notes = [
         (report.weakened_records, "records lack a fragment, and can still be read; the servers heal them"),
         (report.undecided_records, "records were being written, or were abandoned by their writers"),

@@ -81,7 +81,7 @@ function drawChart(history) {
 
 function serverTile(server, busiest) {
   const flags = [server.state, server.slow && "slow", server.full && "full"].filter(Boolean);
-  const remark = flags.filter((flag) => flag !== "up").join(", ");
+  const remark = flags.findLast((flag) => flag !== "up") ?? "";
   const micros = Math.max(server.rates.write_micros, server.rates.read_micros);
   const flow = throughput(server) ? rate(throughput(server)) : remark ? "" : "idle";
   const figures = make("p", "", make("span", "", flow), make("em", "", remark), make("span", "", latency(micros)));
