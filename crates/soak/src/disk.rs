@@ -70,7 +70,10 @@ impl Disk {
     }
 
     fn mount(&self) -> Result<()> {
-        shell::run(&format!("mount -o loop,discard,noinit_itable '{0}.image' '{0}'", self.mount_point.display()))
+        shell::run(&format!(
+            "mount -o loop,discard,noinit_itable '{0}.image' '{0}'",
+            self.mount_point.display()
+        ))
     }
 }
 

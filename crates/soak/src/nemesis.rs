@@ -117,18 +117,18 @@ impl Fault {
                 sleep(length);
                 trial.wiring().mend()
             }
-            Fault::KillSeveral(nodes) => beyond_one_fault(trial, |trial| outage(trial, &nodes)),
-            Fault::KillMount(node) => beyond_one_fault(trial, |trial| outage(trial, &[node])),
-            Fault::FreezeMount(node) => beyond_one_fault(trial, |trial| freeze(trial, node)),
-            Fault::PowerLoss => beyond_one_fault(trial, |trial| {
+            Fault::KillSeveral(nodes) => outage(trial, &nodes),
+            Fault::KillMount(node) => on_a_client(trial, |trial| outage(trial, &[node])),
+            Fault::FreezeMount(node) => on_a_client(trial, |trial| freeze(trial, node)),
+            Fault::PowerLoss => {
                 let daemons: Vec<_> = trial.cluster.plan().daemons().collect();
                 trial.cut_power(&daemons).and_then(|()| outage(trial, &daemons))
-            }),
+            }
         }
     }
 }
 
-/// For faults that the application may notice, until the cluster has recovered.
-fn beyond_one_fault(trial: &mut Trial, fault: impl FnOnce(&Trial) -> Result<()>) -> Result<()> {
+/// Only the application on a broken mount may see errors. Through anything else, calls wait.
+fn on_a_client(trial: &mut Trial, fault: impl FnOnce(&Trial) -> Result<()>) -> Result<()> {
     trial.excusing_errors(|trial| fault(trial).and_then(|()| trial.await_recovery()))
 }

@@ -7,8 +7,9 @@ use soak::Trial;
 use crate::scene::*;
 
 #[test]
-fn a_lost_servers_share_is_rebuilt_onto_many_and_then_any_two_can_be_lost() -> Result<()> {
-    let mut trial = Trial::start(binary(), Plan { servers: 10, ..plan(&[HASTY]) }, PLAIN)?;
+fn a_lost_servers_share_is_rebuilt_from_many_onto_many_and_then_any_two_can_be_lost() -> Result<()> {
+    let unscrubbed = Plan { servers: 10, store_flags: vec!["--scrub-rest=1h".into()], ..plan(&[HASTY]) };
+    let mut trial = Trial::start(binary(), unscrubbed, PLAIN)?;
     let (voters, others) = voters_and_others(&trial)?;
     Job::new(&mut trial, 128)?.checkpoint("checkpoint")?;
     trial.wipe(voters[0])?;
@@ -19,11 +20,17 @@ fn a_lost_servers_share_is_rebuilt_onto_many_and_then_any_two_can_be_lost() -> R
     assert!(filled.count() >= 3, "too few servers took a share: {status}");
     trial.conclude()?;
 
-    trial.wipe(others[0])?;
-    trial.wipe(others[1])?;
-    trial.verify()?;
+    // With the load and the scrubber at rest, what the survivors read is for the rebuild.
+    let survivors = || voters[1..].iter().chain(&others[2..]);
+    let read = |trial: &Trial| -> Result<Vec<u64>> {
+        survivors().map(|&node| process_figure(trial, node, "io", "rchar")).collect()
+    };
+    let before = read(&trial)?;
+    trial.cluster.kill_all([others[0], others[1]])?;
     await_rebuilt(&trial, others[0])?;
     await_rebuilt(&trial, others[1])?;
+    let sources = read(&trial)?.into_iter().zip(before).filter(|&(after, before)| after > before + MIB);
+    assert!(sources.count() >= 6, "too few of the seven survivors were sources");
     trial.start_load()?;
     trial.conclude()?;
     verify_without(&mut trial, [others[2], others[3]])
@@ -46,13 +53,10 @@ fn a_rebuild_shows_progress_and_survives_a_restart_of_everything_as_root() -> Re
     })?;
 
     let survivors: Vec<_> = trial.cluster.plan().daemons().filter(|&node| node != others[0]).collect();
-    trial.excusing_errors(|trial| {
-        trial.cluster.kill_all(survivors.iter().copied())?;
-        throttle(trial, 10_000)?;
-        survivors.iter().try_for_each(|&node| trial.cluster.start(node))?;
-        await_rebuilt(trial, others[0])?;
-        trial.await_progress()
-    })?;
+    trial.cluster.kill_all(survivors.iter().copied())?;
+    throttle(&trial, 10_000)?;
+    survivors.iter().try_for_each(|&node| trial.cluster.start(node))?;
+    await_rebuilt(&trial, others[0])?;
     trial.conclude()?;
     verify_without(&mut trial, [voters[0], others[1]])
 }
