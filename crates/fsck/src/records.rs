@@ -138,7 +138,9 @@ async fn fragment(members: &Members, group: &Group, header: &Header, seat: Seat)
 }
 
 /// Any k sound fragments determine all the others.
-fn judge(stripe: &Stripe, sound: Vec<(Seat, Bytes)>) -> Condition {
+fn judge(stripe: &Stripe, mut sound: Vec<(Seat, Bytes)>) -> Condition {
+    // The longest are the ones rebuilt, for a short fragment says nothing of the bytes beyond its end.
+    sound.sort_by_key(|(_, sealed)| sealed.len());
     let Some((sources, others)) = sound.split_at_checked(stripe.code.k()) else { return Condition::Lost };
     let longest = stripe.code.seats().map(|seat| stripe.all_blocks(seat).end).max().unwrap_or(0);
     if others.iter().any(|(seat, sealed)| stripe.rebuild(*seat, 0..longest, sources) != sealed) {
