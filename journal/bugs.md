@@ -48,3 +48,44 @@ had news to collect, and every truncate is news to everyone. Only records count 
 
 Found by the test of 50 checkpoints, whose limit is 15%. The file that holds room against a full disk was an eighth of what
 was stored, rounded up to a power of two, and followed the peak. It is now a 64th.
+
+## Found by the simulator
+
+Each has a test of the same sense in `crates/sim/src/regressions.rs`. The rates are from the run that found it.
+
+**A mark that outlived its file brought a record back.** A member polled its peers about a record, the file's
+tombstone arrived meanwhile, and the member then marked the record. It wanted a fragment that nobody had, for ever, so
+health never returned. Two of the three callers of `mark` looked for a tombstone; now `mark` does. About 5 in 1,000.
+
+**An index that rotted under a running server was never erased.** Opening a vault does not read every page, so the
+store failed, opened again, and failed again. It now erases its records when it closes on corruption.
+
+**Nothing ever read the vault's `format` file again.** Rot there lay unseen until the next start, and then cost the
+whole server. The scrubber now mends it. 26 in 1,000: the check for leaks opens a copy of each disk.
+
+**The leader changed every nine seconds, for ever,** once one of four servers was lost. Each new leader gave the dead
+server a fresh grace, counted four domains and handed over to the metadata node, which in time counted three and
+stepped down. No lease could lapse, so deleted files kept their space. It showed up as a leak.
+
+**A settler that had chosen to fill a record in could never drop it.** It counted on a former, which had been wiped.
+It decides once in an epoch, so it now asks for another epoch. 1 in 1,500.
+
+**A move plus one real loss made a group unavailable for good.** The replacement was blank, and so was whatever took
+the lost seat; or it was fenced, with too few members left to lift that. Yet the former was up, with everything. The
+design had made it a source of fragments, but not a witness. Now a replacement that is stuck reads its former's book
+(`store/src/chores/succeed.rs`). 7 in 2,000. The first fix treated every header that the former knew as one that it
+might have acknowledged, which left a few records undecidable: 2 in 5,000.
+
+**With no spare but a former, a lost member was never replaced.** The former was kept until the group was whole, and the
+group could not be whole without it. It took four tries to say exactly when a former can go: when its successor has all
+that it had, or, if the successor is the one that was lost, when no other member lacks a fragment. Being caught up,
+and having nothing undecided, may both need the replacement first. The last two variants came once each in 12,000.
+
+**Two servers lost in the middle of a compaction hid a healed chunk.** Found by the fault tests on real processes, and
+then added to the simulator. The compaction's record was on too few members to fill in, and too many had been blank to
+call it absent. Such a record now counts only once all n members have it, and readers pass over it until then.
+
+**Not fixed: an old disk while a seat changes hands.** A replacement is blank, so a move, or the replacement of a
+server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write
+that had only k + 1 holders can be dropped. The design does not promise that case, but it is easier to reach than its
+wording suggests. The simulator counts these seeds apart.

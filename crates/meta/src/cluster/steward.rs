@@ -4,7 +4,7 @@
 //! - A seat changes hands only while the members that stay can unfence the newcomer and tell it of every
 //!   complete record. With more servers down than that, waiting is the only thing that can help.
 //! - A Move starts only when all the group's other seats are whole.
-//! - A former is let go only when its successor has all that it had, or else every other seat is healed.
+//! - A former is let go only when its successor has all that it had, or else every other seat lacks nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -206,8 +206,7 @@ fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
     let lacks_nothing = |seat| {
         survey.report(group, seat).is_some_and(|report| report.at == group.at() && report.lacks_nothing())
     };
-    let is_sound = |seat| lacks_nothing(seat) && survey.standing(group, seat) == Some(Standing::CaughtUp);
-    let others_sound = group.code.seats().all(|seat| seat == lost || is_sound(seat));
+    let others_sound = group.code.seats().all(|seat| seat == lost || lacks_nothing(seat));
     let is_spare = |seat| if seat == lost { others_sound } else { lacks_nothing(seat) };
     let released: Seats = group.code.seats().filter(|&seat| is_barred(seat) && is_spare(seat)).collect();
     (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })

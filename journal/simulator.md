@@ -1,0 +1,35 @@
+# The simulator
+
+**The problem.** 100,000 seeds of the real code, each a whole cluster's life, in well under an hour.
+
+**Our own machines, not turmoil.** Turmoil steps its clock by a fixed tick, and a run here is about 50 simulated seconds
+that are mostly idle. On one paused tokio runtime, time jumps. This was decided at the desk. A seed costs about 0.3 s of
+one core, and the profile is flat: tokio and its timers 19%, redb 12%, allocation 11%, the simulated machines 5%.
+
+**Stopping in the middle of a disk job.** Blocking jobs run inline, so a power loss between tasks would never fall
+between a write and its sync. A machine can therefore be told to stop at its nth next change to the disk.
+
+**The first faults were too polite.** They came at random times and the system passed, but so did most sabotage. Then a
+third of the faults were made to wait for an acknowledgement, and a third for a rare path, and clients were given wrong
+clocks from the start.
+
+| broken on purpose | caught before | caught after |
+|---|---|---|
+| acknowledge before the disk | 2 of 150 | 19 of 400 |
+| ignore a compaction's floor | 0 of 150 | 4 of 400 |
+
+Rot had the same trouble: random bits mostly hit dead parts of the log, and what they did hit was soon overwritten. Only
+12 of 2,000 seeds ever met a rotten fragment. Now it also strikes once more when the writing has stopped.
+
+**Three times the test was wrong.**
+- Both copies of a node's identity rotted. The daemon rightly refuses to start and says to empty its directory, so the
+  simulated administrator now does.
+- Cancelling a drain is refused while the server is down. The administrator now tries again.
+- A read in the calm missed a deadline of 2 s. It needed dozens of lookups, as the seed had chosen pages of two records,
+  and a tenth of all messages still took up to 300 ms. The deadline stays, and those delays now end with the storm.
+
+**A wrong guess.** I expected stale reads from the record protocol. The model had already found those. Nearly all that
+the simulator found were standstills, in what the model leaves out: formers, spares, tombstones and voters.
+
+**Regression tests do not pin seeds.** Any change to the code changes what a seed does, so a pinned seed soon tests
+nothing. Each test stages its bug's conditions instead.
