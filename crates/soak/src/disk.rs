@@ -48,10 +48,15 @@ impl Disk {
 
     /// Brings a failed disk back, as a reboot would. Its daemon must be gone.
     pub fn power_on(&self) -> Result<()> {
-        // A child that another thread has just forked may hold one of our descriptors for a moment.
-        let unmount = format!("umount '{}'", self.mount_point.display());
-        harness::wait_until("a disk to be unmounted", || Ok(shell::run(&unmount).is_ok()))?;
-        self.mount()
+        // A forked child or a new mount namespace may hold on to the dead file system for a moment.
+        // Mounting then gives that one again, so try until it takes a write.
+        let at = self.mount_point.display();
+        let remount = || {
+            shell::run(&format!("umount '{at}'"))?;
+            self.mount()?;
+            shell::run(&format!("touch '{at}/powered'; rm '{at}/powered'"))
+        };
+        Ok(harness::wait_until("a disk to come back", || Ok(remount().is_ok()))?)
     }
 
     /// Takes every free block, as a careless neighbour would, until [`Disk::unclutter`].
