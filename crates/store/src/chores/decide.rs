@@ -27,6 +27,9 @@ const POLL: Duration = Duration::from_secs(3);
 const STRAGGLERS: Duration = Duration::from_millis(300);
 /// A settler that takes longer is replaced.
 const SETTLER: Duration = Duration::from_secs(20);
+/// Waiting readers can bring new epochs this many times as often as time alone would, and no more. Each epoch
+/// makes all the group's writers start over, and a guest can leave records unfinished on purpose.
+const HURRY: u32 = 5;
 const MAX_DEMANDS: usize = 256;
 
 /// The result of a poll for one record.
@@ -39,7 +42,7 @@ pub(super) struct Finding {
 
 pub(super) async fn run(post: Post) {
     let mut first_seen = BTreeMap::<Version, Instant>::new();
-    let mut settler_failures = 0;
+    let (began, mut settler_failures) = (Instant::now(), 0);
     while let Ok((unmarked, demanded)) =
         post.step(|member, book| Ok((book.unmarked(None)?, std::mem::take(&mut member.term.demanded))))
     {
@@ -64,8 +67,9 @@ pub(super) async fn run(post: Post) {
         } else {
             settler_failures + 1
         };
-        let overdue =
-            |header| demanded.contains(header) || age(header) >= post.server.config.tuning.settle_after;
+        let settle_after = post.server.config.tuning.settle_after;
+        let may_hurry = began.elapsed() >= settle_after / HURRY;
+        let overdue = |header| (may_hurry && demanded.contains(header)) || age(header) >= settle_after;
         if settler_failures > 1 || current.iter().any(overdue) {
             let failed = |seat| !heard.contains(seat) || (settler_failures > 1 && seat == post.group.settler);
             let silent = post.others().filter(|&seat| failed(seat)).collect();

@@ -1,5 +1,6 @@
 //! What programs see through FUSE mounts of a running cluster.
 
+mod applications;
 mod coherence;
 mod locks;
 mod posix;

@@ -1,0 +1,259 @@
+//! A hostile guest, who speaks the protocol itself, with whatever its mount will give it.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+
+use bytes::Bytes;
+use host::Host;
+use layout::{Layout, Stripe};
+use protocol::guest::{self, Capability, LARGE_BUFFER, Pass, Question, Receipt, Right, Terms, Told, Visit};
+use protocol::store::*;
+use protocol::wire::{self, Call};
+use protocol::{Cut, Epoch, Fact, FileId, Generation, Group, Header, Mark, Seat, Timestamp, Version};
+use transport::{Credential, Link, Message, Service};
+
+use super::super::{noise, open};
+use super::Site;
+use crate::fixture::key;
+
+const DENIED: Option<Refusal> = Some(Refusal::Denied);
+
+fn ask(file: &File, question: Question) -> Result<Told<Credential>, i32> {
+    let mut buffer = Vec::from(wire::encode(&question));
+    buffer.resize(LARGE_BUFFER, 0);
+    #[allow(unsafe_code)]
+    // SAFETY: the buffer has the size that the command declares.
+    let length =
+        unsafe { libc::ioctl(file.as_raw_fd(), guest::ioctl(LARGE_BUFFER) as _, buffer.as_mut_ptr()) };
+    let length =
+        usize::try_from(length).map_err(|_| std::io::Error::last_os_error().raw_os_error().unwrap())?;
+    Ok(wire::decode(&buffer[..length]).unwrap())
+}
+
+/// Has one right to the file `own`, and none to `other`.
+struct Guest {
+    site: Site,
+    pass: Pass<Credential>,
+    layout: Layout,
+    /// That of its file's first chunk.
+    group: Group,
+    other: FileId,
+    bytes: Vec<u8>,
+    _own: File,
+}
+
+impl Guest {
+    fn new(right: Right) -> Guest {
+        let (site, bytes) = (Site::new(), noise(100_000));
+        for name in ["own", "other"] {
+            fs::write(site.mount(0).join(name), &bytes).unwrap();
+        }
+        let own = open(&site.mount(0).join("own"));
+        let Ok(Told::Pass(pass)) = ask(&own, Question::Pass(right)) else { panic!("no pass") };
+        let Ok(Told::Layout(layout)) = ask(&own, Question::Layout(0)) else { panic!("no layout") };
+        let other = FileId(fs::metadata(site.mount(0).join("other")).unwrap().ino());
+        Guest { group: Self::first_group(&own, &layout), site, pass, layout, other, bytes, _own: own }
+    }
+
+    fn first_group(own: &File, layout: &Layout) -> Group {
+        let Ok(Told::Groups(groups)) = ask(own, Question::Groups(vec![layout.first_group()])) else {
+            panic!()
+        };
+        groups[0].clone()
+    }
+
+    fn file(&self) -> FileId {
+        self.pass.capability.terms.file
+    }
+
+    async fn call<C: Call<Request = Request>>(&self, seat: Seat, call: C, bulk: Bytes) -> Answer<C::Reply> {
+        let address = &self.group.member(seat).address;
+        let link = Link::new(&Host::real(), address, Service::Store, self.pass.credential.clone());
+        let head = wire::encode(&Visit { capability: Some(self.pass.capability), request: call.into() });
+        wire::decode(&link.call(Message { head, bulk: vec![bulk] }).await.unwrap().head).unwrap()
+    }
+
+    async fn refusal(&self, call: impl Call<Request = Request>) -> Option<Refusal> {
+        self.call(Seat(0), call, Bytes::new()).await.err()
+    }
+
+    fn lookup(&self, file: FileId) -> Lookup {
+        Lookup { at: self.group.at(), file, chunk: 0, range: 0..100, share: Share::Own, floor: None }
+    }
+
+    /// A record of the first bytes of its file, as an honest guest would make it but for `twist`.
+    fn header(&self, twist: impl FnOnce(&mut Header)) -> Header {
+        let now = Host::real().wall_nanos();
+        let mut header = Header {
+            file: self.file(),
+            version: Version {
+                generation: self.pass.capability.terms.generation,
+                counter: now,
+                ..Version::default()
+            },
+            epoch: self.group.epoch,
+            time: Timestamp(now),
+            stripe: Stripe {
+                code: self.layout.code,
+                chunk: self.layout.piece_at(0).chunk,
+                range: 0..100,
+                salt: 7,
+            },
+        };
+        twist(&mut header);
+        header.version.writer = header.guest_writer();
+        header
+    }
+
+    /// Sends a member its fragment of a record of zeros.
+    async fn write(&self, seat: Seat, header: &Header) -> Answer<Ack> {
+        let write =
+            Write { group: self.group.id, header: header.clone(), priority: Priority::Client, marks: vec![] };
+        self.call(seat, write, header.stripe.encode(&[0; 100]).swap_remove(seat.index())).await
+    }
+
+    fn assert_harmless(&self) {
+        self.site.cluster.check_alive().unwrap();
+        self.site.cluster.wait_healthy().unwrap();
+        for name in ["own", "other"] {
+            assert!(fs::read(self.site.mount(1).join(name)).unwrap() == self.bytes);
+        }
+    }
+}
+
+#[test]
+fn a_mount_gives_only_the_rights_with_which_the_descriptor_was_opened() {
+    let site = Site::new();
+    let path = site.mount(0).join("file");
+    let write_only = File::create(&path).unwrap();
+    let read_only = File::open(&path).unwrap();
+    assert!(ask(&write_only, Question::Pass(Right::Write)).is_ok());
+    assert!(ask(&read_only, Question::Pass(Right::Read)).is_ok());
+    assert_eq!(ask(&write_only, Question::Pass(Right::Read)).err(), Some(libc::EBADF));
+    assert_eq!(ask(&read_only, Question::Pass(Right::Write)).err(), Some(libc::EBADF));
+    assert_eq!(ask(&read_only, Question::Grown { last: 9, byte: 1 }).err(), Some(libc::EBADF));
+    // A directory's handle has the number of the first file that was opened.
+    assert_eq!(
+        ask(&File::open(site.mount(0)).unwrap(), Question::Pass(Right::Write)).err(),
+        Some(libc::ENOTTY)
+    );
+}
+
+#[tokio::test]
+async fn a_guest_cannot_read_anothers_file() {
+    let mut guest = Guest::new(Right::Read);
+    assert_eq!(guest.refusal(guest.lookup(guest.file())).await, None);
+    assert_eq!(guest.refusal(guest.lookup(guest.other)).await, DENIED);
+    assert_eq!(guest.refusal(Measure { file: guest.other, groups: vec![guest.group.at()] }).await, DENIED);
+    let header = guest.header(|header| header.file = guest.other);
+    let fetch =
+        Fetch { group: guest.group.id, header, seat: Seat(0), blocks: 0..1, priority: Priority::Client };
+    assert_eq!(guest.refusal(fetch).await, DENIED);
+
+    guest.pass.capability.terms.file = guest.other;
+    assert_eq!(guest.refusal(guest.lookup(guest.other)).await, DENIED);
+}
+
+#[tokio::test]
+async fn a_capability_is_no_good_to_another_guest_or_once_it_has_expired() {
+    let mut guest = Guest::new(Right::Read);
+    let (key, own) = (key(&guest.site.cluster), guest.pass.credential.clone());
+    guest.pass.credential = key.delegate("someone else".into());
+    assert_eq!(guest.refusal(guest.lookup(guest.file())).await, DENIED);
+
+    let terms = Terms { expires: Timestamp(Host::real().wall_nanos()), ..guest.pass.capability.terms };
+    let signature = key.mac(Terms::CONTEXT, &terms.for_guest(own.claim().unwrap()));
+    (guest.pass.credential, guest.pass.capability) = (own, Capability { terms, signature });
+    assert_eq!(guest.refusal(guest.lookup(guest.file())).await, Some(Refusal::Expired));
+}
+
+#[tokio::test]
+async fn a_reader_can_change_nothing() {
+    let mut guest = Guest::new(Right::Read);
+    let header = guest.header(|_| {});
+    assert_eq!(guest.write(Seat(0), &header).await.err(), DENIED);
+    assert_eq!(
+        guest.refusal(Lookup { floor: Some(header.version), ..guest.lookup(guest.file()) }).await,
+        DENIED
+    );
+    assert_eq!(guest.refusal(Announce(vec![(guest.group.at(), guest.file(), Fact::Spilled)])).await, DENIED);
+    guest.pass.capability.terms.right = Right::Write;
+    assert_eq!(guest.write(Seat(0), &header).await.err(), DENIED);
+    guest.assert_harmless();
+}
+
+#[tokio::test]
+async fn a_writer_cannot_reach_another_file_or_make_records_that_nobody_could_outrank() {
+    let guest = Guest::new(Right::Write);
+    let twists: [&dyn Fn(&mut Header); 4] = [
+        &|header| header.file = guest.other,
+        &|header| header.version.counter = u64::MAX,
+        &|header| header.time = Timestamp(u64::MAX),
+        &|header| header.stripe.chunk.unit = 1,
+    ];
+    for twist in twists {
+        assert_eq!(guest.write(Seat(0), &guest.header(twist)).await.err(), DENIED);
+    }
+    let unborn = guest.header(|header| header.version.generation = Generation(99));
+    assert_eq!(guest.write(Seat(0), &unborn).await.err(), Some(Refusal::NotReady));
+    let twin = Header { time: Timestamp(1), ..guest.header(|_| {}) };
+    assert_eq!(guest.write(Seat(0), &twin).await.err(), DENIED);
+    assert_eq!(guest.refusal(guest.lookup(guest.file())).await, DENIED);
+    guest.assert_harmless();
+}
+
+#[tokio::test]
+async fn a_guest_cannot_disturb_a_group() {
+    let guest = Guest::new(Right::Write);
+    let (at, group, header) = (guest.group.at(), guest.group.id, guest.header(|_| {}));
+    let mut usurped = Group { epoch: Epoch(1000), ..guest.group.clone() };
+    usurped.members.rotate_left(1);
+    assert_eq!(guest.refusal(Learn(usurped)).await, Some(Refusal::Behind));
+
+    let cut = Fact::Cut(Cut { generation: Generation(99), from: 0, size: 0 });
+    let headers = || vec![header.clone()];
+    let refusals = [
+        guest.refusal(Announce(vec![(at, guest.file(), cut)])).await,
+        guest
+            .refusal(Write { group, header: header.clone(), priority: Priority::Background, marks: vec![] })
+            .await,
+        guest.refusal(Measure { file: guest.file(), groups: vec![at; 2] }).await,
+        guest.refusal(Decide { group, header: guest.header(|header| header.file = guest.other) }).await,
+        guest.refusal(Follow { at, seat: Seat(1), from: Start::Log(Cursor::default()) }).await,
+        guest.refusal(Poll { at, headers: headers() }).await,
+        guest.refusal(Rebuild { group, header: header.clone(), seat: Seat(1) }).await,
+        guest.refusal(Settle { at, headers: headers() }).await,
+        guest.refusal(Fill { at, header: header.clone() }).await,
+        guest.refusal(Discard { at, headers: headers() }).await,
+    ];
+    assert_eq!(refusals, [DENIED; 10]);
+
+    let meta = Link::new(
+        &Host::real(),
+        &guest.site.cluster.meta_addresses()[0],
+        Service::Meta,
+        guest.pass.credential.clone(),
+    );
+    assert!(meta.call(Message::default()).await.is_err());
+    assert_eq!(guest.refusal(Learn(guest.group.clone())).await, None, "the group is in another epoch");
+    guest.assert_harmless();
+}
+
+#[tokio::test]
+async fn a_guests_mark_counts_only_with_the_receipts_of_enough_members() {
+    let guest = Guest::new(Right::Write);
+    let (header, code) = (guest.header(|_| {}), guest.layout.code);
+    let mut mark =
+        Mark { group: guest.group.id, header, holders: Default::default(), receipts: Receipt::default() };
+    for seat in code.seats().take(code.k() + 1) {
+        assert_eq!(guest.refusal(Marks(vec![mark.clone()])).await, DENIED);
+        let boast = Mark { holders: code.seats().collect(), ..mark.clone() };
+        assert_eq!(guest.refusal(Marks(vec![boast])).await, DENIED);
+        mark.receipts = mark.receipts ^ guest.write(seat, &mark.header).await.unwrap().receipt;
+        mark.holders.insert(seat);
+    }
+    let moved = Mark { header: guest.header(|header| header.file = guest.other), ..mark.clone() };
+    assert_eq!(guest.refusal(Marks(vec![moved])).await, DENIED);
+    assert_eq!(guest.refusal(Marks(vec![mark])).await, None);
+}

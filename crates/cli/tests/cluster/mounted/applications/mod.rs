@@ -1,0 +1,71 @@
+//! Programs in C and Fortran on mounts, through the kernel and around it.
+
+mod capi;
+mod guests;
+mod mpi;
+mod preload;
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use harness::{Cluster, Node};
+use tempfile::TempDir;
+
+use super::{launch, shell, succeed};
+use crate::fixture::BINARY;
+
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mounted/applications/programs");
+
+/// A cluster with two mounts, and a local directory that anyone may read, in which programs are built.
+struct Site {
+    cluster: Cluster,
+    workshop: TempDir,
+}
+
+impl Site {
+    fn new() -> Site {
+        let workshop = TempDir::new().unwrap();
+        fs::set_permissions(&workshop, Permissions::from_mode(0o755)).unwrap();
+        Site { cluster: launch(&[]), workshop }
+    }
+
+    fn mount(&self, index: usize) -> PathBuf {
+        self.cluster.mount_points()[index].clone()
+    }
+
+    /// Runs a script in the workshop that makes `program`. `$1` has the tests' sources, and `$2` is the repository.
+    fn build(&self, script: &str) -> PathBuf {
+        succeed(shell(script, &[PROGRAMS.as_ref(), REPOSITORY.as_ref()]).current_dir(&self.workshop));
+        self.workshop.path().join("program")
+    }
+
+    /// `stripeline run -- program`, in the first mount.
+    fn run(&self, program: impl AsRef<Path>) -> Command {
+        let mut command = Command::new(BINARY);
+        command.env("STRIPELINE_PRELOAD", library("libstripeline_preload.so")).current_dir(self.mount(0));
+        command.args(["run", "--"]).arg(program.as_ref());
+        command
+    }
+
+    /// How many bytes pass between the kernel and the mounts while `work` runs.
+    fn through_mounts(&self, work: impl FnOnce()) -> u64 {
+        let count = || {
+            let pids = (0..2).map(|mount| self.cluster.pid(Node::Mount(mount)).unwrap());
+            let text: String =
+                pids.map(|pid| fs::read_to_string(format!("/proc/{pid}/io")).unwrap()).collect();
+            let lines = text.lines().filter_map(|line| line.split_once("char: "));
+            lines.map(|(_, bytes)| bytes.parse::<u64>().unwrap()).sum::<u64>()
+        };
+        let before = count();
+        work();
+        count() - before
+    }
+}
+
+/// A library that was built for these tests.
+fn library(name: &str) -> PathBuf {
+    std::env::current_exe().unwrap().with_file_name(name)
+}

@@ -1,0 +1,171 @@
+//! The preload library: a program cannot tell it from the kernel, and its bytes do not pass through the mount.
+
+use std::fs::{self, Permissions};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+
+use harness::Node;
+use rustix::fs::{FlockOperation, fcntl_lock};
+
+use super::super::{noise, open, succeed};
+use super::{Site, library};
+use crate::fixture::{BINARY, assert_refused};
+
+/// Less than any one call of a scene.
+const CHATTER: u64 = 100_000;
+
+impl Site {
+    /// A scene of `programs/descriptors.c`.
+    fn scene(&self, name: &str) -> Command {
+        let mut scene =
+            self.run(self.build("cc -O2 -D_FORTIFY_SOURCE=3 -pthread -o program $1/descriptors.c"));
+        scene.arg(name).arg(self.mount(1).join("file"));
+        scene
+    }
+
+    /// Plays a scene that stops half way, for `meanwhile`.
+    fn interrupt(&self, name: &str, meanwhile: impl FnOnce()) {
+        let mut scene = self.scene(name).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        assert_eq!(BufReader::new(scene.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "ready");
+        meanwhile();
+        writeln!(scene.stdin.take().unwrap()).unwrap();
+        assert!(scene.wait().unwrap().success());
+    }
+}
+
+/// Returns how many bytes went through the mounts.
+fn play(name: &str) -> u64 {
+    let site = Site::new();
+    let mut scene = site.scene(name);
+    site.through_mounts(|| drop(succeed(&mut scene)))
+}
+
+#[test]
+fn every_kind_of_read_and_write_goes_around_the_mount() {
+    assert!(play("every_call") < CHATTER);
+}
+
+#[test]
+fn a_short_read_leaves_the_rest_of_its_buffer_and_errno_alone() {
+    assert!(play("end_of_file") < CHATTER);
+}
+
+#[test]
+fn threads_and_forked_children_that_share_a_position_never_overlap() {
+    assert!(play("shared_position") < 10 * CHATTER);
+}
+
+#[test]
+fn the_position_survives_dup_and_exec() {
+    assert!(play("dup_and_exec") < CHATTER);
+}
+
+#[test]
+fn a_program_may_reuse_any_descriptor_behind_the_librarys_back() {
+    assert!(play("reused_numbers") < CHATTER);
+}
+
+#[test]
+fn appends_stay_atomic() {
+    play("appends");
+}
+
+#[test]
+fn its_calls_and_the_kernels_see_one_another() {
+    play("mixed_with_the_kernel");
+}
+
+#[test]
+fn bad_calls_get_the_kernels_errors() {
+    play("refusals");
+}
+
+#[test]
+fn a_process_can_work_through_many_files() {
+    assert!(play("many_files") < 50 * CHATTER);
+}
+
+#[test]
+fn a_holder_whose_lock_has_lapsed_cannot_write() {
+    let site = Site::new();
+    site.interrupt("lapsed_lock", || {
+        site.cluster.pause(Node::Mount(0)).unwrap();
+        fcntl_lock(open(&site.mount(1).join("file")), FlockOperation::LockExclusive).unwrap();
+        site.cluster.resume(Node::Mount(0));
+    });
+}
+
+#[test]
+fn a_process_carries_on_when_every_server_has_restarted_and_one_is_dead() {
+    let site = Site::new();
+    let servers = (0..site.cluster.plan().servers).map(Node::Store);
+    let passed = site.through_mounts(|| {
+        site.interrupt("interlude", || {
+            site.cluster.kill_all(servers).unwrap();
+            site.cluster.up().unwrap();
+            site.cluster.kill(Node::Store(1)).unwrap();
+        })
+    });
+    assert!(passed < 20 * CHATTER);
+}
+
+#[test]
+fn fio_verifies_what_it_wrote() {
+    let site = Site::new();
+    let job = "--name=job --filename=file --numjobs=3 --size=12M --offset_increment=12M --rw=randwrite \
+               --bsrange=33k-1200k --bs_unaligned --verify=crc32c --verify_state_save=0 --fallocate=none";
+    for engine in ["--ioengine=psync", "--ioengine=vsync --thread", "--ioengine=pvsync2"] {
+        let mut fio = site.run("fio");
+        fio.args(job.split_whitespace().chain(engine.split_whitespace()));
+        assert!(site.through_mounts(|| drop(succeed(&mut fio))) < 4 << 20, "with {engine}");
+    }
+}
+
+#[test]
+fn as_root_another_user_takes_the_shortcut_to_what_is_theirs_and_to_nothing_else() {
+    let site = Site::new();
+    let (mount, bytes) = (site.mount(0), noise(3 << 20));
+    for (name, mode) in [("secret", 0o600), ("public", 0o644), ("shared", 0o666)] {
+        fs::write(mount.join(name), if name == "shared" { &[] } else { &bytes[..] }).unwrap();
+        fs::set_permissions(mount.join(name), Permissions::from_mode(mode)).unwrap();
+    }
+    let readable = site.workshop.path().join("preload.so");
+    fs::copy(library("libstripeline_preload.so"), &readable).unwrap();
+    let copy = |from: &str, to: &str| {
+        let mut dd = site.run("setpriv");
+        dd.env("STRIPELINE_PRELOAD", &readable).args([
+            "--reuid=4242",
+            "--regid=4242",
+            "--clear-groups",
+            "dd",
+        ]);
+        dd.args([format!("if={from}"), format!("of={to}"), "bs=1M".into()]).output().unwrap().status.success()
+    };
+    assert!(!copy("secret", "shared") && !copy("shared", "public"));
+    assert!(site.through_mounts(|| assert!(copy("public", "shared"))) < CHATTER);
+    assert!(fs::read(site.mount(1).join("shared")).unwrap() == bytes);
+}
+
+#[test]
+fn as_root_a_process_that_cannot_reach_the_servers_says_so_and_uses_the_mount() {
+    let site = Site::new();
+    let bytes = noise(1 << 20);
+    fs::write(site.mount(0).join("from"), &bytes).unwrap();
+    let copied = site.run("unshare").args(["--net", "dd", "if=from", "of=to", "bs=64K"]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&copied.stderr).matches("go through the mount instead").count(), 1);
+    assert!(fs::read(site.mount(1).join("to")).unwrap() == bytes);
+}
+
+#[test]
+fn run_gives_its_programs_status_and_names_what_it_cannot_find() {
+    let run = |library: &std::path::Path, words: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command.env("STRIPELINE_PRELOAD", library).arg("run").args(words);
+        command
+    };
+    let real = library("libstripeline_preload.so");
+    assert_eq!(run(&real, &["sh", "-c", "exit 7"]).status().unwrap().code(), Some(7));
+    assert_refused(&mut run(&real, &["--", "no-such-program"]), 1, "cannot run no-such-program");
+    assert_refused(&mut run("/no/such.so".as_ref(), &["true"]), 1, "cannot use /no/such.so");
+}

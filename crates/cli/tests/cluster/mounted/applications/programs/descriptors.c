@@ -1,0 +1,226 @@
+/* descriptors SCENE OTHER: plays one scene on a file in the working directory. OTHER is the same file on another
+ * mount. Every call is large enough for the shortcut, unless it is said to go through the kernel. */
+#include "expect.h"
+
+#include <pthread.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+
+enum { BLOCK = 100003, WRITERS = 4, TURNS = 25 };
+
+static char **arguments;
+static int file;
+
+static void write_next(int fd) {
+    off_t at = lseek(fd, 0, SEEK_CUR);
+    EXPECT(write(fd, pattern(at, BLOCK), BLOCK) == BLOCK && lseek(fd, 0, SEEK_CUR) == at + BLOCK);
+}
+
+/* Reads the whole file through the other mount. */
+static unsigned char *contents(size_t size) {
+    unsigned char *bytes = malloc(size + BLOCK);
+    int other = open(arguments[2], O_RDONLY);
+    EXPECT(read(other, bytes, size + BLOCK) == (ssize_t)size && close(other) == 0);
+    return bytes;
+}
+
+static void expect_pattern(size_t size) {
+    EXPECT(is_pattern(contents(size), 0, size));
+}
+
+static void await_child(void) {
+    int status;
+    EXPECT(wait(&status) > 0 && status == 0);
+}
+
+static void every_call(void) {
+    size_t large = 41 * MIB + 5, at = large + 3 * BLOCK;
+    unsigned char *bytes = pattern(0, at + BLOCK), *found = calloc(1, at + BLOCK);
+    EXPECT(write(file, bytes, large) == (ssize_t)large);
+    unsigned char *next = bytes + large;
+    EXPECT(writev(file, (struct iovec[]){{next, 7}, {NULL, 0}, {next + 7, BLOCK - 7}}, 3) == BLOCK);
+    EXPECT(pwritev2(file, &(struct iovec){next + BLOCK, BLOCK}, 1, -1, 0) == BLOCK);
+    EXPECT(pwritev(file, (struct iovec[]){{bytes + at, 1}, {bytes + at + 1, BLOCK - 1}}, 2, at) == BLOCK);
+    EXPECT(pwrite(file, bytes + at - BLOCK, BLOCK, at - BLOCK) == BLOCK);
+    EXPECT(lseek(file, 0, SEEK_CUR) == (off_t)at - BLOCK && lseek(file, 0, SEEK_SET) == 0);
+
+    EXPECT(readv(file, (struct iovec[]){{found, 9 * MIB}, {found + 9 * MIB, large - 9 * MIB}}, 2) == (ssize_t)large);
+    EXPECT(read(file, found + large, BLOCK) == BLOCK);
+    EXPECT(pread(file, found + large + BLOCK, 2 * BLOCK, large + BLOCK) == 2 * BLOCK);
+    EXPECT(preadv(file, &(struct iovec){found + at, BLOCK}, 1, at) == BLOCK);
+    EXPECT(is_pattern(found, 0, at + BLOCK));
+    expect_pattern(at + BLOCK);
+}
+
+static void end_of_file(void) {
+    static unsigned char found[20 * MIB];
+    EXPECT(pwrite(file, pattern(0, BLOCK), BLOCK, BLOCK) == BLOCK);
+    memset(found, 0xee, sizeof found);
+    errno = EDOM;
+    EXPECT(read(file, found, sizeof found) == 2 * BLOCK && errno == EDOM);
+    for (size_t at = 0; at < BLOCK; at++) EXPECT(found[at] == 0);
+    EXPECT(is_pattern(found + BLOCK, 0, BLOCK));
+    for (size_t at = 2 * BLOCK; at < sizeof found; at++) EXPECT(found[at] == 0xee);
+    EXPECT(read(file, found, sizeof found) == 0 && lseek(file, 0, SEEK_CUR) == 2 * BLOCK);
+}
+
+static void *write_own_letter(void *letter) {
+    unsigned char *bytes = memset(malloc(BLOCK), (intptr_t)letter, BLOCK);
+    for (int turn = 0; turn < TURNS; turn++) EXPECT(write(file, bytes, BLOCK) == BLOCK);
+    return NULL;
+}
+
+/* Each writer's blocks are all there, and whole. */
+static void expect_letters(int writers) {
+    int blocks[256] = {0};
+    unsigned char *bytes = contents(writers * TURNS * BLOCK);
+    for (int block = 0; block < writers * TURNS; block++, bytes += BLOCK) {
+        EXPECT(memcmp(bytes, bytes + 1, BLOCK - 1) == 0);
+        blocks[*bytes]++;
+    }
+    for (int writer = 0; writer < writers; writer++) EXPECT(blocks['a' + writer] == TURNS);
+}
+
+/* The children are forked while the threads are in the middle of their calls. */
+static void shared_position(void) {
+    pthread_t threads[WRITERS];
+    for (intptr_t each = 0; each < WRITERS; each++)
+        EXPECT(pthread_create(&threads[each], NULL, write_own_letter, (void *)('a' + each)) == 0);
+    while (lseek(file, 0, SEEK_CUR) < 2 * WRITERS * BLOCK) sched_yield();
+    for (intptr_t each = 0; each < WRITERS; each++)
+        if (fork() == 0) exit(write_own_letter((void *)('a' + WRITERS + each)) != NULL);
+    for (int each = 0; each < WRITERS; each++) pthread_join(threads[each], NULL), await_child();
+    expect_letters(2 * WRITERS);
+}
+
+static void appends(void) {
+    write_own_letter((void *)'a');
+    for (intptr_t each = 1; each < WRITERS; each++) {
+        if (fork() != 0) continue;
+        file = open(each % 2 ? arguments[2] : "file", O_WRONLY);
+        EXPECT(fcntl(file, F_SETFL, O_APPEND) == 0);
+        exit(write_own_letter((void *)('a' + each)) != NULL);
+    }
+    for (int each = 1; each < WRITERS; each++) await_child();
+    expect_letters(WRITERS);
+}
+
+static void dup_and_exec(void) {
+    write_next(file);
+    write_next(dup(file));
+    write_next(fcntl(file, F_DUPFD, 100));
+    EXPECT(dup3(file, 200, 0) == 200 && close(file) == 0);
+    execl(arguments[0], arguments[0], "after_exec", arguments[2], NULL);
+    EXPECT(!"exec");
+}
+
+static void after_exec(void) {
+    write_next(200);
+    expect_pattern(4 * BLOCK);
+}
+
+/* As a daemon or a shell does, it closes and reuses numbers that it never opened. */
+static void reused_numbers(void) {
+    write_next(file);
+    int local = memfd_create("local", 0);
+    EXPECT(dup2(file, 500) == 500 && dup2(local, 501) == 501);
+    for (int fd = 3; fd < 500; fd++) EXPECT(syscall(SYS_dup3, 501, fd, 0) == fd);
+    write_next(file);
+    write_next(500);
+    expect_pattern(2 * BLOCK);
+    EXPECT(lseek(501, 0, SEEK_END) == BLOCK);
+}
+
+static void mixed_with_the_kernel(void) {
+    unsigned char *bytes = pattern(0, 3 * BLOCK), *found = malloc(3 * BLOCK), *zeros = calloc(3, BLOCK);
+    for (int turn = 0; turn < 10; turn++) {
+        EXPECT(syscall(SYS_pwrite64, file, zeros, 3 * BLOCK, 0) == 3 * BLOCK);
+        EXPECT(pwrite(file, bytes, 3 * BLOCK, 0) == 3 * BLOCK);
+        EXPECT(syscall(SYS_pread64, file, found, 3 * BLOCK, 0) == 3 * BLOCK && is_pattern(found, 0, 3 * BLOCK));
+        EXPECT(syscall(SYS_pwrite64, file, zeros, BLOCK, BLOCK) == BLOCK);
+        EXPECT(pread(file, found, BLOCK, BLOCK) == BLOCK && memcmp(found, zeros, BLOCK) == 0);
+        EXPECT(truncate(turn % 2 ? arguments[2] : "file", 10) == 0 && pread(file, found, BLOCK, 0) == 10);
+        EXPECT(pwrite(file, bytes + 10, BLOCK, 10) == BLOCK);
+        expect_pattern(BLOCK + 10);
+    }
+    /* Nothing has told the kernel the size but the write. */
+    EXPECT(pwrite(file, bytes, 3 * BLOCK, 0) == 3 * BLOCK);
+    EXPECT(is_pattern(mmap(NULL, 3 * BLOCK, PROT_READ, MAP_PRIVATE, file, 0), 0, 3 * BLOCK));
+    struct stat status;
+    EXPECT(fstat(file, &status) == 0 && status.st_size == 3 * BLOCK);
+}
+
+static void refusals(void) {
+    unsigned char *bytes = pattern(0, BLOCK);
+    write_next(file);
+    EXPECT(pread(file, bytes, BLOCK, 0) == BLOCK);
+    EXPECT_ERROR(pwrite(open("file", O_RDONLY), calloc(1, BLOCK), BLOCK, 0), EBADF);
+    EXPECT_ERROR(pread(open("file", O_WRONLY), bytes, BLOCK, 0), EBADF);
+    EXPECT_ERROR(pread(open("file", O_PATH), bytes, BLOCK, 0), EBADF);
+    EXPECT_ERROR(read(open(".", O_RDONLY), bytes, BLOCK), EISDIR);
+    EXPECT_ERROR(pwrite(file, bytes, BLOCK, -2), EINVAL);
+    EXPECT_ERROR(pwrite(file, bytes, BLOCK, INT64_MAX - 5), EINVAL);
+    signal(SIGXFSZ, SIG_IGN);
+    EXPECT(setrlimit(RLIMIT_FSIZE, &(struct rlimit){BLOCK, BLOCK}) == 0);
+    EXPECT_ERROR(write(file, bytes, BLOCK), EFBIG);
+    expect_pattern(BLOCK);
+}
+
+/* More files than the library remembers. */
+static void many_files(void) {
+    for (int each = 0; each < 70; each++) {
+        write_next(file);
+        int brief = open("brief", O_RDWR | O_CREAT | O_EXCL, 0600);
+        EXPECT(unlink("brief") == 0);
+        write_next(brief);
+        EXPECT(close(brief) == 0);
+    }
+    expect_pattern(70 * BLOCK);
+}
+
+/* Says that it is ready, and waits for a line. */
+static void hand_over(void) {
+    EXPECT(puts("ready") >= 0 && fflush(stdout) == 0 && getchar() == '\n');
+}
+
+static void lapsed_lock(void) {
+    write_next(file);
+    EXPECT(fcntl(file, F_SETLKW, &(struct flock){.l_type = F_WRLCK}) == 0);
+    write_next(file);
+    hand_over();
+    EXPECT_ERROR(pwrite(file, calloc(1, BLOCK), BLOCK, 0), EIO);
+    expect_pattern(2 * BLOCK);
+}
+
+static void interlude(void) {
+    write_next(file);
+    hand_over();
+    for (int turn = 1; turn < 200; turn++) write_next(file);
+    expect_pattern(200 * BLOCK);
+}
+
+int main(int count, char **given) {
+    EXPECT(count == 3);
+    arguments = given;
+    file = open("file", O_RDWR | O_CREAT, 0644);
+    EXPECT(file >= 0);
+#define SCENE(name) if (strcmp(given[1], #name) == 0) return name(), 0
+    SCENE(every_call);
+    SCENE(end_of_file);
+    SCENE(shared_position);
+    SCENE(appends);
+    SCENE(dup_and_exec);
+    SCENE(after_exec);
+    SCENE(reused_numbers);
+    SCENE(mixed_with_the_kernel);
+    SCENE(refusals);
+    SCENE(many_files);
+    SCENE(lapsed_lock);
+    SCENE(interlude);
+    EXPECT(!"a scene that there is");
+}
