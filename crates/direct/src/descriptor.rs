@@ -1,5 +1,6 @@
 //! Recognizes a descriptor on a mount, and puts questions to the mount through it.
 
+use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -7,6 +8,7 @@ use layout::Layout;
 use protocol::guest::{self, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Told};
 use protocol::{Group, GroupId, wire};
 use rustix::fs::{AtFlags, FileType, StatxFlags, statx};
+use rustix::io::Errno;
 use transport::Credential;
 
 pub(crate) type Pass = protocol::guest::Pass<Credential>;
@@ -89,15 +91,24 @@ impl<'a> Descriptor<'a> {
     }
 
     fn ask(&self, question: &Question) -> Option<Told<Credential>> {
-        let mut buffer = Vec::from(wire::encode(question));
-        let is_small = matches!(question, Question::Pass(_) | Question::Grown { .. });
-        buffer.resize(if is_small { SMALL_BUFFER } else { LARGE_BUFFER }, 0);
-        // SAFETY: the buffer has the size that the command declares.
-        let length =
-            unsafe { libc::ioctl(self.fd.as_raw_fd(), guest::ioctl(buffer.len()) as _, buffer.as_mut_ptr()) };
-        if length < 0 && std::io::Error::last_os_error().raw_os_error() == Some(libc::ENOTTY) {
+        let question = wire::encode(question);
+        let told = match self.ioctl(&question, SMALL_BUFFER) {
+            Err(Errno::RANGE) => self.ioctl(&question, LARGE_BUFFER),
+            told => told,
+        };
+        if told == Err(Errno::NOTTY) {
             FOREIGN.store(self.device, Relaxed);
         }
-        wire::decode(buffer.get(..usize::try_from(length).ok()?)?).ok()
+        wire::decode(&told.ok()?).ok()
+    }
+
+    fn ioctl(&self, question: &[u8], room: usize) -> Result<Vec<u8>, Errno> {
+        let mut buffer = vec![0; room];
+        buffer.get_mut(..question.len()).ok_or(Errno::RANGE)?.copy_from_slice(question);
+        // SAFETY: the buffer has the size that the command declares.
+        let length = unsafe { libc::ioctl(self.fd.as_raw_fd(), guest::ioctl(room) as _, buffer.as_mut_ptr()) };
+        let failure = |_| Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO);
+        buffer.truncate(length.try_into().map_err(failure)?);
+        Ok(buffer)
     }
 }

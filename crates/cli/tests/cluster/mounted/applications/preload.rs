@@ -41,29 +41,35 @@ fn play(name: &str) -> u64 {
     site.through_mounts(|| drop(succeed(&mut scene)))
 }
 
+#[track_caller]
+fn play_around_the_mount(name: &str, chatter: u64) {
+    let passed = play(name);
+    assert!(passed < chatter, "{passed} bytes went through the mounts");
+}
+
 #[test]
 fn every_kind_of_read_and_write_goes_around_the_mount() {
-    assert!(play("every_call") < CHATTER);
+    play_around_the_mount("every_call", CHATTER);
 }
 
 #[test]
 fn a_short_read_leaves_the_rest_of_its_buffer_and_errno_alone() {
-    assert!(play("end_of_file") < CHATTER);
+    play_around_the_mount("end_of_file", CHATTER);
 }
 
 #[test]
 fn threads_and_forked_children_that_share_a_position_never_overlap() {
-    assert!(play("shared_position") < 10 * CHATTER);
+    play_around_the_mount("shared_position", 10 * CHATTER);
 }
 
 #[test]
 fn the_position_survives_dup_and_exec() {
-    assert!(play("dup_and_exec") < CHATTER);
+    play_around_the_mount("dup_and_exec", CHATTER);
 }
 
 #[test]
 fn a_program_may_reuse_any_descriptor_behind_the_librarys_back() {
-    assert!(play("reused_numbers") < CHATTER);
+    play_around_the_mount("reused_numbers", CHATTER);
 }
 
 #[test]
@@ -83,7 +89,7 @@ fn bad_calls_get_the_kernels_errors() {
 
 #[test]
 fn a_process_can_work_through_many_files() {
-    assert!(play("many_files") < 50 * CHATTER);
+    play_around_the_mount("many_files", 50 * CHATTER);
 }
 
 #[test]
