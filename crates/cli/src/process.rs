@@ -5,8 +5,10 @@ use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tokio::io::AsyncReadExt;
+use tokio::net::UnixStream;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// Holds a filter for the logs, such as `debug` or `info,stripeline_store=trace`.
@@ -52,14 +54,21 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Catches SIGTERM and SIGINT from now on. The future resolves at the first of them.
 pub fn termination() -> Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate()).context("cannot catch SIGTERM")?;
-    let mut interrupt = signal(SignalKind::interrupt()).context("cannot catch SIGINT")?;
+    let mut terminate = catch(SIGTERM).context("cannot catch SIGTERM")?;
+    let mut interrupt = catch(SIGINT).context("cannot catch SIGINT")?;
     Ok(async move {
         tokio::select! {
-            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
-            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
+            _ = terminate.read_u8() => tracing::info!("stopping on SIGTERM"),
+            _ = interrupt.read_u8() => tracing::info!("stopping on SIGINT"),
         }
     })
+}
+
+/// The stream gets a byte at each such signal.
+fn catch(signal: i32) -> std::io::Result<UnixStream> {
+    let (caught, handler) = UnixStream::pair()?;
+    signal_hook::low_level::pipe::register(signal, handler.into_std()?)?;
+    Ok(caught)
 }
 
 /// A node has a connection for each of its peers, and the usual soft limit is 1,024.

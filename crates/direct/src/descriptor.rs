@@ -106,7 +106,8 @@ impl<'a> Descriptor<'a> {
         let mut buffer = vec![0; room];
         buffer.get_mut(..question.len()).ok_or(Errno::RANGE)?.copy_from_slice(question);
         // SAFETY: the buffer has the size that the command declares.
-        let length = unsafe { libc::ioctl(self.fd.as_raw_fd(), guest::ioctl(room) as _, buffer.as_mut_ptr()) };
+        let length =
+            unsafe { libc::ioctl(self.fd.as_raw_fd(), guest::ioctl(room) as _, buffer.as_mut_ptr()) };
         let failure = |_| Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO);
         buffer.truncate(length.try_into().map_err(failure)?);
         Ok(buffer)

@@ -56,6 +56,7 @@ impl Server {
         Ok(header.stripe.chunk.unit == terms.unit
             && (1..END_OF_TIME).contains(&header.version.counter)
             && header.time.0 < END_OF_TIME
+            && !header.compacted
             && header.version.writer == header.guest_writer()
             && self.are_proven(marks))
     }

@@ -94,6 +94,7 @@ impl Guest {
             },
             epoch: self.group.epoch,
             time: Timestamp(now),
+            compacted: false,
             stripe: Stripe {
                 code: self.layout.code,
                 chunk: self.layout.piece_at(0).chunk,
@@ -186,11 +187,12 @@ async fn a_reader_can_change_nothing() {
 #[tokio::test]
 async fn a_writer_cannot_reach_another_file_or_make_records_that_nobody_could_outrank() {
     let guest = Guest::new(Right::Write);
-    let twists: [&dyn Fn(&mut Header); 4] = [
+    let twists: [&dyn Fn(&mut Header); 5] = [
         &|header| header.file = guest.other,
         &|header| header.version.counter = u64::MAX,
         &|header| header.time = Timestamp(u64::MAX),
         &|header| header.stripe.chunk.unit = 1,
+        &|header| header.compacted = true,
     ];
     for twist in twists {
         assert_eq!(guest.write(Seat(0), &guest.header(twist)).await.err(), DENIED);

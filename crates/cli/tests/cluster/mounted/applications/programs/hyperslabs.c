@@ -4,7 +4,7 @@
 
 #include <hdf5.h>
 
-enum { ROWS = 601, COLUMNS = 1003, SETS = 4 };
+enum { ROWS = 61, COLUMNS = 10007, SETS = 4 };
 
 static const char *const NAMES[SETS] = {"plain, collective", "plain, independent", "chunked, collective", "chunked, independent"};
 static const hsize_t SHAPE[2] = {ROWS, COLUMNS};
@@ -38,7 +38,7 @@ static void transfer(hid_t data, int set, struct band band, int is_write) {
 
 static void write_set(hid_t file, int set) {
     hid_t form = H5Pcreate(H5P_DATASET_CREATE), space = H5Screate_simple(2, SHAPE, NULL);
-    if (set >= 2) H5Pset_chunk(form, 2, (hsize_t[]){100, 300});
+    if (set >= 2) H5Pset_chunk(form, 2, (hsize_t[]){10, 3000});
     struct band band = own_band(0);
     for (hsize_t cell = 0; cell < band.size[0] * band.size[1]; cell++) values[cell] = value(set, band, cell);
     transfer(H5Dcreate(file, NAMES[set], H5T_NATIVE_DOUBLE, space, H5P_DEFAULT, form, H5P_DEFAULT), set, band, 1);
