@@ -60,8 +60,11 @@ Measured on one busy machine, with each server's link capped at 50 Mbit/s, throu
 | 12 servers | 56.4, 54.7, 56.5 | 66.3, 65.6, 65.9 |
 | grown to 24 | 106.2, 112.3, 96.0 | 121.3, 120.6, 116.5 |
 
-That is 1.88 times by the medians. An earlier series at 24 gave 67.7, 112.5 and 112.3; we did not find out why its
-first run was slow. The file that was written on 12 servers then read at 119.5.
+That is 1.88 times by the medians. A file that was written on 12 servers read at 119.5 on 24.
+
+Not explained: in three growths of nine, the first checkpoint afterwards ran at 68 to 74, and in the other six at 101
+to 106. The one that we have details of had calls of 5.5 s, and skipped fragments. The machine's disk and cores were
+shared with much else, and five tries with the client's log on did not bring it back.
 
 Spreading that file (480 MiB to move) first took 45 s, and now takes 20 s. Two things were wrong, and were mended
 together. A moved seat was healed like any other, through a peer, so each fragment crossed two links, and a peer
@@ -107,7 +110,7 @@ carries a new epoch to its members at once.
 
 "ok" takes two clean roll calls in a row. News of a missed write moves from the holders (who report the peer as
 uninformed) to the peer (who reports the fragment as wanted), and one round could ask the peer just before and the
-holders just after.
+holders just after. With 128 idle servers, `status` takes 22 ms in all, and the leader uses 2% of a core and 19 MB.
 
 ## Naming the slow server
 
