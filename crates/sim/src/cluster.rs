@@ -2,12 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::MetaLink;
 use host::Host;
 use node::{MetaNode, StorageNode};
 use simhost::{Latency, Node, World};
+use tokio::sync::Notify;
 use tokio::time::sleep;
 use transport::ClusterKey;
 
@@ -28,6 +30,8 @@ pub(crate) struct Daemon {
     pub(crate) role: Role,
     /// How many faults are keeping it down.
     holds: Cell<u32>,
+    /// Its `SIGTERM`.
+    pub(crate) terminate: Arc<Notify>,
 }
 
 impl Daemon {
@@ -76,7 +80,12 @@ impl Cluster {
         let number = self.made.replace(self.made.get() + 1);
         let node = self.world.node(&format!("{}{number}", if role == Role::Meta { "meta" } else { "store" }));
         node.set_disk_latency(self.plan.disk_latency);
-        self.daemons.borrow_mut().push(Rc::new(Daemon { node, role, holds: Cell::new(0) }));
+        self.daemons.borrow_mut().push(Rc::new(Daemon {
+            node,
+            role,
+            holds: Cell::new(0),
+            terminate: Arc::default(),
+        }));
     }
 
     /// Makes the network and every disk quick.
@@ -157,22 +166,44 @@ impl Cluster {
             tuning: self.plan.tuning(),
         };
         let (host, node, role) = (daemon.node.boot(), daemon.node.clone(), daemon.role);
+        let terminate = daemon.terminate.clone();
         host.clone().detach(async move {
             tracing::debug!("starts");
-            let Err(error) = run(&host, config, role).await;
-            tracing::debug!(rare = "daemon exits", %error);
-            match error {
+            let outcome = run(&host, config, role, &terminate).await;
+            tracing::debug!(?outcome, "exits");
+            match outcome {
                 // Both copies have rotted. The message tells the administrator to do this.
-                node::Error::Nameless(_) => node.wipe(),
+                Err(node::Error::Nameless(_)) => node.wipe(),
                 _ => node.kill(),
             }
         });
     }
 }
 
-async fn run(host: &Host, config: node::Config, role: Role) -> Result<std::convert::Infallible, node::Error> {
-    Err(match role {
-        Role::Meta => MetaNode::start(host, config).await?.stopped().await,
-        Role::Store => StorageNode::start(host, config, None).await?.stopped().await,
-    })
+async fn run(host: &Host, config: node::Config, role: Role, terminate: &Notify) -> Result<(), node::Error> {
+    match role {
+        Role::Meta => {
+            let mut node = MetaNode::start(host, config).await?;
+            until_terminated(node.stopped(), terminate).await?;
+            node.stop().await;
+        }
+        Role::Store => {
+            let mut node = StorageNode::start(host, config, None).await?;
+            until_terminated(node.stopped(), terminate).await?;
+            node.stop().await;
+        }
+    }
+    tracing::debug!(rare = "clean stop");
+    Ok(())
+}
+
+async fn until_terminated(
+    failure: impl Future<Output = node::Error>,
+    terminate: &Notify,
+) -> Result<(), node::Error> {
+    tokio::select! {
+        biased;
+        error = failure => Err(error),
+        () = terminate.notified() => Ok(()),
+    }
 }

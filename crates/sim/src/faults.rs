@@ -44,6 +44,8 @@ pub(crate) const HOUR_MILLIS: i64 = 3_600_000;
 pub(crate) enum Fault {
     /// `kill -9` of a daemon, perhaps in the middle of a disk job.
     Crash,
+    /// `SIGTERM`, and a restart.
+    CleanStop,
     PowerLoss,
     /// Every machine loses power at once.
     Blackout,
@@ -77,7 +79,8 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub(crate) const ALL: [(u32, Self); 21] = [
+    pub(crate) const ALL: [(u32, Self); 22] = [
+        (2, Self::CleanStop),
         (4, Self::BlindSpot),
         (4, Self::Crash),
         (4, Self::PowerLoss),
@@ -182,6 +185,11 @@ impl<'a> Faults<'a> {
         };
         match fault {
             Fault::Crash => self.stop(&daemon, Stop::Kill).await,
+            Fault::CleanStop => {
+                announce(fault, &daemon.node);
+                daemon.terminate.notify_waiters();
+                self.cluster.hold_down(&daemon, time).await;
+            }
             Fault::PowerLoss => self.stop(&daemon, Stop::PowerOff).await,
             Fault::Blackout => self.black_out().await,
             Fault::Pause => during(fault, &machine, time, Node::pause, Node::resume).await,
