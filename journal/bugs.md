@@ -37,7 +37,9 @@ seconds at most for a replacement.
 
 What was left of that bug once compaction checked first that it could finish: two of the 41 tests, at random. If one of the
 two was the compactor, fewer than k survivors held its record, and nothing could ever decide it, though every older record
-was intact. This was a hole in the design, which treats a compaction as any other write.
+was intact. This was a hole in the design, which treated a compaction as any other write. Such a record
+now counts only once all n members have it, and readers pass over it until then. The check beforehand is gone. The cost is
+that a group compacts nothing while one of its members is down.
 
 ## A healthy cluster stayed degraded under steady truncates
 
@@ -51,7 +53,7 @@ was stored, rounded up to a power of two, and followed the peak. It is now a 64t
 
 ## Found by the simulator
 
-Each has a test of the same sense in `crates/sim/src/regressions.rs`. The rates are from the run that found it.
+Each has a test that fails without its fix, in `crates/sim/src/regressions.rs` or beside the fix. The rates are from the run that found it.
 
 **A mark that outlived its file brought a record back.** A member polled its peers about a record, the file's
 tombstone arrived meanwhile, and the member then marked the record. It wanted a fragment that nobody had, for ever, so
@@ -80,10 +82,6 @@ might have acknowledged, which left a few records undecidable: 2 in 5,000.
 group could not be whole without it. It took four tries to say exactly when a former can go: when its successor has all
 that it had, or, if the successor is the one that was lost, when no other member lacks a fragment. Being caught up,
 and having nothing undecided, may both need the replacement first. The last two variants came once each in 12,000.
-
-**Two servers lost in the middle of a compaction hid a healed chunk.** Found by the fault tests on real processes, and
-then added to the simulator. The compaction's record was on too few members to fill in, and too many had been blank to
-call it absent. Such a record now counts only once all n members have it, and readers pass over it until then.
 
 **Not fixed: an old disk while a seat changes hands.** A replacement is blank, so a move, or the replacement of a
 server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write

@@ -40,6 +40,7 @@ impl Servers {
             stripe,
             compacted: true,
         };
+        tracing::debug!(rare = "compaction sent", ?header);
         write::send(self, &roster, &header, &fragments).await.map(drop)
     }
 }

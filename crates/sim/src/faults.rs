@@ -18,10 +18,11 @@ use crate::workload::Workload;
 use crate::{Failure, inspection};
 
 /// The rare paths at which faults like to strike, and how long one lies in wait.
-const CUES: [&str; 14] = [
+const CUES: [&str; 15] = [
     "second round",
     "skipped a member",
     "floor set",
+    "compaction sent",
     "inherited a header",
     "marked by counting",
     "new epoch to settle",
@@ -316,7 +317,8 @@ impl<'a> Faults<'a> {
     }
 
     async fn wipe(&self, daemon: &Daemon) {
-        announce(Fault::Wipe, &daemon.node).wipe();
+        announce(Fault::Wipe, &daemon.node).stop(self.dice.pick(&[Stop::Kill, Stop::PowerOff]));
+        daemon.node.wipe();
         self.cluster.hold_down(daemon, self.time()).await;
     }
 
@@ -424,11 +426,13 @@ pub(crate) async fn lose_two(cluster: &Cluster) -> Result<(), Failure> {
     // Members take a record for abandoned, and see to it, only after a while.
     sleep(NOTICE * 2).await;
     inspection::await_health(cluster).await?;
-    drop(timeout(NOTICE * 3, cluster.world.next_rare("floor set")).await);
-    sleep(dice.millis(0..=40)).await;
+    let compactor = timeout(NOTICE * 3, cluster.world.next_rare("compaction sent")).await.ok().flatten();
+    servers.sort_by_cached_key(|server| (Some(&server.node) != compactor.as_ref(), dice.word()));
+    sleep(dice.millis(0..=2)).await;
     tracing::debug!(rare = "two servers lost");
-    for _ in 0..2 {
-        announce(Fault::Wipe, &servers.swap_remove(dice.range(0..servers.len())).node).wipe();
+    for server in &servers[..2] {
+        announce(Fault::Wipe, &server.node).power_off();
+        server.node.wipe();
     }
     sleep(NOTICE).await;
     inspection::await_health(cluster).await

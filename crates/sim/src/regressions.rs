@@ -1,4 +1,4 @@
-//! A test for each bug that the simulator has found: see `journal/bugs.md`.
+//! The bugs that the simulator has found, but for those that a unit test pins better: see `journal/bugs.md`.
 //!
 //! A seed's run changes with any change to the code, so each of these stages its bug's conditions instead.
 //! All end in the same calm, with the same demands, as any seed.
@@ -9,9 +9,8 @@ use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
-use crate::faults::Fault;
-use crate::scenario::{stage, storm};
-use crate::workload::{Deed, Workload};
+use crate::scenario::stage;
+use crate::workload::Workload;
 use crate::{Failure, Plan};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -53,20 +52,9 @@ fn servers(cluster: &Cluster) -> Vec<Node> {
 }
 
 #[test]
-fn a_mark_that_outlives_its_file_brings_back_no_record() {
-    let plan = |dice: &Dice| Plan {
-        deeds: vec![(4, Deed::Write), (2, Deed::Reopen), (1, Deed::Unlink)],
-        faults: vec![(1, Fault::Pause), (1, Fault::ClientDeath), (1, Fault::SlowLink)],
-        fault_share: 0.9,
-        ..Plan::quiet(dice, "2+2", 4)
-    };
-    passes(40, plan, storm);
-}
-
-#[test]
 fn an_index_that_rots_under_a_running_server_is_erased_and_rebuilt() {
     passes(
-        20,
+        40,
         |dice| Plan::quiet(dice, "1+2", 3),
         async |cluster, workload| {
             fill(workload).await;
@@ -84,26 +72,6 @@ fn the_scrubber_mends_the_format_file() {
         |dice| Plan::quiet(dice, "1+2", 3),
         async |cluster, _| {
             servers(cluster)[0].rot(|path| path.ends_with("records/format")).expect("there is one");
-            Ok(())
-        },
-    );
-}
-
-#[test]
-fn the_leader_stays_put_when_the_fourth_of_four_servers_is_lost() {
-    passes(
-        2,
-        |dice| Plan::quiet(dice, "1+2", 4),
-        async |cluster, workload| {
-            cluster.scrap(&cluster.with_role(Role::Store)[0]);
-            fill(workload).await;
-            sleep(SECOND * 60).await;
-            let leader = async || cluster.service().call(protocol::cluster::GetStatus).await.unwrap().leader;
-            let first = leader().await;
-            for _ in 0..40 {
-                sleep(SECOND).await;
-                assert_eq!(leader().await, first);
-            }
             Ok(())
         },
     );
@@ -133,17 +101,18 @@ fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
         |dice| Plan::quiet(dice, "4+2", 6),
         async |cluster, workload| {
             let (world, servers) = (&cluster.world, servers(cluster));
-            // The sixth is kept away, so that the record stays undecided while the other two seats change hands.
+            // One server is always away, so that the record stays undecided while two seats change hands.
             abandon_a_write(cluster, workload, &servers[3..]).await;
             servers[5].pause();
             servers[4].kill();
-            sleep(SECOND * 2).await;
-            servers[4].pause();
+            sleep(SECOND * 3).await;
             servers[3].wipe();
+            sleep(SECOND * 10).await;
+            servers[4].pause();
+            servers[5].resume();
             cluster.add(Role::Store);
-            drop(timeout(SECOND * 30, world.next_rare("replace")).await);
-            sleep(SECOND * 20).await;
-            servers[4..].iter().for_each(Node::resume);
+            sleep(SECOND * 30).await;
+            servers[4].resume();
             Ok(())
         },
     );
@@ -155,13 +124,21 @@ fn two_servers_lost_in_the_middle_of_a_compaction_lose_nothing() {
         compact_after: SECOND * 5,
         compact_slack: 0,
         latency: Latency { usual: 10, ..Latency::QUICK },
-        twin_loss: true,
         ..Plan::quiet(dice, "4+2", 6)
     };
-    passes(20, plan, async |_, workload| {
-        sleep(SECOND).await;
-        workload.burst();
-        sleep(SECOND).await;
+    passes(20, plan, async |cluster, workload| {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        for offset in 0..40 {
+            worker.write(offset, 1).await.expect("all is well");
+        }
+        let compactor = cluster.world.next_rare("compaction sent").await.expect("a server logs that");
+        sleep(cluster.world.dice().millis(2..=8)).await;
+        let other = servers(cluster).into_iter().find(|server| *server != compactor).expect("there are six");
+        for victim in [compactor, other] {
+            victim.reset_connections(1.0);
+            victim.wipe();
+        }
         Ok(())
     });
 }

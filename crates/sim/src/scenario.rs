@@ -124,7 +124,7 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
 }
 
 /// Returns when the last fault has been undone, and the last loss has healed.
-pub(crate) async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (plan, dice) = (&cluster.plan, cluster.world.dice().fork());
     let faults = Faults::new(cluster, workload);
     let mut episodes = FuturesUnordered::new();

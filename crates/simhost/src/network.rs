@@ -112,6 +112,11 @@ impl Network {
             .for_each(|wire| wire.reset());
     }
 
+    pub(crate) fn lose_unsent(&self, station: Station) {
+        let wires: Vec<_> = self.state.lock().wires.iter().filter_map(Weak::upgrade).collect();
+        wires.iter().filter(|_| self.dice.chance(0.7)).for_each(|wire| wire.lose_unsent(station));
+    }
+
     pub(crate) fn listen(&self, process: Arc<Process>, address: &str) -> io::Result<Box<dyn Listener>> {
         let mut state = self.state.lock();
         if !process.is_alive() || state.port(address).is_some() {

@@ -98,9 +98,10 @@ impl Node {
         process.inspect(|process| process.kill());
     }
 
-    /// Connections fall silent. What was not synced is kept, lost or torn.
+    /// Connections fall silent, some before all that was written to them has left. What was not synced is kept, lost or torn.
     pub fn power_off(&self) {
         self.0.network.set_powered(self.0.station, false);
+        self.0.network.lose_unsent(self.0.station);
         self.kill();
         self.drive().lose_power();
     }

@@ -59,6 +59,16 @@ impl Wire {
         }
     }
 
+    /// Drops the end of what a machine has written, if it has not arrived.
+    pub(crate) fn lose_unsent(&self, station: Station) {
+        let mut pipes = self.pipes.lock();
+        for (_, pipe) in pipes.iter_mut().enumerate().filter(|&(end, _)| self.station(end) == station) {
+            while let Some((_, lost)) = pipe.segments.pop_back_if(|(arrival, _)| *arrival > Instant::now()) {
+                pipe.len -= lost.len();
+            }
+        }
+    }
+
     fn station(&self, end: usize) -> Station {
         self.ends[end].node.station()
     }

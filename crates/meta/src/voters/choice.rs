@@ -186,6 +186,14 @@ mod tests {
     }
 
     #[test]
+    fn a_new_leaders_fresh_grace_for_a_dead_server_does_not_change_the_voters() {
+        let mut field = field(4, "s1 s2 s3", "");
+        field.candidates[3].standing = Standing::Silent;
+        field.volunteers = nodes("m1");
+        assert_eq!(field.choose(), nodes("s1 s2 s3"));
+    }
+
+    #[test]
     fn a_metadata_node_gets_its_seat_back() {
         let mut field = field(9, "s5 s6 s7 s8 s9", "");
         field.volunteers = nodes("m2");

@@ -275,3 +275,36 @@ impl Book<'_, '_> {
 fn bare(header: &Header) -> Entry {
     Entry { header: header.clone(), fragment: None, blank: false, logged: None }
 }
+
+#[cfg(test)]
+mod tests {
+    use layout::{Chunk, Code, Stripe};
+    use protocol::cluster::{Grave, GraveCursor, Orders};
+    use protocol::{Epoch, FileId, GroupId, Seat};
+    use vault::Vault;
+
+    use super::super::{Tenure, bury};
+    use super::*;
+
+    #[test]
+    fn a_mark_that_outlives_its_file_brings_back_no_record() {
+        let run = simhost::run(0, simhost::Tracing::Off, async |world| {
+            let (tuning, file) = (crate::Tuning::default(), FileId(5));
+            let vault =
+                Vault::open(&world.node("a").boot(), "d".as_ref(), vault::Options::tiny()).await.unwrap();
+            let (tables, tenure) =
+                (&mut vault.lock(), Tenure { group: GroupId(0), since: Epoch::FIRST, seat: Seat(0) });
+            let graves = vec![Grave { first: file, last: file }];
+            bury(tables, &[tenure], &Orders { graves, cursor: GraveCursor(1), ..Orders::default() }).unwrap();
+
+            let chunk = Chunk { start: 0, unit: 1, rotation: 0 };
+            let stripe = Stripe { code: Code::COPIES, chunk, range: 0..4, salt: 0 };
+            let (version, epoch, time) = Default::default();
+            let header = Header { file, version, epoch, time, stripe, compacted: false };
+            let mut book = Book::new(tables, tenure, Epoch::FIRST, &tuning);
+            book.mark(&header, Seats::default()).unwrap();
+            book.entry(&header).unwrap().is_none()
+        });
+        assert!(run.outcome.unwrap());
+    }
+}
