@@ -60,7 +60,8 @@ tombstone arrived meanwhile, and the member then marked the record. It wanted a 
 health never returned. Two of the three callers of `mark` looked for a tombstone; now `mark` does. About 5 in 1,000.
 
 **An index that rotted under a running server was never erased.** Opening a vault does not read every page, so the
-store failed, opened again, and failed again. It now erases its records when it closes on corruption.
+store failed, opened again, and failed again. It now erases its records when it closes on corruption. So it does when it
+meets the damage between opening the vault and taking its seats, which 1 seed in 20,000 did.
 
 **Nothing ever read the vault's `format` file again.** Rot there lay unseen until the next start, and then cost the
 whole server. The scrubber now mends it. 26 in 1,000: the check for leaks opens a copy of each disk.
@@ -82,6 +83,9 @@ might have acknowledged, which left a few records undecidable: 2 in 5,000.
 group could not be whole without it. It took four tries to say exactly when a former can go: when its successor has all
 that it had, or, if the successor is the one that was lost, when no other member lacks a fragment. Being caught up,
 and having nothing undecided, may both need the replacement first. The last two variants came once each in 12,000.
+
+**A member looked only at its first page of unmarked records.** Those were covered elsewhere, by a record on its second
+page, which nobody told it of because it was a holder. So it marked neither, for ever. The page now turns. 1 in 20,000.
 
 **Not fixed: an old disk while a seat changes hands.** A replacement is blank, so a move, or the replacement of a
 server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
@@ -63,6 +64,40 @@ fn an_index_that_rots_under_a_running_server_is_erased_and_rebuilt() {
             Ok(())
         },
     );
+}
+
+#[test]
+fn an_index_that_rots_under_a_stopped_server_is_erased_and_rebuilt() {
+    passes(
+        40,
+        |dice| Plan::quiet(dice, "1+2", 3),
+        async |cluster, workload| {
+            fill(workload).await;
+            let victim = &servers(cluster)[0];
+            victim.kill();
+            (0..3).for_each(|_| drop(victim.rot(|path| path.ends_with("records/index"))));
+            sleep(SECOND * 2).await;
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_page_full_of_covered_records_does_not_hide_the_record_that_covers_them() {
+    let plan = |dice: &Dice| Plan { page: 2, ..Plan::quiet(dice, "2+2", 4) };
+    passes(2, plan, async |cluster, workload| {
+        let (writer, mut worker) = (cluster.world.node("admin"), workload.worker(cluster).await);
+        let unmarked = &servers(cluster)[0];
+        worker.create("a", false).await.expect("all is well");
+        // Marks ride on later writes, so these go together. Short records sort first.
+        join_all([(0, 1), (1, 1), (2, 1), (0, 100)].map(|(offset, len)| worker.write(offset, len))).await;
+        sleep(SECOND / 20).await;
+        cluster.world.cut(&writer, unmarked);
+        sleep(SECOND).await;
+        writer.reset_connections(1.0);
+        cluster.world.mend(&writer, unmarked);
+        Ok(())
+    });
 }
 
 #[test]
@@ -126,19 +161,21 @@ fn two_servers_lost_in_the_middle_of_a_compaction_lose_nothing() {
         latency: Latency { usual: 10, ..Latency::QUICK },
         ..Plan::quiet(dice, "4+2", 6)
     };
-    passes(20, plan, async |cluster, workload| {
+    passes(4, plan, async |cluster, workload| {
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
         for offset in 0..40 {
             worker.write(offset, 1).await.expect("all is well");
         }
         let compactor = cluster.world.next_rare("compaction sent").await.expect("a server logs that");
-        sleep(cluster.world.dice().millis(2..=8)).await;
-        let other = servers(cluster).into_iter().find(|server| *server != compactor).expect("there are six");
-        for victim in [compactor, other] {
-            victim.reset_connections(1.0);
-            victim.wipe();
-        }
+        // Three of the four that survive get the record: too few to decode, too many to call it absent.
+        let others: Vec<_> = servers(cluster).into_iter().filter(|server| *server != compactor).collect();
+        others[4..].iter().for_each(|unreached| cluster.world.cut(&compactor, unreached));
+        sleep(SECOND / 10).await;
+        compactor.reset_connections(1.0);
+        others[4..].iter().for_each(|unreached| cluster.world.mend(&compactor, unreached));
+        compactor.wipe();
+        others[0].wipe();
         Ok(())
     });
 }

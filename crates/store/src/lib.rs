@@ -96,15 +96,13 @@ pub struct Store {
 impl Store {
     /// Opens the records, and starts to register. If they are corrupt it erases them, and rejoins blank.
     pub async fn open(host: &Host, config: Config) -> Result<Self, Error> {
-        let open = || Vault::open(host, &config.dir, config.tuning.vault.clone());
-        let vault = match open().await {
+        let server = Arc::new(match load(host, &config).await {
             Err(Error::Corrupt(damage)) => {
                 erase(host, &config, &damage).await?;
-                open().await?
+                load(host, &config).await?
             }
-            opened => opened?,
-        };
-        let server = Arc::new(Server::new(host, config, vault)?);
+            loaded => loaded?,
+        });
         Ok(Self { _chores: chores::start_for_server(&server), server })
     }
 
@@ -136,6 +134,16 @@ impl Store {
             tracing::debug!(%error, "the records were not closed cleanly");
         }
     }
+}
+
+/// Leaves the directory free if it fails.
+async fn load(host: &Host, config: &Config) -> Result<Server, Error> {
+    let vault = Vault::open(host, &config.dir, config.tuning.vault.clone()).await?;
+    let server = Server::new(host, config.clone(), vault.clone());
+    if server.is_err() {
+        drop(vault.close().await);
+    }
+    server
 }
 
 async fn erase(host: &Host, config: &Config, damage: &str) -> Result<(), Error> {

@@ -13,7 +13,7 @@ use protocol::cluster::NewEpoch;
 use protocol::quorum::{Evidence, Standing, Verdict};
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::{Header, Seat, Seats, Version};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Post;
 use crate::server::Server;
@@ -40,50 +40,83 @@ pub(super) struct Finding {
     pub(super) verdict: Option<Verdict>,
 }
 
-pub(super) async fn run(post: Post) {
-    let mut first_seen = BTreeMap::<Version, Instant>::new();
-    let (began, mut settler_failures) = (Instant::now(), 0);
-    while let Ok((unmarked, demanded)) =
-        post.step(|member, book| Ok((book.unmarked(None)?, std::mem::take(&mut member.term.demanded))))
-    {
-        let now = Instant::now();
-        let seen = |version| (version, first_seen.get(&version).copied().unwrap_or(now));
-        first_seen = unmarked.iter().map(|entry| seen(entry.header.version)).collect();
-        let age =
-            |header: &Header| first_seen.get(&header.version).map_or(Duration::ZERO, |&seen| now - seen);
+/// The page of unmarked records that is being watched. It turns, for a page can be full of records that only
+/// the marks of later ones will cover.
+struct Watch {
+    /// The page starts after this record.
+    after: Option<Header>,
+    turned: Instant,
+    first_seen: BTreeMap<Version, Instant>,
+}
 
-        let left_behind = unmarked.iter().map(|entry| &entry.header);
+impl Watch {
+    fn see(&mut self, page: &[Header]) {
+        let seen = |version| (version, self.first_seen.get(&version).copied().unwrap_or_else(Instant::now));
+        self.first_seen = page.iter().map(|header| seen(header.version)).collect();
+    }
+
+    fn age(&self, header: &Header) -> Duration {
+        self.first_seen.get(&header.version).map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// Goes on to the next page, or back to the first, once this one's records have had time to be polled.
+    fn turn(&mut self, page: &[Header], is_full: bool) {
+        if page.is_empty() || self.turned.elapsed() > ABANDONED + 2 * PERIOD {
+            (self.after, self.turned) = (page.last().filter(|_| is_full).cloned(), Instant::now());
+        }
+    }
+}
+
+pub(super) async fn run(post: Post) {
+    let mut watch = Watch { after: None, turned: Instant::now(), first_seen: BTreeMap::new() };
+    let mut settler_failures = 0;
+    while let Ok((entries, demanded)) = post.step(|member, book| {
+        Ok((book.unmarked(watch.after.as_ref())?, std::mem::take(&mut member.term.demanded)))
+    }) {
+        let inherited = entries.iter().filter(|entry| entry.fragment.is_none()).count();
+        let page: Vec<_> = entries.into_iter().map(|entry| entry.header).collect();
+        let (is_first, is_full) = (watch.after.is_none(), page.len() == post.server.config.tuning.page_limit);
+        watch.see(&page);
+
         let left_behind =
-            left_behind.filter(|header| header.epoch < post.group.epoch || age(header) >= ABANDONED);
+            page.iter().filter(|header| header.epoch < post.group.epoch || watch.age(header) >= ABANDONED);
         let due = left_behind.filter(|header| !demanded.contains(header)).chain(&demanded).cloned().collect();
         let (heard, open) = count_holders(&post, due).await;
-        let inherited = unmarked.iter().filter(|entry| entry.fragment.is_none()).count();
-        post.update(|member| member.undecided = open.len().max(inherited) as u64);
+        let undecided = open.len().max(inherited) as u64;
+        post.update(|member| {
+            member.undecided = if is_first { undecided } else { undecided.max(member.undecided) }
+        });
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);
         let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);
-        settler_failures = if earlier.is_empty() || hand_to_settler(&post, earlier).await {
-            0
-        } else {
-            settler_failures + 1
-        };
-        let settle_after = post.server.config.tuning.settle_after;
-        let may_hurry = began.elapsed() >= settle_after / HURRY;
-        let overdue = |header| (may_hurry && demanded.contains(header)) || age(header) >= settle_after;
+        let is_settled = earlier.is_empty() || hand_to_settler(&post, earlier).await;
+        settler_failures = if is_settled { 0 } else { settler_failures + 1 };
+        let overdue =
+            |header| demanded.contains(header) || watch.age(header) >= post.server.config.tuning.settle_after;
         if settler_failures > 1 || current.iter().any(overdue) {
             let failed = |seat| !heard.contains(seat) || (settler_failures > 1 && seat == post.group.settler);
             let silent = post.others().filter(|&seat| failed(seat)).collect();
             ask_for_epoch(&post, silent, !demanded.is_empty()).await;
         }
-
-        if unmarked.is_empty() {
-            tokio::select! {
-                biased;
-                () = post.bells.demanded.notified() => continue,
-                () = post.bells.unmarked.notified() => {}
-            }
+        if current.is_empty() {
+            watch.turn(&page, is_full);
         }
-        let _ = timeout(PERIOD, post.bells.demanded.notified()).await;
+        rest(&post, is_first && page.is_empty()).await;
+    }
+}
+
+/// Waits for a period, or if `idle` for an unmarked record first. A reader's demand cuts either short.
+async fn rest(post: &Post, idle: bool) {
+    let period = async {
+        if idle {
+            post.bells.unmarked.notified().await;
+        }
+        sleep(PERIOD).await;
+    };
+    tokio::select! {
+        biased;
+        () = post.bells.demanded.notified() => {}
+        () = period => {}
     }
 }
 
