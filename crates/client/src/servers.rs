@@ -214,7 +214,7 @@ impl Servers {
     }
 
     /// Fails `call` if it takes longer than the deadline.
-    pub(crate) async fn in_time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn in_time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
         timeout(self.0.options.deadline, call).await.unwrap_or(Err(Error::Unavailable))
     }
 

@@ -7,25 +7,25 @@ use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use crate::budget::Loan;
+use crate::budget::{Budget, Loan};
 use crate::files::{OpenFile, has};
 use crate::page_limit::max_request;
 use crate::volume::{Result, Volume};
 
-/// A write whose bytes are still in the buffer of the thread that read it from the kernel.
-pub(crate) struct Write<'a> {
+/// A write, without its bytes.
+pub(crate) struct Write {
     pub file: Arc<OpenFile>,
     pub offset: u64,
-    pub bytes: &'a [u8],
+    pub length: usize,
     pub write_flags: WriteFlags,
     pub open_flags: OpenFlags,
 }
 
-impl Write<'_> {
+impl Write {
     /// The memory that it will hold until it is answered.
     pub(crate) fn cost(&self) -> usize {
-        let copied = if self.appends() { self.bytes.len() } else { 0 };
-        copied + encoded_size(&self.file, self.bytes.len())
+        let copied = if self.appends() { self.length } else { 0 };
+        copied + encoded_size(&self.file, self.length)
     }
 
     fn appends(&self) -> bool {
@@ -34,16 +34,20 @@ impl Write<'_> {
 }
 
 impl Volume {
-    /// Takes the bytes out of their buffer, by encoding them if it can, and returns the rest of the work.
-    pub(crate) fn start_write(self: &Arc<Self>, write: &Write) -> BoxFuture<'static, Result<()>> {
+    /// Encodes the bytes, or copies them if it is too soon for that, and returns the rest of the work.
+    pub(crate) fn start_write(
+        self: &Arc<Self>,
+        write: &Write,
+        bytes: &[u8],
+    ) -> BoxFuture<'static, Result<()>> {
         let handle = &write.file.handle;
         let drops_privileges = write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
             && self.set_id.may_include(handle.id());
         if !write.appends() && !drops_privileges {
-            return handle.write(write.offset, write.bytes).map(|outcome| Ok(outcome?)).boxed();
+            return handle.write(write.offset, bytes).map(|outcome| Ok(outcome?)).boxed();
         }
 
-        let (volume, handle, bytes) = (self.clone(), handle.clone(), write.bytes.to_vec());
+        let (volume, handle, bytes) = (self.clone(), handle.clone(), bytes.to_vec());
         // The kernel's offset for an append comes from its cached size, and is ignored.
         let offset = (!write.appends()).then_some(write.offset);
         Box::pin(async move {
@@ -60,8 +64,13 @@ impl Volume {
     /// The result keeps its share of the budget until it is dropped.
     pub(crate) async fn read(&self, file: FileHandle, offset: u64, length: usize) -> Result<Loaned> {
         let file = self.files.get(file)?;
-        let loan = self.reads.borrow(2 * length).await;
+        let loan = self.borrow_in_time(&self.reads, 2 * length).await?;
         Ok(Loaned { bytes: file.handle.read(offset, length).await?, _loan: loan })
+    }
+
+    /// Waits for room, until the deadline.
+    pub(crate) async fn borrow_in_time(&self, budget: &Budget, bytes: usize) -> Result<Loan> {
+        Ok(self.client.servers().in_time(budget.borrow(bytes).map(Ok)).await?)
     }
 
     /// Copies the first part of a range. Left to itself, the kernel would do that in writes of 64 KiB.
@@ -74,7 +83,7 @@ impl Volume {
         let target = self.files.get(to.0)?;
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if !read.bytes.is_empty() {
-            let _loan = self.writes.borrow(encoded_size(&target, read.bytes.len())).await;
+            let _loan = self.borrow_in_time(&self.writes, encoded_size(&target, read.bytes.len())).await?;
             target.handle.write(to.1, &read.bytes).await?;
         }
         Ok(read.bytes.len() as u64)

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use fuser::{Errno, LockType, ReplyEmpty, ReplyWrite, Request};
 use tokio::runtime::Handle;
 
-use crate::budget::Loan;
 use crate::data::Write;
 use crate::locks::LockRequest;
 use crate::replies::Reply;
@@ -58,32 +57,15 @@ impl Door {
     }
 
     /// Answers a write, whose bytes must leave their buffer before this thread takes another request.
-    pub(crate) fn answer_write(&self, request: &Request, reply: ReplyWrite, write: Write) {
-        let caller = self.volume.trails.caller(request);
+    pub(crate) fn answer_write(&self, request: &Request, reply: ReplyWrite, write: Write, bytes: &[u8]) {
         let _entered = self.runtime.enter();
-        let loan = self.wait_for_room(request, &caller, write.cost());
-        let started = loan.map(|loan| (self.volume.start_write(&write), loan));
-
-        let (file, length) = (write.file, write.bytes.len() as u32);
-        let give_up = self.on_death(request, &caller);
+        let (file, length) = (write.file.clone(), write.length as u32);
+        let work = self.volume.take_in(write, bytes);
+        let give_up = self.on_death(request, &self.volume.trails.caller(request));
         self.runtime.spawn(async move {
-            let outcome = match started {
-                Ok((work, _loan)) => unless(give_up, work).await,
-                Err(errno) => Err(errno),
-            };
+            let outcome = unless(give_up, work).await;
             reply.send(outcome.map(|()| length).inspect_err(|_| file.note_failed_write()));
         });
-    }
-
-    /// This is the one place where a reader waits. If all of them do, further requests stay in the kernel,
-    /// where they cost the mount nothing and their callers can still be killed.
-    fn wait_for_room(&self, request: &Request, caller: &Caller, bytes: usize) -> Outcome<Loan> {
-        let budget = &self.volume.writes;
-        if let Some(loan) = budget.try_borrow(bytes) {
-            return Ok(loan);
-        }
-        let borrow = async { Ok(budget.borrow(bytes).await) };
-        self.runtime.block_on(unless(self.on_death(request, caller), borrow))
     }
 
     fn on_death(&self, request: &Request, caller: &Caller) -> GiveUpOn {
@@ -94,9 +76,10 @@ impl Door {
     }
 }
 
-type Outcome<T> = std::result::Result<T, Errno>;
-
-async fn unless<T>(mut give_up: GiveUpOn, work: impl Future<Output = Result<T>>) -> Outcome<T> {
+async fn unless<T>(
+    mut give_up: GiveUpOn,
+    work: impl Future<Output = Result<T>>,
+) -> std::result::Result<T, Errno> {
     tokio::select! {
         biased;
         outcome = work => outcome.map_err(|Failure(errno)| errno),

@@ -17,6 +17,7 @@ mod data;
 mod door;
 mod files;
 mod guests;
+mod intake;
 mod lanes;
 mod locks;
 mod mount;

@@ -217,8 +217,9 @@ impl Filesystem for Door {
         &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, bytes: &[u8],
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        let write = |file| Write { file, offset, length: bytes.len(), write_flags, open_flags };
         match self.volume.files.get(file) {
-            Ok(file) => self.answer_write(request, reply, Write { file, offset, bytes, write_flags, open_flags }),
+            Ok(file) => self.answer_write(request, reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),
         }
     }

@@ -1,9 +1,10 @@
 //! A mount whose cluster is stuck, and a mount that is stopped or killed.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 use std::sync::{Barrier, mpsc};
 use std::thread;
 
@@ -22,6 +23,13 @@ fn freeze(cluster: &Cluster) {
 
 fn thaw(cluster: &Cluster) {
     servers(cluster).for_each(|server| cluster.resume(server));
+}
+
+fn can_be_killed_in(call: i64, mut process: Child) -> bool {
+    wait_until_in(call, process.id());
+    process.kill().unwrap();
+    let ended = harness::wait_until("a process to die", || Ok(process.try_wait().unwrap().is_some()));
+    ended.is_ok() && process.wait().unwrap().signal() == Some(libc::SIGKILL)
 }
 
 fn peak_memory(pid: u32) -> u64 {
@@ -59,11 +67,8 @@ fn a_process_that_waits_for_the_cluster_can_be_killed() {
         (r#"exec dd of=/dev/null if="$1""#, libc::SYS_openat),
     ];
     for (script, call) in calls {
-        let mut waiter = shell(script, &[&path]).stdout(file.try_clone().unwrap()).spawn().unwrap();
-        wait_until_in(call, waiter.id());
-        waiter.kill().unwrap();
-        harness::wait_until("a waiter to die", || Ok(waiter.try_wait().unwrap().is_some())).unwrap();
-        assert_eq!(waiter.wait().unwrap().signal(), Some(libc::SIGKILL), "{script}");
+        let waiter = shell(script, &[&path]).stdout(file.try_clone().unwrap()).spawn().unwrap();
+        assert!(can_be_killed_in(call, waiter), "{script}");
     }
 }
 
@@ -89,7 +94,7 @@ fn a_stuck_writer_holds_up_no_other_descriptor_of_its_file() {
 }
 
 #[test]
-fn a_mount_stays_small_however_many_writers_wait() {
+fn a_mount_stays_small_and_lets_processes_die_however_many_writers_wait() {
     const WRITERS: usize = 96;
     let cluster = launch(&["--deadline", "1h"]);
     let [here, there] = on_both(&cluster, "file");
@@ -105,10 +110,15 @@ fn a_mount_stays_small_however_many_writers_wait() {
     thread::scope(|scope| {
         (0..WRITERS).for_each(|rank| drop(scope.spawn(move || write(rank))));
         opened.wait();
+        let mut last = shell("read -r _; exec dd if=/dev/zero", &[]);
+        let mut last = last.stdin(Stdio::piped()).stdout(open(&here.with_extension("2"))).spawn().unwrap();
         freeze(&cluster);
         frozen.wait();
         writers.iter().take(WRITERS).for_each(|writer| wait_until_in(libc::SYS_pwrite64, writer));
+        last.stdin.take().unwrap().write_all(b"go\n").unwrap();
+        let died = can_be_killed_in(libc::SYS_write, last);
         thaw(&cluster);
+        assert!(died);
     });
     assert!(fs::read(there).unwrap().chunks(slab.len()).filter(|&seen| seen == slab).count() == WRITERS);
     let peak = peak_memory(cluster.pid(Node::Mount(0)).unwrap());

@@ -1,0 +1,62 @@
+//! Gets a write's bytes out of the buffer of the thread that read it from the kernel.
+//!
+//! Usually they are encoded on the spot. When the budget is spent, the reader waits its turn, and further
+//! requests stay in the kernel. But readers must not wait for a cluster that is stuck: even a killed process
+//! needs its closes answered before it can end. So once the budget has stopped moving, writes wait in
+//! nameless local files. They are not answered until they are on the servers, so nothing is lost with those.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use fuser::Errno;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use tokio::runtime::Handle;
+
+use crate::budget::Loan;
+use crate::data::Write;
+use crate::volume::{Result, Volume};
+
+impl Volume {
+    /// Returns the rest of the work. It may block, so it must not be called from a task.
+    pub(crate) fn take_in(self: &Arc<Self>, write: Write, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
+        let (runtime, cost) = (Handle::current(), write.cost());
+        let at_once = self.writes.try_borrow(cost);
+        if let Some(loan) = at_once.or_else(|| runtime.block_on(self.writes.borrow_unless_stuck(cost))) {
+            return holding(loan, self.start_write(&write, bytes));
+        }
+        match park(bytes) {
+            Ok(parked) => self.clone().resume(write, parked).boxed(),
+            Err(error) => {
+                tracing::warn!("cannot park a write in a temporary file, so other calls must wait: {error}");
+                match runtime.block_on(self.borrow_in_time(&self.writes, cost)) {
+                    Ok(loan) => holding(loan, self.start_write(&write, bytes)),
+                    Err(failure) => ready(Err(failure)).boxed(),
+                }
+            }
+        }
+    }
+
+    async fn resume(self: Arc<Self>, write: Write, parked: File) -> Result<()> {
+        let _loan = self.borrow_in_time(&self.writes, write.cost() + write.length).await?;
+        let mut bytes = vec![0; write.length];
+        let unpark = move || parked.read_exact_at(&mut bytes, 0).map(|()| bytes);
+        let Ok(Ok(bytes)) = tokio::task::spawn_blocking(unpark).await else {
+            tracing::warn!("cannot read a parked write back from its temporary file");
+            return Err(Errno::EIO.into());
+        };
+        self.start_write(&write, &bytes).await
+    }
+}
+
+fn holding(loan: Loan, work: BoxFuture<'static, Result<()>>) -> BoxFuture<'static, Result<()>> {
+    work.inspect(|_| drop(loan)).boxed()
+}
+
+fn park(bytes: &[u8]) -> io::Result<File> {
+    // Not /tmp, which is often in memory.
+    let file = tempfile::tempfile_in(std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into()))?;
+    file.write_all_at(bytes, 0).map(|()| file)
+}
