@@ -69,7 +69,7 @@ impl Watch {
 
 pub(super) async fn run(post: Post) {
     let mut watch = Watch { after: None, turned: Instant::now(), first_seen: BTreeMap::new() };
-    let mut settler_failures = 0;
+    let (began, mut settler_failures) = (Instant::now(), 0);
     while let Ok((entries, demanded)) = post.step(|member, book| {
         Ok((book.unmarked(watch.after.as_ref())?, std::mem::take(&mut member.term.demanded)))
     }) {
@@ -91,8 +91,9 @@ pub(super) async fn run(post: Post) {
         let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);
         let is_settled = earlier.is_empty() || hand_to_settler(&post, earlier).await;
         settler_failures = if is_settled { 0 } else { settler_failures + 1 };
-        let overdue =
-            |header| demanded.contains(header) || watch.age(header) >= post.server.config.tuning.settle_after;
+        let settle_after = post.server.config.tuning.settle_after;
+        let may_hurry = began.elapsed() >= settle_after / HURRY;
+        let overdue = |header| (may_hurry && demanded.contains(header)) || watch.age(header) >= settle_after;
         if settler_failures > 1 || current.iter().any(overdue) {
             let failed = |seat| !heard.contains(seat) || (settler_failures > 1 && seat == post.group.settler);
             let silent = post.others().filter(|&seat| failed(seat)).collect();
