@@ -87,6 +87,11 @@ and having nothing undecided, may both need the replacement first. The last two 
 **A member looked only at its first page of unmarked records.** Those were covered elsewhere, by a record on its second
 page, which nobody told it of because it was a holder. So it marked neither, for ever. The page now turns. 1 in 20,000.
 
+**A failed write was read, and then undone by a compaction.** The only wrong answer found: 1 seed in 20,000. A write below
+the floor was stored and completed, its writer gave up before the second round, and the compaction's record, which had
+waited for a member, then covered it. The design had this window too; waiting for all n made it long. Now members store
+no write below the floor, and a compaction goes on only if all n have the floor and all below it is complete.
+
 **Not fixed: an old disk while a seat changes hands.** A replacement is blank, so a move, or the replacement of a
 server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write
 that had only k + 1 holders can be dropped. The design does not promise that case, but it is easier to reach than its

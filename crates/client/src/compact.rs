@@ -1,7 +1,11 @@
 //! Compaction: rewriting what lies below a floor as one record at the floor, all in one epoch.
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use layout::{Piece, Stripe};
-use protocol::{FileId, Header, Version};
+use protocol::resolve::resolve;
+use protocol::store::{Lookup, Share};
+use protocol::{FileId, Group, Header, Version};
 
 use crate::read::Reading;
 use crate::round::Stop;
@@ -17,8 +21,38 @@ impl Servers {
         matches!(attempt.await, Ok(Ok(())))
     }
 
+    /// Sets the floor on every member, and checks that all below it is complete. From then on the bytes below
+    /// the floor cannot change, so it does not matter when a reader first uses the new record.
+    async fn lay_floor(
+        &self,
+        group: &Group,
+        file: FileId,
+        piece: &Piece,
+        floor: Version,
+    ) -> Result<(), Stop> {
+        let (chunk, mut range) = (piece.chunk.start, piece.range.clone());
+        while !range.is_empty() {
+            let lookup = Lookup {
+                at: group.at(),
+                file,
+                chunk,
+                range: range.clone(),
+                share: Share::None,
+                floor: Some(floor),
+            };
+            let asked = group.code.seats().map(|seat| self.ask(group, seat, lookup.clone(), Bytes::new()));
+            let answers = try_join_all(asked).await.map_err(|_| Stop::Again)?;
+            let answers: Vec<_> = group.code.seats().zip(answers.iter().map(|(found, _)| found)).collect();
+            let plan = resolve(group.code, chunk, range.clone(), &answers).ok();
+            range.start =
+                plan.filter(|plan| !plan.passed_over && plan.end > range.start).ok_or(Stop::Again)?.end;
+        }
+        Ok(())
+    }
+
     async fn rewrite(&self, file: FileId, piece: &Piece, floor: Version) -> Result<(), Stop> {
         let roster = self.roster(piece.group)?;
+        self.lay_floor(&roster.group, file, piece, floor).await?;
         let mut bytes = vec![0; piece.range.len()];
         let reading = Reading { servers: self, roster: &roster, file, piece, floor: Some(floor) };
         let coverage = reading.read(&mut bytes).await?;

@@ -238,7 +238,8 @@ impl Sending<'_> {
     /// The record is complete. This is the backpressure that skipping would otherwise remove: the write
     /// returns only when each straggler has answered, has room in its budget, or is an outlier.
     async fn leave_stragglers(self) {
-        let Self { servers, roster, header, fragments, round, acks } = self;
+        let Self { servers, roster, header, fragments, round, mut acks } = self;
+        acks.retain(|_, ack| ack.holds(header));
         let waiting = round.waiting();
         let receipts = acks.values().fold(Receipt::default(), |all, ack| all ^ ack.receipt);
         let holders = acks.into_keys().collect();
@@ -301,6 +302,7 @@ impl Tail {
         if let Some((seat, reply)) = self.calls.next().await {
             self.waiting.remove(seat);
             if let Ok((ack, _)) = reply
+                && ack.holds(&self.mark.header)
                 && !self.mark.holders.contains(seat)
             {
                 self.mark.holders.insert(seat);

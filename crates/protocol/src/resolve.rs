@@ -18,6 +18,8 @@ pub struct Plan {
     pub generation: Generation,
     /// The records that supply bytes. What they leave is covered by no record.
     pub sources: Vec<Source>,
+    /// Whether a writer's record was passed over as absent. It could yet become complete.
+    pub passed_over: bool,
 }
 
 /// A complete record, and the bytes for which it is the highest.
@@ -46,7 +48,7 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
         answers.iter().flat_map(|(seat, found)| found.records.iter().map(|record| (*seat, record)));
 
     let mut left = Ranges::new(range.start..end);
-    let mut sources = Vec::new();
+    let (mut sources, mut passed_over) = (Vec::new(), false);
     for (header, evidence) in weigh(sightings).into_values().rev() {
         while let Some(cut) = cuts.next_if(|cut| cut.version() > header.version) {
             left.take(&cut.range_in(chunk));
@@ -59,10 +61,10 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
                 let spans = left.take(&header.range());
                 sources.push(Source { header: header.clone(), spans, holders: evidence.holders });
             }
-            Verdict::Absent => {}
+            Verdict::Absent => passed_over |= !header.compacted,
             Verdict::Undecided if header.compacted => {}
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
     }
-    Ok(Plan { end, generation, sources })
+    Ok(Plan { end, generation, sources, passed_over })
 }

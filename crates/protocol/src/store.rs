@@ -97,7 +97,7 @@ pub struct Write {
     pub marks: Vec<Mark>,
 }
 
-/// A record is on disk, or is wholly covered by complete ones.
+/// A record is on disk, or is wholly covered by complete ones; unless it is below the floor.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ack {
     /// The member's standing.
@@ -108,6 +108,13 @@ pub struct Ack {
     pub floor: Version,
     /// For a guest, which needs it to mark the record.
     pub receipt: Receipt,
+}
+
+impl Ack {
+    /// Whether the member counts among the record's holders.
+    pub fn holds(&self, header: &Header) -> bool {
+        header.version >= self.floor
+    }
 }
 
 /// Marks that found no write to ride on.

@@ -250,6 +250,8 @@ impl<'a> Faults<'a> {
             daemon.node.stop(how);
         }
         self.cluster.hold_down(daemon, time).await;
+        sleep(NOTICE).await;
+        daemon.node.reprieve();
     }
 
     async fn black_out(&self) {

@@ -10,6 +10,7 @@ use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
+use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::Workload;
 use crate::{Failure, Plan};
@@ -96,6 +97,34 @@ fn a_page_full_of_covered_records_does_not_hide_the_record_that_covers_them() {
         sleep(SECOND).await;
         writer.reset_connections(1.0);
         cluster.world.mend(&writer, unmarked);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_failed_write_that_was_read_is_not_undone_by_a_compaction() {
+    let plan = |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, "2+2", 4) };
+    passes(4, plan, async |cluster, workload| {
+        let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
+        let (writer, mut late) = (world.node("admin"), workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        late.create("a", false).await.expect("all is well");
+        for offset in 0..40 {
+            worker.write(offset, 1).await.expect("all is well");
+        }
+        // The compaction's record misses one member, and a write with a slow clock gets no second round.
+        let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+        let unreached =
+            servers(cluster).into_iter().find(|server| *server != compactor).expect("there are four");
+        world.cut(&compactor, &unreached);
+        writer.set_clock_error(-HOUR_MILLIS * 2);
+        tokio::select! {
+            biased;
+            _ = world.next_rare("second round") => writer.reset_connections(1.0),
+            _ = late.write(0, 40) => panic!("it is below the floor"),
+        }
+        worker.read(0, 40).await.expect("all is well");
+        world.mend(&compactor, &unreached);
         Ok(())
     });
 }

@@ -120,6 +120,11 @@ impl Node {
         self.0.state.lock().fuse = Some((changes, how));
     }
 
+    /// Calls off [`Self::stop_after_disk_changes`].
+    pub fn reprieve(&self) {
+        self.0.state.lock().fuse = None;
+    }
+
     /// Like `SIGSTOP`.
     pub fn pause(&self) {
         self.process().inspect(|process| process.pause());

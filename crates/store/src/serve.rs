@@ -90,7 +90,7 @@ impl Server {
             if member.fenced {
                 return Ok(Err(Refusal::NotReady));
             }
-            let (highest, floor) = book.store(&write.header, fragment)?;
+            let (highest, floor) = book.write(&write.header, fragment)?;
             let receipt =
                 caller.claim.as_ref().map(|_| self.receipt(at.group, &write.header, member.tenure.seat));
             Ok(Ok(Ack { standing: member.standing, highest, floor, receipt: receipt.unwrap_or_default() }))

@@ -26,16 +26,32 @@ struct Surroundings {
 }
 
 impl Book<'_, '_> {
-    /// Stores a fragment. Returns the highest version that overlaps the record, and its chunk's floor.
-    pub(crate) fn store(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
+    /// Stores a writer's fragment, unless it is below its chunk's floor: the compaction would hide it after
+    /// readers had seen it. Returns the highest version that overlaps the record, and the floor.
+    pub(crate) fn write(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
         let around = self.surroundings(header)?;
-        let known = self.entry(header)?;
-        if !around.covered && known.as_ref().is_none_or(|entry| entry.fragment.is_none()) {
-            let fragment = Some(self.tables.append_blob(fragment)?);
-            let entry = Entry { fragment, ..known.clone().unwrap_or_else(|| bare(header)) };
-            self.replace(known.as_ref(), Some(&entry))?;
+        let floor = if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { around.floor };
+        if !around.covered && header.version >= floor {
+            self.keep(header, fragment)?;
         }
-        Ok((around.highest, if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { around.floor }))
+        Ok((around.highest, floor))
+    }
+
+    /// Stores a settler's fragment.
+    pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+        if self.is_covered(header)? { Ok(()) } else { self.keep(header, fragment) }
+    }
+
+    fn keep(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+        let known = self.entry(header)?;
+        if known.as_ref().is_some_and(|entry| entry.fragment.is_some()) {
+            return Ok(());
+        }
+        let fragment = Some(self.tables.append_blob(fragment)?);
+        self.replace(
+            known.as_ref(),
+            Some(&Entry { fragment, ..known.clone().unwrap_or_else(|| bare(header)) }),
+        )
     }
 
     /// Stores the fragment of a marked record, if it is still wanted.

@@ -84,8 +84,7 @@ impl Server {
     pub(crate) async fn fill(&self, Fill { at, header }: Fill, fragment: Bytes) -> Answer<()> {
         self.check_fragment(at, &header, &fragment)?;
         self.vault.room().await;
-        self.answer(self.on_file(at, header.file, |_, book| book.store(&header, fragment).map(|_| Ok(()))))
-            .await
+        self.answer(self.on_file(at, header.file, |_, book| book.fill(&header, fragment).map(Ok))).await
     }
 
     /// The other side: drops records for the settler.
