@@ -164,7 +164,7 @@ fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
         4,
         |dice| Plan::quiet(dice, "4+2", 6),
         async |cluster, workload| {
-            let (world, servers) = (&cluster.world, servers(cluster));
+            let servers = servers(cluster);
             // One server is always away, so that the record stays undecided while two seats change hands.
             abandon_a_write(cluster, workload, &servers[3..]).await;
             servers[5].pause();
