@@ -92,6 +92,10 @@ the floor was stored and completed, its writer gave up before the second round, 
 waited for a member, then covered it. The design had this window too; waiting for all n made it long. Now members store
 no write below the floor, and a compaction goes on only if all n have the floor and all below it is complete.
 
+**The voters shrank to a set that broke promise 1.** Cut off from two of four servers, the leader gave up on them and made
+the voters itself and the other two. Then it and one of those were wiped, and the namespace was gone. No set is now chosen
+unless a majority of it outlives every metadata node and one server. 1 in 30,000.
+
 **Not fixed: an old disk while a seat changes hands.** A replacement is blank, so a move, or the replacement of a
 server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write
 that had only k + 1 holders can be dropped. The design does not promise that case, but it is easier to reach than its

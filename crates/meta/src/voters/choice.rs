@@ -75,6 +75,13 @@ impl Field {
         let sitting = || self.answering.iter().chain(&self.silent).cloned();
         let eligible = |node: &Voter| if node.server.is_some() { self.stays(node) } else { !servers_alone };
         fill(&mut chosen, seats, sitting().filter(eligible));
+        fill(&mut chosen, FEWEST, sitting().filter(|node| node.server.is_some()));
+        // A majority must outlive every metadata node and one server.
+        let servers = chosen.iter().filter(|node| node.server.is_some()).count();
+        if servers < chosen.len() - servers + FEWEST {
+            chosen.retain(|node| node.server.is_some());
+        }
+        // This adds nobody, unless the cluster is still being formed.
         fill(&mut chosen, FEWEST, sitting());
         chosen
     }
@@ -190,6 +197,13 @@ mod tests {
         let mut field = field(4, "s1 s2 s3", "");
         field.candidates[3].standing = Standing::Silent;
         field.volunteers = nodes("m1");
+        assert_eq!(field.choose(), nodes("s1 s2 s3"));
+    }
+
+    #[test]
+    fn three_voters_never_include_a_metadata_node() {
+        let mut field = field(4, "m1 s1 s2", "s3 s4");
+        field.candidates[2..].iter_mut().for_each(|candidate| candidate.standing = Standing::Leaving);
         assert_eq!(field.choose(), nodes("s1 s2 s3"));
     }
 

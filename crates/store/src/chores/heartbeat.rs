@@ -38,7 +38,9 @@ async fn register(server: &Arc<Server>) -> Result<()> {
 /// wants another report, so it sets the pace.
 async fn report(server: &Arc<Server>) -> Result<()> {
     loop {
-        match server.config.meta.call(heartbeat(server)?).await {
+        let heartbeat = heartbeat(server)?;
+        tracing::trace!(seats = ?heartbeat.seats);
+        match server.config.meta.call(heartbeat).await {
             Ok(Some(orders)) => obey(server, orders).await?,
             Ok(None) => return Ok(()),
             Err(error) => {
