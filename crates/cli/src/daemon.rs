@@ -13,8 +13,9 @@ use crate::process::{self, Threads};
 use crate::web::Web;
 use crate::{Usage, values};
 
-/// Few, for many daemons may share a machine, and disk work has threads of its own.
-const USUAL_THREADS: usize = 4;
+/// Nearly all that a node does is under one lock, and disk work has threads of its own. More threads cost a
+/// third more CPU for small writes, in waking one another.
+const USUAL_THREADS: usize = 1;
 
 #[derive(clap::Args)]
 pub struct Daemon {

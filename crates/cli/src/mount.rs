@@ -12,7 +12,7 @@ use crate::process::{self, Threads};
 use crate::values;
 use crate::web::Web;
 
-const USUAL_THREADS: usize = 4;
+const USUAL_THREADS: usize = 2;
 const RETRY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]

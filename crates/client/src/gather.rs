@@ -7,11 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::store::Fetch;
-use protocol::{GroupId, Header, Seat, Seats};
+use protocol::{GroupId, Header, Seat, Seats, overlap};
 use tokio::time::{Instant, timeout};
 
 use crate::Servers;
@@ -37,6 +37,8 @@ pub(crate) struct Gathering<'a> {
     pub(crate) header: &'a Header,
     /// What need not be fetched.
     pub(crate) at_hand: &'a [Blocks],
+    /// Members that have just answered. If a fragment's own member has not, it is asked last.
+    pub(crate) heard: Seats,
     /// Members that are known not to have their fragment.
     pub(crate) lacking: Seats,
 }
@@ -46,16 +48,29 @@ impl Gathering<'_> {
     pub(crate) async fn blocks(&self, seat: Seat, blocks: Range<u32>) -> Option<Blocks> {
         let sealed = match self.without_asking(seat, &blocks) {
             Some(sealed) => sealed,
-            None => self.fetch_or_decode(seat, &blocks).await?,
+            None => {
+                let parts = self.split(&blocks).into_iter().map(|part| self.fetch_or_decode(seat, part));
+                let mut parts = join_all(parts).await.into_iter().collect::<Option<Vec<_>>>()?;
+                if parts.len() == 1 { parts.pop()? } else { parts.concat().into() }
+            }
         };
         Some(Blocks { seat, blocks, sealed })
     }
 
-    async fn fetch_or_decode(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
-        let code = self.header.stripe.code;
+    /// What is at hand may fall short by a block at either end. Then only the ends need be fetched anew.
+    fn split(&self, blocks: &Range<u32>) -> Vec<Range<u32>> {
+        let middle =
+            self.at_hand.iter().try_fold(blocks.clone(), |middle, other| overlap(&middle, &other.blocks));
+        let middle = middle.unwrap_or(blocks.clone());
+        let parts = [blocks.start..middle.start, middle.clone(), middle.end..blocks.end];
+        parts.into_iter().filter(|part| !part.is_empty()).collect()
+    }
+
+    async fn fetch_or_decode(&self, seat: Seat, blocks: Range<u32>) -> Option<Bytes> {
+        let (code, blocks) = (self.header.stripe.code, &blocks);
         let mut have: BTreeMap<Seat, Bytes> =
             code.seats().filter_map(|other| Some((other, self.without_asking(other, blocks)?))).collect();
-        let mut sources = self.sources(seat);
+        let mut sources = if have.len() < code.k() { self.sources(seat) } else { VecDeque::new() };
         let mut fetches = FuturesUnordered::new();
         // The seats being fetched that are not yet overdue.
         let mut expected = Seats::default();
@@ -101,9 +116,10 @@ impl Gathering<'_> {
     fn sources(&self, seat: Seat) -> VecDeque<(Seat, &Arc<Peer>)> {
         let code = self.header.stripe.code;
         let (avoided, now) = (self.roster.outliers(Proof::TO_AVOID), Instant::now());
+        let is_doubtful = |other| avoided.contains(other) || (other == seat && !self.heard.contains(seat));
         let members = code.seats().filter(|&other| !self.lacking.contains(other));
         let mut sources: Vec<_> =
-            members.map(|other| (avoided.contains(other), other, self.roster.peer(other))).collect();
+            members.map(|other| (is_doubtful(other), other, self.roster.peer(other))).collect();
         // Each record starts elsewhere, so that a rebuild's reads spread over all the members.
         let turn = self.header.stripe.salt as usize % sources.len().max(1);
         sources.rotate_left(turn);
@@ -150,8 +166,14 @@ impl Servers {
         let roster = self.roster(group).ok()?;
         let own = own.map(|(seat, sealed)| Blocks { seat, blocks: header.stripe.all_blocks(seat), sealed });
         let lacking = Seats::from_iter([seat]);
-        let gathering =
-            Gathering { servers: self, roster: &roster, header, at_hand: own.as_slice(), lacking };
+        let gathering = Gathering {
+            servers: self,
+            roster: &roster,
+            header,
+            at_hand: own.as_slice(),
+            heard: Seats::default(),
+            lacking,
+        };
         Some(gathering.blocks(seat, header.stripe.all_blocks(seat)).await?.sealed)
     }
 }

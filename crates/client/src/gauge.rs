@@ -10,22 +10,30 @@ use tokio::time::Instant;
 
 /// What a gauge has seen fades with this time constant, in seconds.
 const MEMORY: f64 = 1.0;
-/// An outlier delivers this many times less than the median of its group.
-const OUTLIER: f64 = 4.0;
+/// After this long with no answer, a server is judged by that silence and not by its past.
+const SILENCE: Duration = Duration::from_millis(600);
 /// Every answer counts for at least this many bytes.
 pub(crate) const LEAST_COST: usize = 4096;
 /// A server whose connection failed is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
 
-/// How long one must have waited for a server, within [`MEMORY`], before calling it an outlier.
+/// What it takes to call a server an outlier.
 #[derive(Clone, Copy)]
-pub(crate) struct Proof(f64);
+pub(crate) struct Proof {
+    /// One has waited for it this many seconds, within [`MEMORY`].
+    waited: f64,
+    /// It delivers this many times less than the median of its group.
+    factor: f64,
+}
 
 impl Proof {
     /// Reading around a server costs only some decoding.
-    pub(crate) const TO_AVOID: Self = Self(0.15);
-    /// Skipping one costs k reads to heal.
-    pub(crate) const TO_SKIP: Self = Self(0.55);
+    pub(crate) const TO_AVOID: Self = Self { waited: 0.15, factor: 4.0 };
+    /// Not waiting for one lets its backlog grow. An unlucky connection to a healthy server often falls
+    /// behind by a factor of ten.
+    pub(crate) const TO_LEAVE: Self = Self { waited: 0.55, factor: 16.0 };
+    /// Skipping one costs k reads to heal, but it is considered only once that backlog has grown.
+    pub(crate) const TO_SKIP: Self = Self { waited: 0.55, factor: 4.0 };
 }
 
 pub(crate) struct Gauge {
@@ -33,24 +41,40 @@ pub(crate) struct Gauge {
     waited: f64,
     delivered: f64,
     updated: Instant,
+    /// Since when it has owed an answer and given none, and how large its last one was.
+    quiet: (Instant, f64),
     failed: Option<Instant>,
+    /// How long reads have lately taken, and when the last of them ended.
+    reads: (Duration, Instant),
 }
 
 /// A gauge at one moment.
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
     waited: f64,
-    rate: Option<f64>,
+    /// Bytes for each second of waiting, if there was any.
+    pub(crate) rate: Option<f64>,
     pub(crate) down: bool,
 }
 
 impl Gauge {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { outstanding: 0, waited: 0.0, delivered: 0.0, updated: now, failed: None }
+        Self {
+            outstanding: 0,
+            waited: 0.0,
+            delivered: 0.0,
+            updated: now,
+            quiet: (now, 0.0),
+            failed: None,
+            reads: (Duration::ZERO, now),
+        }
     }
 
     pub(crate) fn begin(&mut self, now: Instant) {
         self.advance(now);
+        if self.outstanding == 0 {
+            self.quiet.0 = now;
+        }
         self.outstanding += 1;
     }
 
@@ -60,9 +84,20 @@ impl Gauge {
         self.outstanding -= 1;
     }
 
-    pub(crate) fn deliver(&mut self, bytes: usize) {
-        self.delivered += bytes.max(LEAST_COST) as f64;
+    pub(crate) fn deliver(&mut self, bytes: usize, now: Instant) {
+        self.quiet = (now, bytes.max(LEAST_COST) as f64);
+        self.delivered += self.quiet.1;
         self.failed = None;
+    }
+
+    pub(crate) fn note_read(&mut self, took: Duration, now: Instant) {
+        self.reads = ((self.read_time(now) + took) / 2, now);
+    }
+
+    /// The wait to expect. It fades, so that a server that is being passed over is tried again.
+    pub(crate) fn read_time(&self, now: Instant) -> Duration {
+        let (time, noted) = self.reads;
+        time.mul_f64(fading(noted, now))
     }
 
     pub(crate) fn fail(&mut self, now: Instant) {
@@ -71,17 +106,25 @@ impl Gauge {
 
     pub(crate) fn read(&mut self, now: Instant) -> Reading {
         self.advance(now);
-        let rate = (self.waited > 1e-6).then(|| self.delivered / self.waited);
+        let silence = now.saturating_duration_since(self.quiet.0);
+        let is_silent = self.outstanding > 0 && silence >= SILENCE;
+        let at_most = if is_silent { self.quiet.1 / silence.as_secs_f64() } else { f64::INFINITY };
+        let rate = (self.waited > 1e-6).then(|| at_most.min(self.delivered / self.waited));
         Reading { waited: self.waited, rate, down: self.failed.is_some_and(|at| now < at + SHUNNED) }
     }
 
     fn advance(&mut self, now: Instant) {
-        let kept = (-now.saturating_duration_since(self.updated).as_secs_f64() / MEMORY).exp();
+        let kept = fading(self.updated, now);
         let newly = if self.outstanding > 0 { MEMORY * (1.0 - kept) } else { 0.0 };
         self.waited = self.waited * kept + newly;
         self.delivered *= kept;
         self.updated = self.updated.max(now);
     }
+}
+
+/// What is left by `now` of something that was seen `then`.
+fn fading(then: Instant, now: Instant) -> f64 {
+    (-now.saturating_duration_since(then).as_secs_f64() / MEMORY).exp()
 }
 
 impl Reading {
@@ -94,7 +137,7 @@ impl Reading {
     }
 
     pub(crate) fn is_outlier(&self, median: f64, proof: Proof) -> bool {
-        self.waited >= proof.0 && self.rate.is_some_and(|rate| rate * OUTLIER < median)
+        self.waited >= proof.waited && self.rate.is_some_and(|rate| rate * proof.factor < median)
     }
 }
 
@@ -113,7 +156,7 @@ mod tests {
             }
             if ms >= latency && (ms - latency).is_multiple_of(period) {
                 gauge.end(now);
-                gauge.deliver(128 << 10);
+                gauge.deliver(128 << 10, now);
             }
         }
         gauge.read(start + Duration::from_secs(3))

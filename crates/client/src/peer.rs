@@ -92,16 +92,20 @@ impl Peer {
         call: C,
         bulk: Bytes,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
-        let sent = bulk.len();
+        let (sent, began) = (bulk.len(), Instant::now());
         let waiting = Waiting::begin(self.clone());
         let reply = self.call(call, bulk);
         async move {
             let reply = reply.await;
-            let mut gauge = waiting.0.gauge.lock();
+            let (mut gauge, now) = (waiting.0.gauge.lock(), Instant::now());
             match &reply {
-                Ok((_, received)) => gauge.deliver(sent + received.len()),
-                Err(Miss::Refused(_)) => gauge.deliver(sent),
-                Err(_) => gauge.fail(Instant::now()),
+                Ok((_, received)) if received.is_empty() => gauge.deliver(sent, now),
+                Ok((_, received)) => {
+                    gauge.deliver(received.len(), now);
+                    gauge.note_read(now - began, now);
+                }
+                Err(Miss::Refused(_)) => gauge.deliver(sent, now),
+                Err(_) => gauge.fail(now),
             }
             drop(gauge);
             reply
@@ -110,6 +114,18 @@ impl Peer {
 
     pub(crate) fn reading(&self, now: Instant) -> Reading {
         self.gauge.lock().read(now)
+    }
+
+    /// The bytes that it would take in this time, as it has lately been going.
+    pub(crate) fn delivers_in(&self, time: Duration) -> usize {
+        self.reading(Instant::now())
+            .rate
+            .map_or(usize::MAX, |rate| (rate * time.as_secs_f64()) as usize)
+            .max(1)
+    }
+
+    pub(crate) fn read_time(&self, now: Instant) -> Duration {
+        self.gauge.lock().read_time(now)
     }
 
     pub(crate) fn trailing(&self) -> usize {

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use layout::{Piece, Stripe};
 use protocol::quorum::{Doubt, read_quorum};
 use protocol::resolve::{Plan, Source, resolve};
-use protocol::store::{Found, Lookup, Share};
+use protocol::store::{Found, Lookup};
 use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
 use tokio::time::Instant;
 
@@ -21,6 +22,11 @@ use crate::{Error, Servers};
 
 /// How many fragments one read fetches or decodes at a time, when they did not come with the headers.
 const FETCHES: usize = 16;
+/// A read of this many bytes takes a parity fragment in place of a data fragment, if the wait for it is
+/// shorter by this factor and by this time.
+const DETOUR_BYTES: usize = 256 << 10;
+const DETOUR_FACTOR: f32 = 1.25;
+const DETOUR_TIME: Duration = Duration::from_millis(10);
 
 /// What a read found, apart from the bytes.
 #[derive(Clone, Debug, Default)]
@@ -86,15 +92,15 @@ impl Reading<'_> {
         let began = Instant::now();
         let code = self.roster.group.code;
         let avoided = self.roster.outliers(Proof::TO_AVOID);
-        let mut shares = self.shares(range.clone(), avoided);
+        let mut asked = self.first_wave(range.clone(), avoided);
         let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
-        let ask = |round: &mut Round<Lookup>, seat, share| {
+        let ask = |round: &mut Round<Lookup>, seat, columns| {
             let (at, chunk) = (self.roster.group.at(), self.piece.chunk.start);
             let lookup =
-                Lookup { at, file: self.file, chunk, range: range.clone(), share, floor: self.floor };
+                Lookup { at, file: self.file, chunk, range: range.clone(), columns, floor: self.floor };
             round.ask(seat, lookup, Bytes::new());
         };
-        shares.iter().for_each(|(&seat, &share)| ask(&mut round, seat, share));
+        asked.iter().for_each(|(&seat, &columns)| ask(&mut round, seat, columns));
 
         let mut answers = Answers::new();
         let outcome = loop {
@@ -104,7 +110,7 @@ impl Reading<'_> {
                 Event::Answer(seat, found, bulk) if found.end > range.start => {
                     drop(answers.insert(seat, (found, bulk)))
                 }
-                Event::Told(seat) => ask(&mut round, seat, shares[&seat]),
+                Event::Told(seat) => ask(&mut round, seat, asked[&seat]),
                 Event::Answer(..) | Event::Missed(..) | Event::Tick => {}
             }
             let waiting = round.waiting();
@@ -112,7 +118,7 @@ impl Reading<'_> {
                 continue;
             }
             let found: Vec<_> = answers.iter().map(|(&seat, (found, _))| (seat, found)).collect();
-            let all_asked = shares.len() == code.n();
+            let all_asked = asked.len() == code.n();
             match resolve(code, self.piece.chunk.start, range.clone(), &found) {
                 Ok(plan) => break Ok(plan),
                 Err(Doubt::Undecided(header)) if all_asked && (impatient || waiting.is_empty()) => {
@@ -125,8 +131,8 @@ impl Reading<'_> {
                 Err(_) => {}
             }
             for seat in code.seats().filter(|&seat| !answers.contains_key(&seat) && !waiting.contains(seat)) {
-                if impatient || !shares.contains_key(&seat) {
-                    ask(&mut round, seat, *shares.entry(seat).or_insert(Share::None));
+                if impatient || !asked.contains_key(&seat) {
+                    ask(&mut round, seat, *asked.entry(seat).or_default());
                 }
             }
         };
@@ -135,21 +141,38 @@ impl Reading<'_> {
         Ok((outcome?, answers))
     }
 
-    /// Whom to ask first, and for what: the owners of the wanted columns, or k others if one is to be avoided.
-    fn shares(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Share> {
-        let code = self.roster.group.code;
+    /// Whom to ask first, and for which columns.
+    ///
+    /// Any k fragments will do. So a read that needs most of them anyway goes around the members with the
+    /// longest queues, which evens out the load. A narrow read does that only for an outlier.
+    fn first_wave(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Seats> {
+        let (code, now) = (self.roster.group.code, Instant::now());
         let stripe = Stripe { code, chunk: self.piece.chunk, range: range.clone(), salt: 0 };
-        let owners: Seats = stripe.seats_for(range).into_iter().collect();
-        let (senders, share) = if owners.iter().any(|seat| avoided.contains(seat)) {
-            (code.k(), Share::Wide)
-        } else {
-            (owners.len(), Share::Own)
+        let owners: Seats = stripe.seats_for(range.clone()).into_iter().collect();
+        let may_detour = owners.len() == code.k() && range.len() >= DETOUR_BYTES;
+        let wait = |seat| match (may_detour, owners.contains(seat)) {
+            (true, true) => self.roster.peer(seat).read_time(now),
+            (true, false) => self.roster.peer(seat).read_time(now).mul_f32(DETOUR_FACTOR) + DETOUR_TIME,
+            (false, true) => Duration::ZERO,
+            (false, false) => DETOUR_TIME,
         };
         let mut seats: Vec<_> = code.seats().collect();
         seats.rotate_left(self.piece.chunk.rotation.into());
-        seats.sort_by_key(|&seat| (avoided.contains(seat), !owners.contains(seat)));
-        let shares = std::iter::repeat_n(share, senders).chain(std::iter::repeat(Share::None));
-        seats.into_iter().zip(shares).take(senders.max(read_quorum(code))).collect()
+        seats.sort_by_cached_key(|&seat| (avoided.contains(seat), wait(seat)));
+
+        let decoded: Seats =
+            seats[code.k()..].iter().copied().filter(|&seat| owners.contains(seat)).collect();
+        let senders = if decoded.is_empty() { owners.len() } else { code.k() };
+        let columns = |nth, seat| -> Seats {
+            let own = owners.contains(seat).then_some(seat);
+            if nth < senders || own.is_some() {
+                decoded.iter().chain(own).collect()
+            } else {
+                Seats::default()
+            }
+        };
+        let asked = seats.into_iter().take(senders.max(read_quorum(code)));
+        asked.enumerate().map(|(nth, seat)| (seat, columns(nth, seat))).collect()
     }
 
     /// Copies each source's live bytes to `out`, whose first byte is byte `start` of the chunk.
@@ -163,6 +186,7 @@ impl Reading<'_> {
                 roster: self.roster,
                 header: &source.header,
                 at_hand: at_hand.get(&source.header.version).map_or(&[], Vec::as_slice),
+                heard,
                 lacking: heard.iter().filter(|&seat| !source.holders.contains(seat)).collect(),
             };
             for seat in source.header.stripe.seats_for(hull(source)) {

@@ -14,7 +14,7 @@ use protocol::store::{Ack, Refusal, Write};
 use protocol::{
     FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version, WriterId, sabotaged,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::file::Guard;
 use crate::gauge::{LEAST_COST, Proof};
@@ -25,12 +25,14 @@ use crate::{Error, Result, Servers};
 
 /// How long a write waits before it asks again those that failed.
 const RETRY: Duration = Duration::from_millis(100);
-/// An outlier is skipped once it owes this share of the trailing budget.
-const OUTLIERS_SHARE: usize = 4;
+/// Trailing fragments may queue for this long. A write that cannot do without that server waits behind them.
+const BACKLOG: Duration = Duration::from_millis(250);
+/// The longest that a complete write waits for its stragglers.
+const PATIENCE: Duration = Duration::from_millis(600);
 /// How often a writer that waits for a straggler looks whether it has become an outlier.
 const RECHECK: Duration = Duration::from_millis(50);
-/// How long a mark waits for the last acknowledgement. With it, members need not tell one another.
-const MARK_PATIENCE: Duration = Duration::from_secs(1);
+/// The same, for a mark that waits for the last acknowledgement.
+const RECHECK_TAIL: Duration = Duration::from_secs(1);
 
 /// Draws the versions of one open file. They only rise.
 pub(crate) struct Writer {
@@ -221,12 +223,12 @@ impl Sending<'_> {
         }
     }
 
-    /// The outliers that have enough to do already, as far as the code can spare them.
+    /// The outliers whose budgets are full, as far as the code can spare them.
     fn skippable(&self) -> Seats {
         let code = self.roster.group.code;
-        let enough = self.servers.options().trailing_budget / OUTLIERS_SHARE;
+        let budget = self.servers.options().trailing_budget;
         let mut laden: Vec<_> =
-            code.seats().filter(|&seat| self.roster.peer(seat).trailing() > enough).collect();
+            code.seats().filter(|&seat| self.roster.peer(seat).trailing() >= budget).collect();
         if !laden.is_empty() {
             let outliers = self.roster.outliers(Proof::TO_SKIP);
             laden.retain(|&seat| outliers.contains(seat));
@@ -236,7 +238,7 @@ impl Sending<'_> {
     }
 
     /// The record is complete. This is the backpressure that skipping would otherwise remove: the write
-    /// returns only when each straggler has answered, has room in its budget, or is an outlier.
+    /// waits a while for each straggler that has no room in its budget, and is no outlier.
     async fn leave_stragglers(self) {
         let Self { servers, roster, header, fragments, round, mut acks } = self;
         acks.retain(|_, ack| ack.holds(header));
@@ -247,13 +249,14 @@ impl Sending<'_> {
         let calls = round.into_stragglers();
         let mut tail = Tail { servers: servers.clone(), roster: roster.clone(), mark, calls, waiting };
 
-        let mut trailing = Vec::new();
+        let (mut trailing, patience) = (Vec::new(), Instant::now() + PATIENCE);
         for seat in waiting.iter() {
             let (peer, cost) = (roster.peer(seat), fragments[seat.index()].len().max(LEAST_COST));
             while tail.waiting.contains(seat) {
                 let relieved = peer.relieved.notified();
-                let has_room = peer.trailing() < servers.options().trailing_budget;
-                if has_room || roster.outliers(Proof::TO_SKIP).contains(seat) {
+                let has_room =
+                    peer.trailing() < peer.delivers_in(BACKLOG).min(servers.options().trailing_budget);
+                if has_room || Instant::now() >= patience || roster.outliers(Proof::TO_LEAVE).contains(seat) {
                     trailing.push(peer.trail(cost));
                     break;
                 }
@@ -285,7 +288,13 @@ struct Tail {
 
 impl Tail {
     async fn finish(mut self, _trailing: Vec<Trailing>, unfinished: impl Send) {
-        let _ = timeout(MARK_PATIENCE, self.hear_all()).await;
+        // A mark without the straggler would have it heal a fragment that is on its way.
+        while timeout(RECHECK_TAIL, self.hear_all()).await.is_err() {
+            let outliers = self.roster.outliers(Proof::TO_LEAVE);
+            if self.waiting.iter().all(|seat| outliers.contains(seat)) {
+                break;
+            }
+        }
         self.post_marks();
         drop(unfinished);
         self.hear_all().await;

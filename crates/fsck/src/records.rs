@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use layout::Stripe;
 use protocol::quorum::Doubt;
 use protocol::resolve::{Plan, Source, resolve};
-use protocol::store::{Fetch, Found, Lookup, Priority, Share};
+use protocol::store::{Fetch, Found, Lookup, Priority};
 use protocol::{Group, Header, Seat};
 
 use crate::members::Members;
@@ -84,8 +84,14 @@ async fn look_up(
     report: &mut Report,
 ) -> Option<Plan> {
     let (file, chunk) = (object.file, object.piece.chunk.start);
-    let lookup =
-        Lookup { at: group.at(), file, chunk, range: range.clone(), share: Share::None, floor: None };
+    let lookup = Lookup {
+        at: group.at(),
+        file,
+        chunk,
+        range: range.clone(),
+        columns: protocol::Seats::default(),
+        floor: None,
+    };
     let ask = |seat| {
         let reply = members.ask(group, &group.member(seat).address, lookup.clone());
         async move { reply.await.map(|(found, _)| (seat, found)) }

@@ -21,7 +21,7 @@ pub const MAX_FILE_SIZE: u64 = i64::MAX as u64;
 /// The most groups that one file can spread over.
 pub const MAX_GROUPS: usize = 1 << 16;
 
-const USUAL_CHUNK: u64 = 8 << 20;
+const USUAL_CHUNK: u64 = 4 << 20;
 
 /// Names a group: an ordered list of servers, which the metadata service keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ impl Piece {
 }
 
 impl Layout {
-    /// The usual chunk size, about 8 MiB, in whole rows of units. [`Layout::check`] judges the unit.
+    /// The usual chunk size, about 4 MiB, in whole rows of units. [`Layout::check`] judges the unit.
     pub fn chunk_for(code: Code, unit: u32) -> u32 {
         let row = (code.k() as u64 * u64::from(unit)).max(1);
         u32::try_from((USUAL_CHUNK / row).max(1) * row).unwrap_or(u32::MAX)

@@ -11,7 +11,9 @@ use crate::cluster::GraveCursor;
 use crate::guest::Receipt;
 use crate::quorum::Standing;
 use crate::size::Outline;
-use crate::{At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Sighting, Version};
+use crate::{
+    At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Seats, Sighting, Version,
+};
 
 crate::calls! {
     /// Every request to a storage server. The reply on the wire is an [`Answer`].
@@ -132,22 +134,12 @@ pub struct Lookup {
     pub chunk: u64,
     /// The bytes wanted.
     pub range: Range<u32>,
-    /// Which blocks to send with the headers.
-    pub share: Share,
+    /// The seats whose bytes the reader will copy or decode from this member's. With the headers come the
+    /// blocks of its fragments that lie beside those bytes.
+    pub columns: Seats,
     /// For a compaction: set this floor first, and report only what lies below it. A member with a mark
     /// above it says [`Refusal::Overtaken`].
     pub floor: Option<Version>,
-}
-
-/// The blocks of each record that a [`Lookup`] asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Share {
-    /// None: headers only.
-    None,
-    /// Those that hold the member's own part of the range.
-    Own,
-    /// Those from which any seat's part of the range can be decoded.
-    Wide,
 }
 
 /// One member's view of a range. The bulk has the blocks that `sent` lists, in that order.

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use layout::{Piece, Seat};
 use protocol::cluster::GetStatus;
 use protocol::status::{Health, ServerState, Status};
-use protocol::store::{Answer, Fetch, Found, Lookup, Priority, Request, Share};
+use protocol::store::{Answer, Fetch, Found, Lookup, Priority, Request};
 use protocol::wire::{self, Call};
 use protocol::{FileId, Group, Header, Holding, Ranges};
 use tokio::time::{Instant, sleep};
@@ -123,7 +123,14 @@ impl<'a> Member<'a> {
         let (at, chunk, mut range) = (self.group.at(), piece.chunk.start, piece.range.clone());
         let mut held = Vec::new();
         while !range.is_empty() {
-            let lookup = Lookup { at, file, chunk, range: range.clone(), share: Share::None, floor: None };
+            let lookup = Lookup {
+                at,
+                file,
+                chunk,
+                range: range.clone(),
+                columns: protocol::Seats::default(),
+                floor: None,
+            };
             let (found, _) = self.call(lookup).await?;
             if range == piece.range && found.end >= range.end {
                 check_none_covered(piece, &found)?;

@@ -1,21 +1,33 @@
 //! Makes background traffic queue behind that of clients.
 //!
-//! A server cannot see the queue on its own link, so it goes by rates. It remembers the most that it has
-//! lately moved. While clients use half of that or more, background traffic gets only a small share.
+//! A server cannot see the queue on its own link, so it goes by what clients are moving. While they are
+//! quiet, background traffic is free. During a burst, such as a checkpoint, it all but stops. If the clients
+//! never let up it gets a fair share, so that it finishes.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-/// Rates are measured over this long.
-const WINDOW: Duration = Duration::from_millis(250);
-/// The peak is forgotten with this half-life, in seconds.
-const PEAK_HALF_LIFE: f64 = 30.0;
-/// Under load, background traffic gets this share of the clients' rate...
-const SHARE: f64 = 1.0 / 16.0;
-/// ...but never less than this many bytes a second, so that it finishes.
-const FLOOR: f64 = (1 << 20) as f64;
+const MIB: f64 = (1 << 20) as f64;
+/// The clients' rate is a moving mean over about this many seconds.
+const MEMORY: f64 = 0.5;
+/// Below this many bytes a second, clients are quiet.
+const QUIET: f64 = MIB;
+/// A load that lasts longer than this is no burst.
+const BURST: Duration = Duration::from_secs(90);
+const IN_A_BURST: Allowance = Allowance { share: 1.0 / 48.0, floor: MIB / 2.0 };
+const UNDER_STEADY_LOAD: Allowance = Allowance { share: 1.0 / 3.0, floor: 8.0 * MIB };
+/// A waiter looks this often whether the clients have gone quiet.
+const RECHECK: Duration = Duration::from_millis(250);
+/// Small requests need not sleep one by one: they may run this far ahead of the allowance.
+const LEAD: Duration = Duration::from_millis(30);
+
+/// A share of the clients' rate, but at least so many bytes a second.
+struct Allowance {
+    share: f64,
+    floor: f64,
+}
 
 pub(crate) struct Pace {
     meter: Mutex<Meter>,
@@ -24,35 +36,22 @@ pub(crate) struct Pace {
 }
 
 struct Meter {
-    window_began: Instant,
-    client_bytes: f64,
-    background_bytes: f64,
-    /// Bytes a second, in the last window.
-    client_rate: f64,
-    peak: f64,
+    /// The clients' bytes a second, as of `updated`.
+    rate: f64,
+    updated: Instant,
+    last_quiet: Instant,
     /// When the background bytes that were admitted have been paid for.
     paid: Instant,
 }
 
 impl Pace {
     pub(crate) fn new() -> Self {
-        let now = Instant::now();
-        let meter = Meter {
-            window_began: now,
-            client_bytes: 0.0,
-            background_bytes: 0.0,
-            client_rate: 0.0,
-            peak: 0.0,
-            paid: now,
-        };
-        Self { meter: Mutex::new(meter), turn: tokio::sync::Mutex::new(()) }
+        Self { meter: Mutex::new(Meter::new(Instant::now())), turn: tokio::sync::Mutex::new(()) }
     }
 
     /// Counts bytes that were moved for a client.
     pub(crate) fn note(&self, bytes: usize) {
-        let mut meter = self.meter.lock();
-        meter.advance(Instant::now());
-        meter.client_bytes += bytes as f64;
+        self.meter.lock().note(Instant::now(), bytes as f64);
     }
 
     /// Waits until this many bytes may be moved in the background.
@@ -60,38 +59,61 @@ impl Pace {
         let _turn = self.turn.lock().await;
         loop {
             let Some(wait) = self.meter.lock().try_admit(Instant::now(), bytes as f64) else { return };
-            sleep(wait.min(WINDOW)).await;
+            sleep(wait.min(RECHECK)).await;
         }
     }
 }
 
 impl Meter {
-    /// Admits the bytes, or says how long to wait.
-    fn try_admit(&mut self, now: Instant, bytes: f64) -> Option<Duration> {
-        self.advance(now);
-        let clients = self.client_rate.max(self.client_bytes / WINDOW.as_secs_f64());
-        if clients == 0.0 {
-            self.paid = now;
-        } else if self.paid > now + WINDOW / 8 {
-            return Some(self.paid - now);
-        } else {
-            // More than is known to be spare, so that under a light load the peak can grow.
-            let spare = 1.5 * (self.peak - 2.0 * clients);
-            self.paid =
-                self.paid.max(now) + Duration::from_secs_f64(bytes / spare.max(clients * SHARE).max(FLOOR));
-        }
-        self.background_bytes += bytes;
-        None
+    fn new(now: Instant) -> Self {
+        Self { rate: 0.0, updated: now, last_quiet: now, paid: now }
     }
 
-    fn advance(&mut self, now: Instant) {
-        let elapsed = now.saturating_duration_since(self.window_began);
-        if elapsed >= WINDOW {
-            let seconds = elapsed.as_secs_f64();
-            self.client_rate = if elapsed < 2 * WINDOW { self.client_bytes / seconds } else { 0.0 };
-            let rate = (self.client_bytes + self.background_bytes) / seconds;
-            self.peak = rate.max(self.peak * 0.5f64.powf(seconds / PEAK_HALF_LIFE));
-            (self.window_began, self.client_bytes, self.background_bytes) = (now, 0.0, 0.0);
+    fn note(&mut self, now: Instant, bytes: f64) {
+        self.rate *= (-now.saturating_duration_since(self.updated).as_secs_f64() / MEMORY).exp();
+        self.updated = now;
+        if self.rate < QUIET {
+            (self.last_quiet, self.paid) = (now, now);
         }
+        self.rate += bytes / MEMORY;
+    }
+
+    /// Admits the bytes, or says how long to wait.
+    fn try_admit(&mut self, now: Instant, bytes: f64) -> Option<Duration> {
+        self.note(now, 0.0);
+        if self.paid > now + LEAD {
+            return Some(self.paid - now);
+        }
+        let Allowance { share, floor } =
+            if now - self.last_quiet < BURST { IN_A_BURST } else { UNDER_STEADY_LOAD };
+        self.paid = self.paid.max(now) + Duration::from_secs_f64(bytes / floor.max(self.rate * share));
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The MiB admitted in the ten seconds after `start`, while clients have moved `clients` MiB a second.
+    fn admitted(clients: f64, start: u64) -> f64 {
+        let began = Instant::now();
+        let mut meter = Meter::new(began);
+        let mut admitted = 0.0;
+        for ms in 0..(start + 10) * 1000 {
+            let now = began + Duration::from_millis(ms);
+            meter.note(now, clients * MIB / 1000.0);
+            if ms >= start * 1000 && meter.try_admit(now, MIB / 8.0).is_none() {
+                admitted += 1.0 / 8.0;
+            }
+        }
+        admitted
+    }
+
+    #[test]
+    fn background_traffic_yields_to_a_burst_but_not_for_ever() {
+        assert_eq!(admitted(0.1, 5), 1250.0, "all that was offered");
+        assert!((19.0..22.0).contains(&admitted(96.0, 5)));
+        assert!((310.0..330.0).contains(&admitted(96.0, 100)));
     }
 }

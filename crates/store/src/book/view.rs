@@ -6,8 +6,8 @@ use std::ops::Range;
 use layout::MAX_CHUNK;
 use protocol::quorum::Standing;
 use protocol::size::Reach;
-use protocol::store::{Chunks, Extent, Found, Lookup, Share, Vote};
-use protocol::{Fact, FileId, Header, Ranges};
+use protocol::store::{Chunks, Extent, Found, Lookup, Vote};
+use protocol::{Fact, FileId, Header, Ranges, Seats};
 use vault::Blob;
 
 use super::schema::{CHUNKS, RECORDS, RecordKey, UNMARKED, object_key};
@@ -52,7 +52,7 @@ impl Book<'_, '_> {
         let records = entries.iter().map(Entry::sighting).collect();
         let found = Found { standing, end, generation, cuts, records, sent: Vec::new() };
         let blocks =
-            if lookup.share == Share::None { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
+            if lookup.columns.is_empty() { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
         Ok(Some((found, blocks)))
     }
 
@@ -102,7 +102,7 @@ impl Book<'_, '_> {
             if entry.is_marked() {
                 left.take(&live);
             }
-            let blocks = self.share(&entry.header, live, lookup.share);
+            let blocks = blocks_beside(&entry.header, lookup.columns, live);
             let bytes = entry.header.stripe.sealed_range(self.tenure.seat, blocks.clone()).len();
             if let Some(fragment) = entry.fragment.filter(|_| (1..=room).contains(&bytes)) {
                 room -= bytes;
@@ -111,13 +111,11 @@ impl Book<'_, '_> {
         }
         wanted
     }
+}
 
-    fn share(&self, header: &Header, live: Range<u32>, share: Share) -> Range<u32> {
-        let stripe = &header.stripe;
-        if share == Share::Own {
-            return stripe.blocks(self.tenure.seat, live);
-        }
-        let each = stripe.seats_for(live.clone()).into_iter().map(|seat| stripe.blocks(seat, live.clone()));
-        each.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
-    }
+/// The blocks that hold these seats' part of `live`, and any between.
+fn blocks_beside(header: &Header, columns: Seats, live: Range<u32>) -> Range<u32> {
+    let each = columns.iter().take_while(|seat| seat.index() < header.stripe.code.n());
+    let each = each.map(|seat| header.stripe.blocks(seat, live.clone())).filter(|blocks| !blocks.is_empty());
+    each.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
 }
