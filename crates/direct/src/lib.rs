@@ -5,7 +5,7 @@
 //! need no watching, and whatever the mount will not allow is left to the kernel.
 //!
 //! `process` keeps the connections and layouts that outlast a call. A `transfer` cuts a call into batches,
-//! and runs them in the `annex`: threads whose descriptors the program cannot reach.
+//! and runs a `window` of them at a time in the `annex`: threads whose descriptors the program cannot reach.
 
 #![allow(unsafe_code, reason = "this is the edge between a C program and the client")]
 
@@ -13,6 +13,7 @@ mod annex;
 mod descriptor;
 mod process;
 mod transfer;
+mod window;
 
 use std::ffi::c_int;
 use std::io;
@@ -55,7 +56,7 @@ impl<'a> Shortcut<'a> {
     /// Each extent's memory must be there to be read, or for a read to be written, until this returns.
     pub unsafe fn transfer(&self, extents: &[Extent]) -> io::Result<Option<u64>> {
         let Self { descriptor, right, visit } = self;
-        let plan = transfer::Plan::new(&visit.file, *right, extents, descriptor.cached_size())?;
+        let plan = transfer::Plan::new(visit, *right, extents, descriptor.cached_size())?;
         // The annex returns only when the last task that has these addresses is gone.
         let end = visit.annex.run(|errand| plan.carry_out(errand), || visit.tend(descriptor, *right))??;
         if *right == Right::Write {

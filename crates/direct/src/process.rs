@@ -16,6 +16,7 @@ use transport::Credential;
 
 use crate::annex::Annex;
 use crate::descriptor::{Descriptor, Pass};
+use crate::window::Window;
 
 /// The idle files that are remembered for each mount.
 const MAX_FILES: usize = 64;
@@ -51,6 +52,7 @@ enum Reach {
 pub(crate) struct Visit {
     pub(crate) annex: &'static Annex,
     pub(crate) file: File,
+    pub(crate) window: Window,
     credential: Credential,
     servers: Servers,
 }
@@ -117,6 +119,7 @@ impl Stay {
         let visit = Arc::new(Visit {
             annex,
             file: File::new(&self.servers, terms.file, layout, terms.generation, pass.after),
+            window: Window::new(),
             credential: self.credential.clone(),
             servers: self.servers.clone(),
         });

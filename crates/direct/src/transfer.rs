@@ -3,19 +3,21 @@
 //! Each batch is a task, so some are encoded while others are on the wire. Extents that follow one another in
 //! the file share a batch. Memory beyond what a short read returns is left as it was.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::{io, slice};
 
 use client::File;
-use layout::MAX_FILE_SIZE;
+use layout::{Layout, MAX_FILE_SIZE};
 use protocol::guest::Right;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::annex::Errand;
+use crate::process::Visit;
 
-/// The bytes of one call that are under way at a time.
-const WINDOW: usize = 32 << 20;
+/// About the most bytes in a batch.
+const BATCH: u64 = 2 << 20;
 /// The least that a batch counts for, which bounds their number.
 const LEAST_BATCH: usize = 128 << 10;
 
@@ -48,75 +50,101 @@ impl Extent {
 
 /// A call, cut into batches.
 pub(crate) struct Plan {
-    file: File,
+    visit: Arc<Visit>,
     right: Right,
     batches: Vec<Batch>,
     /// The file is believed to be at least this long.
     size: u64,
 }
 
-/// Extents that follow one another within one chunk. There is at least one, and none is empty.
+/// Extents that follow one another within one cell. There is at least one, and none is empty.
 struct Batch(Vec<Extent>);
 
 /// Where the file ends, if a read met that.
 type End = Option<u64>;
 
 impl Plan {
-    pub(crate) fn new(file: &File, right: Right, extents: &[Extent], size: u64) -> io::Result<Self> {
+    pub(crate) fn new(visit: &Arc<Visit>, right: Right, extents: &[Extent], size: u64) -> io::Result<Self> {
         if extents.iter().any(|extent| extent.end() > MAX_FILE_SIZE) {
             return Err(io::Error::from_raw_os_error(libc::EINVAL));
         }
         let mut batches: Vec<Batch> = Vec::new();
         for extent in extents {
-            for piece in file.layout().pieces(extent.offset..extent.end()) {
-                let offset = piece.in_file().start;
+            let mut offset = extent.offset;
+            while offset < extent.end() {
+                let cell = cell(visit.file.layout(), offset);
                 let base = extent.base.wrapping_add((offset - extent.offset) as usize);
-                let part = Extent { offset, base, len: piece.range.len() };
-                match batches.last_mut().filter(|last| piece.range.start > 0 && last.end() == offset) {
+                let part = Extent { offset, base, len: (cell.end.min(extent.end()) - offset) as usize };
+                match batches.last_mut().filter(|last| offset > cell.start && last.end() == offset) {
                     Some(last) => last.0.push(part),
                     None => batches.push(Batch(vec![part])),
                 }
+                offset = part.end();
             }
         }
-        Ok(Self { file: file.clone(), right, batches, size })
+        Ok(Self { visit: visit.clone(), right, batches, size })
     }
 
     /// Stops at the first failure.
     ///
     /// The extents' memory must last for as long as the errand does.
     pub(crate) async fn carry_out(self, errand: Errand) -> io::Result<End> {
-        let Self { file, right, batches, size } = self;
-        let window = Arc::new(Semaphore::new(WINDOW));
-        let (mut tasks, mut end) = (JoinSet::new(), None);
+        let Self { visit, right, batches, size } = self;
+        let mut flight = Flight::default();
         for batch in batches {
-            let cost = batch.len().clamp(LEAST_BATCH, WINDOW) as u32;
-            let room = window.clone().acquire_many_owned(cost).await;
-            while let Some(done) = tasks.try_join_next() {
-                end = nearer(end, done)?;
+            while flight.bytes >= visit.window.size() {
+                flight.land_one().await?;
             }
-            if end.is_some_and(|end| end <= batch.offset()) {
+            if flight.end.is_some_and(|end| end <= batch.offset()) {
                 continue;
             }
-            let (file, errand) = (file.clone(), errand.clone());
-            tasks.spawn(async move {
-                let _held = (room, errand);
-                match right {
-                    Right::Read => batch.read(&file, size).await,
-                    Right::Write => batch.write(&file).await.map(|()| None),
-                }
+            let (visit, errand, cost) = (visit.clone(), errand.clone(), batch.len().max(LEAST_BATCH));
+            flight.bytes += cost;
+            flight.tasks.spawn(async move {
+                let (_errand, began) = (errand, Instant::now());
+                let end = match right {
+                    Right::Read => batch.read(&visit.file, size).await?,
+                    Right::Write => batch.write(&visit.file).await.map(|()| None)?,
+                };
+                visit.window.note(cost, began.elapsed());
+                Ok((cost, end))
             });
         }
-        while let Some(done) = tasks.join_next().await {
-            end = nearer(end, done)?;
+        while !flight.tasks.is_empty() {
+            flight.land_one().await?;
         }
-        Ok(end)
+        Ok(flight.end)
     }
 }
 
-/// The nearer of the ends that were met, or a task's failure.
-fn nearer<E>(end: End, done: Result<client::Result<End>, E>) -> io::Result<End> {
-    let other = done.map_err(|_| libc::EIO).and_then(|done| done.map_err(|error| error.errno()));
-    Ok(end.into_iter().chain(other.map_err(io::Error::from_raw_os_error)?).min())
+/// The batches that are under way. Dropping it cancels them.
+#[derive(Default)]
+struct Flight {
+    tasks: JoinSet<client::Result<(usize, End)>>,
+    bytes: usize,
+    /// The nearest that any batch has met.
+    end: End,
+}
+
+impl Flight {
+    async fn land_one(&mut self) -> io::Result<()> {
+        let Some(Ok(done)) = self.tasks.join_next().await else {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        };
+        let (cost, end) = done.map_err(|error| io::Error::from_raw_os_error(error.errno()))?;
+        self.bytes -= cost;
+        self.end = self.end.into_iter().chain(end).min();
+        Ok(())
+    }
+}
+
+/// The stretch around an offset that no batch may reach out of. It is whole rows of units, so parity is not padded.
+fn cell(layout: &Layout, offset: u64) -> Range<u64> {
+    let (chunk, row) = (u64::from(layout.chunk), u64::from(layout.unit) * layout.code.k() as u64);
+    let len = BATCH.next_multiple_of(row);
+    let within = offset % chunk;
+    let start = offset - within % len;
+    start..(start + len).min(offset - within + chunk)
 }
 
 impl Batch {
