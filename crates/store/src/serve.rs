@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, ready};
 use futures::{FutureExt, StreamExt, stream};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
+use protocol::guest::Receipt;
 use protocol::quorum::Standing;
 use protocol::store::{
     Ack, Announce, Answer, Chunks, Extent, Fetch, Found, Learn, ListChunks, Lookup, Marks, Measure, Poll,
@@ -91,9 +92,11 @@ impl Server {
                 return Ok(Err(Refusal::NotReady));
             }
             let (highest, floor) = book.write(&write.header, fragment)?;
-            let receipt =
-                caller.claim.as_ref().map(|_| self.receipt(at.group, &write.header, member.tenure.seat));
-            Ok(Ok(Ack { standing: member.standing, highest, floor, receipt: receipt.unwrap_or_default() }))
+            let mut ack = Ack { standing: member.standing, highest, floor, receipt: Receipt::default() };
+            if caller.claim.is_some() && ack.holds(&write.header) {
+                ack.receipt = self.receipt(at.group, &write.header, member.tenure.seat);
+            }
+            Ok(Ok(ack))
         });
         let ack = self.answer(stored).await?;
         if write.priority == Priority::Client {

@@ -15,7 +15,7 @@ use transport::{Credential, Link, Message, Service};
 
 use super::super::{noise, open};
 use super::Site;
-use crate::fixture::key;
+use crate::fixture::{connect, key};
 
 const DENIED: Option<Refusal> = Some(Refusal::Denied);
 
@@ -258,4 +258,15 @@ async fn a_guests_mark_counts_only_with_the_receipts_of_enough_members() {
     let moved = Mark { header: guest.header(|header| header.file = guest.other), ..mark.clone() };
     assert_eq!(guest.refusal(Marks(vec![moved])).await, DENIED);
     assert_eq!(guest.refusal(Marks(vec![mark])).await, None);
+}
+
+#[tokio::test]
+async fn a_member_gives_no_receipt_for_a_record_that_it_did_not_keep() {
+    let guest = Guest::new(Right::Write);
+    let header = guest.header(|_| {});
+    let floor = Some(Version { counter: header.version.counter + 1, ..header.version });
+    let client = connect(&guest.site.cluster, &Host::real()).await;
+    let compaction = Lookup { floor, ..guest.lookup(guest.file()) };
+    client.servers().ask(&guest.group, Seat(0), compaction, Bytes::new()).await.unwrap();
+    assert_eq!(guest.write(Seat(0), &header).await.unwrap().receipt, Receipt::default());
 }
