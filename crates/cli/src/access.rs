@@ -15,6 +15,7 @@ use transport::ClusterKey;
 use crate::{Usage, key, values};
 
 const DEFAULT_CONFIG: &str = "/etc/stripeline/stripeline.toml";
+const CONFIG_FORM: &str = r#"write lines such as `meta = ["mds1:7400"]` and `key = "FILE"`"#;
 /// How long a command tries to reach the metadata service: enough for an election.
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -92,7 +93,8 @@ impl Config {
             std::fs::read_to_string(path).with_context(|| format!("cannot read the config file {name}"))?;
         let config: Config = toml::from_str(&text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-            Usage(format!("{name}, line {}: {}", before.matches('\n').count() + 1, error.message().trim()))
+            let line = before.matches('\n').count() + 1;
+            Usage(format!("{name}, line {line}: {}; {CONFIG_FORM}", error.message().trim()))
         })?;
         for address in &config.meta {
             values::address(address).map_err(|why| Usage(format!("{name}: {address:?}: {why}")))?;

@@ -17,6 +17,15 @@ use crate::{Usage, values};
 /// third more CPU for small writes, in waking one another.
 const USUAL_THREADS: usize = 1;
 
+pub const META_EXAMPLES: &str = "\
+Examples:
+  stripeline meta --dir /srv/meta --listen mds1:7400 --http mds1:7480";
+
+pub const STORE_EXAMPLES: &str = "\
+Examples:
+  stripeline store --dir /srv/store --listen oss07:7400
+  stripeline store --dir /srv/store-7401 --listen 0.0.0.0:7401 --advertise oss07:7401 --domain oss07";
+
 #[derive(clap::Args)]
 pub struct Daemon {
     /// Where it keeps its data. An empty directory makes a new node

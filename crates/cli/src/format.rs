@@ -2,11 +2,16 @@
 
 use anyhow::Result;
 use layout::Code;
+use protocol::meta::Waiting;
 
 use crate::access::Access;
 use crate::{Usage, process};
 
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  stripeline format --servers 64
+  stripeline format --servers 12 --code 4+2 --meta mds1:7400 --key /etc/stripeline/key")]
 pub struct Format {
     /// Wait for this many storage servers. More can join later
     #[arg(long, value_name = "N")]
@@ -25,10 +30,15 @@ impl Format {
         let mut last = None;
         let formatted = process::block_on(async {
             let link = entrance.meta_link();
-            let format = link.format(self.servers, self.code, |&waiting| {
-                if last.replace(waiting) != Some(waiting) {
-                    eprintln!("{waiting}");
+            let format = link.format(self.servers, self.code, |&waiting| match waiting {
+                _ if last.replace(waiting) == Some(waiting) => {}
+                Waiting::MetadataNode => {
+                    eprintln!(
+                        "{waiting} at {}; if this lasts, check --meta and that it runs",
+                        entrance.meta.join(",")
+                    );
                 }
+                _ => eprintln!("{waiting}"),
             });
             Ok(format.await?)
         })?;

@@ -12,14 +12,21 @@ use transport::ClusterKey;
 use crate::process;
 
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  stripeline keygen /etc/stripeline/key
+  stripeline keygen --tls /etc/stripeline/key")]
 pub struct Keygen {
     /// Where to put it. Copy this file to every node
     file: PathBuf,
+    /// Encrypt every connection of the cluster. This adds a line, `tls`, to the file
+    #[arg(long)]
+    tls: bool,
 }
 
 impl Keygen {
     pub fn run(self) -> Result<()> {
-        let key = process::block_on(async { Ok(ClusterKey::generate(&Host::real())) })?;
+        let key = process::block_on(async { Ok(ClusterKey::generate(&Host::real()).with_tls(self.tls)) })?;
         let name = self.file.display();
         let written =
             File::options().write(true).create_new(true).mode(0o600).open(&self.file).and_then(|mut file| {
@@ -41,6 +48,11 @@ impl Keygen {
 pub fn read(path: &Path) -> Result<ClusterKey> {
     let name = path.display();
     let unreadable = || format!("cannot read the key file {name}");
+    let is_missing = path.try_exists().is_ok_and(|exists| !exists);
+    ensure!(
+        !is_missing,
+        "there is no key file {name}; copy it from another node, or make the first with `stripeline keygen`"
+    );
     let mode = fs::metadata(path).with_context(unreadable)?.permissions().mode();
     ensure!(mode & 0o077 == 0, "the key file {name} is open to other users; run `chmod 600 {name}`");
     let text = fs::read(path).with_context(unreadable)?;

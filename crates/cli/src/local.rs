@@ -21,6 +21,10 @@ pub enum Local {
 }
 
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  stripeline local up --dir /var/tmp/fs --servers 6 --mounts 1
+  stripeline local down --dir /var/tmp/fs")]
 pub struct Up {
     /// Holds the cluster's data, logs and mount points
     #[arg(long)]

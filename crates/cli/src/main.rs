@@ -11,6 +11,7 @@ mod demo;
 mod format;
 mod key;
 mod local;
+mod manuals;
 mod mount;
 mod process;
 mod progress;
@@ -22,6 +23,7 @@ mod web;
 
 use std::process::ExitCode;
 
+use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 
 const EXAMPLES: &str = "\
@@ -30,9 +32,9 @@ Examples:
   stripeline local up --dir /var/tmp/fs --servers 6 --mounts 1
 
   stripeline keygen /etc/stripeline/key
-  export STRIPELINE_META=node0:7400,node1:7400 STRIPELINE_KEY=/etc/stripeline/key
-  stripeline meta --dir /srv/meta --listen node0:7400
-  stripeline store --dir /srv/store --listen node1:7400      (on each storage server)
+  export STRIPELINE_META=mds1:7400,oss07:7400 STRIPELINE_KEY=/etc/stripeline/key
+  stripeline meta --dir /srv/meta --listen mds1:7400
+  stripeline store --dir /srv/store --listen oss07:7400      (on each storage server)
   stripeline format --servers 12
   stripeline mount /mnt/scratch";
 
@@ -54,8 +56,10 @@ enum Command {
     /// Make a cluster key
     Keygen(key::Keygen),
     /// Run a metadata node
+    #[command(after_help = daemon::META_EXAMPLES)]
     Meta(daemon::Daemon),
     /// Run a storage server
+    #[command(after_help = daemon::STORE_EXAMPLES)]
     Store(daemon::Store),
     /// Create the file system, once, on daemons that are waiting for it
     Format(format::Format),
@@ -84,6 +88,9 @@ enum Command {
     /// Try the promises under a recorded load, while nodes fail
     #[command(subcommand)]
     Soak(soak::Soak),
+    /// Write the man pages and shell completions, for a package
+    #[command(hide = true)]
+    Manuals(manuals::Manuals),
 }
 
 impl Command {
@@ -106,23 +113,47 @@ impl Command {
             Command::Fsck(fsck) => fsck.run(),
             Command::Bench(bench) => bench.run(),
             Command::Soak(soak) => soak.run(),
+            Command::Manuals(manuals) => manuals.run(),
         }
     }
 }
 
-/// A mistake in what the user asked for, found after the flags were parsed.
+/// A mistake in what the user asked for.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 struct Usage(String);
 
+/// Keeps clap's complaint and its tips, on one line.
+impl From<clap::Error> for Usage {
+    fn from(error: clap::Error) -> Self {
+        let text = error.to_string();
+        let paragraphs = text.trim_start_matches("error: ").split("\n\n");
+        let said = paragraphs.take_while(|it| !it.starts_with("Usage:") && !it.starts_with("For more"));
+        let said = said.map(|it| Vec::from_iter(it.split_whitespace()).join(" "));
+        Self(format!("{}; see --help", Vec::from_iter(said).join("; ")))
+    }
+}
+
 fn main() -> ExitCode {
-    let command = Cli::parse().command;
+    let Err(error) = run() else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+}
+
+fn run() -> anyhow::Result<()> {
+    let command = match Cli::try_parse() {
+        Ok(cli) => cli.command,
+        Err(help)
+            if !help.use_stderr() || help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand =>
+        {
+            help.exit()
+        }
+        Err(mistake) => return Err(Usage::from(mistake).into()),
+    };
     if !matches!(command, Command::Run(_)) {
         process::raise_open_file_limit();
     }
-    let Err(error) = command.run() else { return ExitCode::SUCCESS };
-    eprintln!("error: {error:#}");
-    ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+    command.run()
 }
 
 #[test]

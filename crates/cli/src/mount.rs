@@ -16,6 +16,10 @@ const USUAL_THREADS: usize = 2;
 const RETRY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  stripeline mount /mnt/scratch --deadline 10m
+  stripeline /mnt/scratch stripeline _netdev,nofail,deadline=10m 0 0      (the same, in /etc/fstab)")]
 pub struct Mount {
     /// The directory to mount on
     dir: PathBuf,

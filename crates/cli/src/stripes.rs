@@ -19,6 +19,10 @@ pub struct GetStripe {
 }
 
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  stripeline setstripe /mnt/scratch/logs --count 10
+  stripeline setstripe /mnt/scratch/new-file --unit 64KiB")]
 pub struct SetStripe {
     /// A directory, whose new files get this layout; or a new file, which is created with it
     path: PathBuf,

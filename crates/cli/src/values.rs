@@ -24,7 +24,7 @@ pub fn address(text: &str) -> Result<String, String> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => {
             Ok(text.trim().to_owned())
         }
-        _ => Err("write an address as HOST:PORT, such as node0:7400".to_owned()),
+        _ => Err("write an address as HOST:PORT, such as mds1:7400".to_owned()),
     }
 }
 
@@ -51,8 +51,8 @@ mod tests {
 
     #[test]
     fn an_address_needs_a_host_and_a_port() {
-        assert!(address("node0:7400").is_ok() && address("[::1]:7400").is_ok());
-        for text in ["node0", ":7400", "node0:", "node0:0", "node0:70000"] {
+        assert!(address("mds1:7400").is_ok() && address("[::1]:7400").is_ok());
+        for text in ["mds1", ":7400", "mds1:", "mds1:0", "mds1:70000"] {
             assert!(address(text).is_err(), "{text}");
         }
     }

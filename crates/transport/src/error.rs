@@ -15,6 +15,9 @@ pub enum Error {
     /// The two ends do not hold the same key.
     #[error("{address} has a different cluster key; give every node the same key file")]
     WrongKey { address: String },
+    /// Only one of the two ends uses TLS.
+    #[error("{address} has TLS {}, unlike this node; give every node the same key file", if *.theirs { "on" } else { "off" })]
+    Tls { address: String, theirs: bool },
     /// The two ends speak different versions.
     #[error("{address} speaks wire version {theirs} and this program {ours}; run the same release on both")]
     Version { address: String, ours: u16, theirs: u16 },
@@ -41,6 +44,7 @@ impl Error {
             Self::Unreachable { address, .. }
             | Self::Lost { address, .. }
             | Self::WrongKey { address }
+            | Self::Tls { address, .. }
             | Self::Version { address, .. }
             | Self::NoService { address, .. }
             | Self::Stranger { address }

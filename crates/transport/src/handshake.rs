@@ -8,6 +8,9 @@
 //!
 //! A proof covers the hello, the server's nonce and the prover's role, so it cannot be replayed or
 //! reflected. Magic and version come first in every version, so that a mismatch can always be named.
+//!
+//! With TLS the two ends first exchange another magic and their versions in the clear, and all the above
+//! follows inside the session. The proofs then cover the session too, so they cannot be relayed into another.
 
 use std::io;
 
@@ -16,9 +19,11 @@ use host::{Host, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::key::random_bytes;
+use crate::tls::{self, Acceptor, Binding};
 use crate::{ClusterKey, Credential, Error, MAX_CLAIM, Service};
 
 const MAGIC: [u8; 8] = *b"STRPLINE";
+const TLS_MAGIC: [u8; 8] = *b"STRPLTLS";
 /// Covers the frames and everything that they carry.
 const VERSION: u16 = 1;
 const NONCE: usize = 16;
@@ -34,6 +39,8 @@ pub(crate) enum Refusal {
     Stranger,
     #[error("it speaks wire version {0}, not {VERSION}")]
     Version(u16),
+    #[error("it has TLS {}, unlike this node", if *.0 { "on" } else { "off" })]
+    Tls(bool),
     #[error("it asked for a service that is not offered to it")]
     NoService,
     #[error("it has a different cluster key")]
@@ -47,6 +54,7 @@ impl Refusal {
             Self::Io(error) => Error::Unreachable { address, reason: error.to_string() },
             Self::Stranger => Error::Stranger { address },
             Self::Version(theirs) => Error::Version { address, ours: VERSION, theirs },
+            Self::Tls(theirs) => Error::Tls { address, theirs },
             Self::NoService => Error::NoService { address, service },
             Self::WrongKey => Error::WrongKey { address },
         }
@@ -62,7 +70,7 @@ struct Hello {
 impl Hello {
     fn encode(&self) -> Vec<u8> {
         let claim = self.claim.as_deref().unwrap_or_default();
-        let mut bytes = preamble();
+        let mut bytes = preamble(MAGIC);
         bytes.put_u8(self.service);
         bytes.put_u8(self.claim.is_some().into());
         bytes.put_u16_le(u16::try_from(claim.len()).unwrap_or(u16::MAX));
@@ -83,8 +91,8 @@ impl Hello {
         Ok(Self { service, nonce, claim: (guest != 0).then(|| claim.into()) })
     }
 
-    fn transcript(&self, server_nonce: &[u8; NONCE]) -> Vec<u8> {
-        [&self.encode()[..], server_nonce].concat()
+    fn transcript(&self, server_nonce: &[u8; NONCE], binding: Option<Binding>) -> Vec<u8> {
+        [&self.encode()[..], server_nonce, binding.as_slice().as_flattened()].concat()
     }
 }
 
@@ -95,13 +103,19 @@ pub(crate) async fn introduce(
     service: Service,
     credential: &Credential,
 ) -> Result<(), Refusal> {
+    let mut binding = None;
+    if credential.uses_tls() {
+        stream.writer.write_all(&preamble(TLS_MAGIC)).await?;
+        read_preamble(stream, TLS_MAGIC).await?;
+        binding = Some(tls::connect(stream).await?);
+    }
     let hello =
         Hello { service: service as u8, nonce: random_bytes(host), claim: credential.claim().cloned() };
     stream.writer.write_all(&hello.encode()).await?;
-    read_preamble(stream).await?;
+    read_preamble(stream, MAGIC).await?;
     let [offered, nonce @ ..] = read::<{ 1 + NONCE }>(stream).await?;
     let proof = read::<32>(stream).await?;
-    let transcript = hello.transcript(&nonce);
+    let transcript = hello.transcript(&nonce, binding);
     // Sent even to a server that fails, so that its log names the mistake too.
     let sent = stream.writer.write_all(credential.prove(CALLER, &transcript).as_bytes()).await;
     if credential.prove(SERVER, &transcript) != proof {
@@ -115,23 +129,25 @@ pub(crate) async fn greet(
     host: &Host,
     stream: &mut Stream,
     key: &ClusterKey,
+    tls: Option<&Acceptor>,
     services: impl IntoIterator<Item = Service>,
 ) -> Result<(usize, Option<Bytes>), Refusal> {
-    if let Err(refusal) = read_preamble(stream).await {
-        if let Refusal::Version(_) = refusal {
-            name_our_version(stream).await?;
-        }
-        return Err(refusal);
+    let mut binding = None;
+    if let Some(tls) = tls {
+        expect_preamble(stream, TLS_MAGIC).await?;
+        stream.writer.write_all(&preamble(TLS_MAGIC)).await?;
+        binding = Some(tls.accept(stream).await?);
     }
+    expect_preamble(stream, MAGIC).await?;
     let hello = Hello::read(stream).await?;
     let chosen = services.into_iter().position(|service| {
         service as u8 == hello.service && (hello.claim.is_none() || service == Service::Store)
     });
     let credential = hello.claim.clone().map_or_else(|| key.clone().into(), |claim| key.delegate(claim));
     let nonce = random_bytes(host);
-    let transcript = hello.transcript(&nonce);
+    let transcript = hello.transcript(&nonce, binding);
     let proof = credential.prove(SERVER, &transcript);
-    let answer = [&preamble()[..], &[chosen.is_some().into()], &nonce, proof.as_bytes()].concat();
+    let answer = [&preamble(MAGIC)[..], &[chosen.is_some().into()], &nonce, proof.as_bytes()].concat();
     stream.writer.write_all(&answer).await?;
     if credential.prove(CALLER, &transcript) != read::<32>(stream).await? {
         return Err(Refusal::WrongKey);
@@ -139,23 +155,28 @@ pub(crate) async fn greet(
     Ok((chosen.ok_or(Refusal::NoService)?, hello.claim))
 }
 
-async fn name_our_version(stream: &mut Stream) -> io::Result<()> {
-    stream.writer.write_all(&preamble()).await?;
-    // Closing with the hello unread would reset the connection, and could lose the answer.
-    let mut rest = (&mut stream.reader).take(2 * MAX_CLAIM as u64);
-    drop(tokio::io::copy(&mut rest, &mut tokio::io::sink()).await);
-    Ok(())
+/// Reads a caller's preamble. One that differs from ours is told ours, so that it can say how.
+async fn expect_preamble(stream: &mut Stream, magic: [u8; 8]) -> Result<(), Refusal> {
+    let outcome = read_preamble(stream, magic).await;
+    if let Err(Refusal::Version(_) | Refusal::Tls(_)) = outcome {
+        stream.writer.write_all(&preamble(magic)).await?;
+        // Closing with the hello unread would reset the connection, and could lose the answer.
+        let mut rest = (&mut stream.reader).take(2 * MAX_CLAIM as u64);
+        drop(tokio::io::copy(&mut rest, &mut tokio::io::sink()).await);
+    }
+    outcome
 }
 
-fn preamble() -> Vec<u8> {
-    [&MAGIC[..], &VERSION.to_le_bytes()].concat()
+fn preamble(magic: [u8; 8]) -> Vec<u8> {
+    [&magic[..], &VERSION.to_le_bytes()].concat()
 }
 
-async fn read_preamble(stream: &mut Stream) -> Result<(), Refusal> {
+async fn read_preamble(stream: &mut Stream, expected: [u8; 8]) -> Result<(), Refusal> {
     let [magic @ .., low, high] = read::<10>(stream).await?;
     match (magic, u16::from_le_bytes([low, high])) {
-        (MAGIC, VERSION) => Ok(()),
-        (MAGIC, theirs) => Err(Refusal::Version(theirs)),
+        (_, VERSION) if magic == expected => Ok(()),
+        (MAGIC | TLS_MAGIC, VERSION) => Err(Refusal::Tls(magic == TLS_MAGIC)),
+        (MAGIC | TLS_MAGIC, theirs) => Err(Refusal::Version(theirs)),
         _ => Err(Refusal::Stranger),
     }
 }

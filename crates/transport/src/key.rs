@@ -1,4 +1,6 @@
 //! The cluster key, and the credentials that come from it. Neither ever prints its secret.
+//!
+//! The key also says whether connections use TLS, so that whoever is given a key or a credential agrees.
 
 use std::fmt;
 
@@ -8,50 +10,70 @@ use serde::{Deserialize, Serialize};
 
 /// The longest claim that a guest may present.
 pub const MAX_CLAIM: usize = 4096;
+/// Follows the digits in a key file, to turn TLS on.
+const TLS_WORD: &str = "tls";
 
 /// The secret that every daemon and mount of one cluster holds.
 #[derive(Clone)]
-pub struct ClusterKey([u8; 32]);
+pub struct ClusterKey {
+    secret: [u8; 32],
+    tls: bool,
+}
 
 /// The text is not a key.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("a cluster key is 64 hexadecimal digits; make one with `stripeline keygen`")]
+#[error("a cluster key is 64 hexadecimal digits, and then perhaps `tls`; make one with `stripeline keygen`")]
 pub struct BadKey;
 
 impl ClusterKey {
     /// A new key.
     pub fn generate(host: &Host) -> Self {
-        Self(random_bytes(host))
+        Self::from_bytes(random_bytes(host))
     }
 
     /// The key with these bytes.
-    pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(bytes)
+    pub fn from_bytes(secret: [u8; 32]) -> Self {
+        Self { secret, tls: false }
+    }
+
+    /// The same key, for a cluster that does or does not use TLS.
+    pub fn with_tls(self, tls: bool) -> Self {
+        Self { tls, ..self }
+    }
+
+    pub(crate) fn uses_tls(&self) -> bool {
+        self.tls
     }
 
     /// Reads a key file's text.
     pub fn from_hex(text: &str) -> Result<Self, BadKey> {
-        blake3::Hash::from_hex(text.trim()).map(|digits| Self(digits.into())).map_err(|_| BadKey)
+        let (digits, tls) = match text.split_whitespace().collect::<Vec<_>>()[..] {
+            [digits] => (digits, false),
+            [digits, TLS_WORD] => (digits, true),
+            _ => return Err(BadKey),
+        };
+        Ok(Self { secret: blake3::Hash::from_hex(digits).map_err(|_| BadKey)?.into(), tls })
     }
 
     /// A key file's text.
     pub fn to_hex(&self) -> String {
-        blake3::Hash::from(self.0).to_hex().to_string()
+        let digits = blake3::Hash::from(self.secret).to_hex();
+        if self.tls { format!("{digits}\n{TLS_WORD}") } else { digits.to_string() }
     }
 
     /// Signs `bytes`. A signature for one context says nothing about another.
     pub fn mac(&self, context: &str, bytes: &[u8]) -> [u8; 32] {
-        mac(&self.0, context, bytes).into()
+        mac(&self.secret, context, bytes).into()
     }
 
     /// Whether `signature` is [`Self::mac`] of `bytes`, compared in constant time.
     pub fn verify(&self, context: &str, bytes: &[u8], signature: &[u8; 32]) -> bool {
-        mac(&self.0, context, bytes) == *signature
+        mac(&self.secret, context, bytes) == *signature
     }
 
     /// A credential for a guest that must not see the key. Servers learn the claim, and can trust it.
     pub fn delegate(&self, claim: Bytes) -> Credential {
-        Credential { secret: self.mac("delegate", &claim), claim: Some(claim) }
+        Credential { secret: self.mac("delegate", &claim), claim: Some(claim), tls: self.tls }
     }
 }
 
@@ -66,6 +88,7 @@ impl fmt::Debug for ClusterKey {
 pub struct Credential {
     secret: [u8; 32],
     claim: Option<Bytes>,
+    tls: bool,
 }
 
 impl Credential {
@@ -76,7 +99,11 @@ impl Credential {
 
     /// The cluster key, unless this is a guest's credential.
     pub fn key(&self) -> Option<ClusterKey> {
-        self.claim.is_none().then_some(ClusterKey(self.secret))
+        self.claim.is_none().then_some(ClusterKey { secret: self.secret, tls: self.tls })
+    }
+
+    pub(crate) fn uses_tls(&self) -> bool {
+        self.tls
     }
 
     /// The result compares in constant time.
@@ -87,7 +114,7 @@ impl Credential {
 
 impl From<ClusterKey> for Credential {
     fn from(key: ClusterKey) -> Self {
-        Self { secret: key.0, claim: None }
+        Self { secret: key.secret, claim: None, tls: key.tls }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! One port serves several [`Service`]s, and a [`Link`] is one connection to one of them, so Raft,
 //! metadata and data never queue behind one another. Each end of a connection is one task, however many
-//! calls are in flight, and an idle connection has no buffers, no timer and no traffic.
+//! calls are in flight, and an idle connection has no timer, no traffic and, without TLS, no buffers.
 
 mod budget;
 mod error;
@@ -14,6 +14,7 @@ mod link;
 mod outbox;
 mod server;
 mod session;
+mod tls;
 mod watch;
 
 use std::fmt;

@@ -1,6 +1,6 @@
 //! A daemon's port: accepts connections, has them prove the key, and starts a session for each.
 //!
-//! Until it has authenticated, a connection holds one hello's worth of memory for ten seconds at most.
+//! Until it has authenticated, a connection holds one handshake's worth of memory for ten seconds at most.
 //! When too many are at that stage the oldest gives way, so strangers who linger lock nobody out.
 
 use std::collections::VecDeque;
@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::budget::{Budget, Reservation};
 use crate::handshake::{self, Refusal};
 use crate::session::Session;
+use crate::tls::Acceptor;
 use crate::watch::{PATIENCE, TICK};
 use crate::{ClusterKey, Message, Service};
 
@@ -83,13 +84,15 @@ pub async fn serve(
     services: Vec<(Service, Arc<dyn Handler>)>,
 ) -> io::Result<Task> {
     let listener = host.listen(listen).await?;
-    let port = Port { host: host.clone(), key, offers: services.into_iter().map(Offer::new).collect() };
+    let tls = key.uses_tls().then(Acceptor::new).transpose()?;
+    let port = Port { host: host.clone(), key, tls, offers: services.into_iter().map(Offer::new).collect() };
     Ok(host.spawn(Arc::new(port).accept(listener)))
 }
 
 struct Port {
     host: Host,
     key: ClusterKey,
+    tls: Option<Acceptor>,
     offers: Vec<Offer>,
 }
 
@@ -118,11 +121,10 @@ impl Port {
 
     async fn attend(self: Arc<Self>, mut stream: Stream, evicted: oneshot::Receiver<()>) {
         let services = self.offers.iter().map(|offer| offer.service);
-        let greeting =
-            timeout(TICK * PATIENCE, handshake::greet(&self.host, &mut stream, &self.key, services));
+        let greeting = handshake::greet(&self.host, &mut stream, &self.key, self.tls.as_ref(), services);
         let greeted = tokio::select! {
             biased;
-            greeted = greeting => greeted,
+            greeted = timeout(TICK * PATIENCE, greeting) => greeted,
             _ = evicted => return,
         };
         match greeted {

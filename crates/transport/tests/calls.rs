@@ -31,15 +31,19 @@ async fn free_port() -> (TcpListener, String) {
     (listener, address)
 }
 
-async fn serve_at(address: &str) -> Task {
+async fn serve_at(address: &str, key: ClusterKey) -> Task {
     let services: Vec<(_, Arc<dyn Handler>)> =
         vec![(Service::Store, Arc::new(Echo)), (Service::Raft, Arc::new(Echo))];
-    serve(&Host::real(), address, key(), services).await.expect("the port is free")
+    serve(&Host::real(), address, key, services).await.expect("the port is free")
+}
+
+async fn server_with(key: ClusterKey) -> (Task, String) {
+    let (_, address) = free_port().await;
+    (serve_at(&address, key).await, address)
 }
 
 async fn server() -> (Task, String) {
-    let (_, address) = free_port().await;
-    (serve_at(&address).await, address)
+    server_with(key()).await
 }
 
 async fn call(address: &str, service: Service, credential: impl Into<Credential>) -> Result<Message, Error> {
@@ -48,8 +52,13 @@ async fn call(address: &str, service: Service, credential: impl Into<Credential>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn concurrent_calls_of_every_size_get_their_own_replies() {
-    let (_server, address) = server().await;
-    let link = Link::new(&Host::real(), &address, Service::Store, key().into());
+    echo_every_size(key()).await;
+    echo_every_size(key().with_tls(true)).await;
+}
+
+async fn echo_every_size(key: ClusterKey) {
+    let (_server, address) = server_with(key.clone()).await;
+    let link = Link::new(&Host::real(), &address, Service::Store, key.into());
     let noise: Bytes = (0..MAX_BULK as u32).map(|at| (at.wrapping_mul(2_654_435_761) >> 24) as u8).collect();
     let sizes = (0..2000).map(|n| n * n % 70_001).chain([0, 1, MAX_BULK, 0, 1 << 20, 5]);
     let calls = sizes.enumerate().map(|(n, size)| {
@@ -66,6 +75,15 @@ async fn a_wrong_key_is_named() {
     let (_server, address) = server().await;
     let outcome = call(&address, Service::Store, ClusterKey::from_bytes([8; 32])).await;
     assert_eq!(outcome, Err(Error::WrongKey { address }));
+}
+
+#[tokio::test]
+async fn tls_at_one_end_only_is_named() {
+    for theirs in [false, true] {
+        let (_server, address) = server_with(key().with_tls(theirs)).await;
+        let outcome = call(&address, Service::Store, key().with_tls(!theirs)).await;
+        assert_eq!(outcome, Err(Error::Tls { address, theirs }));
+    }
 }
 
 #[tokio::test]
@@ -132,7 +150,7 @@ async fn a_link_works_again_after_its_server_restarts() {
     link.call(Message::default()).await.unwrap();
     drop(server);
     while !matches!(link.call(Message::default()).await, Err(Error::Unreachable { .. })) {}
-    let _server = serve_at(&address).await;
+    let _server = serve_at(&address, key()).await;
     while link.call(Message::default()).await.is_err() {
         tokio::task::yield_now().await;
     }
@@ -143,5 +161,7 @@ fn a_key_survives_its_text_form() {
     let text = format!("{}\n", key().to_hex());
     assert_eq!(ClusterKey::from_hex(&text).unwrap().mac("a", b"b"), key().mac("a", b"b"));
     assert!(ClusterKey::from_hex("0123").is_err());
+    assert_eq!(ClusterKey::from_hex(&format!("{text}tls\n")).unwrap().to_hex(), format!("{text}tls"));
+    assert!(ClusterKey::from_hex(&format!("{text}tsl\n")).is_err());
     assert_ne!(key().mac("a", b"b"), key().mac("ab", b""));
 }

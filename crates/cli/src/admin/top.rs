@@ -16,6 +16,10 @@ use crate::{process, values};
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  stripeline top --rows 10
+  stripeline top --count 30 --interval 1s --json")]
 pub struct Top {
     /// Stop after this many reports [default: never on a terminal; otherwise, and with --json, 1]
     #[arg(long, short = 'n', value_name = "N")]

@@ -225,10 +225,12 @@ fn mistakes_in_flags_keys_and_config_files_say_what_to_do() {
 
     refuse("status --key public", 1, "chmod 600 public");
     refuse("status --key prose", 1, "stripeline keygen");
-    refuse("status --key missing", 1, "cannot read the key file missing");
+    refuse("status --key missing", 1, "no key file missing; copy it from another node");
     refuse("status --config typo.toml", 2, "typo.toml, line 2: unknown field `metas`");
     refuse("status --config empty.toml", 2, "give --meta");
-    refuse("status --meta node0", 2, "HOST:PORT");
+    refuse("status --jsno", 2, "a similar argument exists: '--json'; see --help");
+    refuse("store --dir d", 2, "not provided: --listen <HOST:PORT>; see --help");
+    refuse("status --meta mds1", 2, "HOST:PORT");
     refuse("store --dir d --listen 0.0.0.0:7400", 2, "give --advertise");
     refuse("bench checkpoint --slab huge", 2, "write a size");
     refuse("bench checkpoint --call 0", 2, "a call must be");

@@ -3,7 +3,9 @@
 mod capi;
 mod guests;
 mod mpi;
+mod package;
 mod preload;
+mod tls;
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
