@@ -4,8 +4,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use layout::{Piece, Stripe};
 use protocol::resolve::resolve;
-use protocol::store::{Lookup, Share};
-use protocol::{FileId, Group, Header, Version};
+use protocol::store::Lookup;
+use protocol::{FileId, Group, Header, Seats, Version};
 
 use crate::read::Reading;
 use crate::round::Stop;
@@ -37,7 +37,7 @@ impl Servers {
                 file,
                 chunk,
                 range: range.clone(),
-                share: Share::None,
+                columns: Seats::default(),
                 floor: Some(floor),
             };
             let asked = group.code.seats().map(|seat| self.ask(group, seat, lookup.clone(), Bytes::new()));
