@@ -53,7 +53,7 @@ was stored, rounded up to a power of two, and followed the peak. It is now a 64t
 
 ## Found by the simulator
 
-Each has a test that fails without its fix, in `crates/sim/src/regressions.rs` or beside the fix. The rates are from the run that found it.
+Unless it says otherwise, each has a test that fails without its fix, in `crates/sim/src/regressions.rs` or beside the fix. The rates are from the run that found it.
 
 **A mark that outlived its file brought a record back.** A member polled its peers about a record, the file's
 tombstone arrived meanwhile, and the member then marked the record. It wanted a fragment that nobody had, for ever, so
@@ -95,6 +95,13 @@ no write below the floor, and a compaction goes on only if all n have the floor 
 **The voters shrank to a set that broke promise 1.** Cut off from two of four servers, the leader gave up on them and made
 the voters itself and the other two. Then it and one of those were wiped, and the namespace was gone. No set is now chosen
 unless a majority of it outlives every metadata node and one server. 1 in 30,000.
+
+**A seat that changed hands twice in a row stalled its group.** The middle holder had never heard of the seat, and had no
+book to show; or it knew a header only because it was blank. Either way the last holder must go on to the first. Once each in
+33,000. Only the first has a test.
+
+**A member counted a record as undecided after it had gone.** A reader had asked about it, and the member then went to sleep
+with that count, so health never returned. 1 in 20,000. It has no test of its own.
 
 **Not fixed: an old disk while a seat changes hands.** A replacement is blank, so a move, or the replacement of a
 server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write

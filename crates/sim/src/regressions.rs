@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
@@ -242,6 +242,25 @@ fn a_former_can_follow_its_lost_successor_though_another_member_has_restarted() 
             Ok(())
         },
     );
+}
+
+#[test]
+fn a_former_that_never_heard_of_its_seat_passes_its_successor_on() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 3, ..Plan::quiet(dice, "2+1", 5) };
+    passes(12, plan, async |cluster, workload| {
+        let world = &cluster.world;
+        fill(workload).await;
+        cluster.add(Role::Store);
+        world.next_rare("move").await;
+        let newcomer = servers(cluster).pop().expect("there are six");
+        newcomer.kill();
+        let away = async {
+            world.next_rare("replace").await;
+            cluster.scrap(&cluster.with_role(Role::Store)[world.dice().range(0..5)]);
+        };
+        join(cluster.hold_down(&cluster.with_role(Role::Store)[5], SECOND * 8), away).await;
+        Ok(())
+    });
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use checker::{Summary, Violation};
+use checker::{Kind, Summary, Violation};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use simhost::{Abort, Dice, Tracing, World};
@@ -26,6 +26,9 @@ pub enum Failure {
     /// Likewise, but after two losses at once, one of them an old disk. The design allows that.
     #[error("beyond the promises (an old disk while a seat changed hands): {0}")]
     Unpromised(Violation),
+    /// The bytes were right, but so many calls on names failed that the checker gave up on those.
+    #[error(transparent)]
+    Unjudged(Violation),
     /// A call failed or was slow, and no fault excuses it; or a lock did not exclude.
     #[error("{0}")]
     Error(String),
@@ -90,11 +93,16 @@ async fn run(
         never = cluster.supervise() => match never {},
     };
     // A wrong answer matters more than whatever else went wrong, and often explains it.
-    let summary = checker::check(&workload.history()).map_err(|violation| {
-        if cluster.is_beyond_promises() { Failure::Unpromised(violation) } else { Failure::Broken(violation) }
-    })?;
-    workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
-    Ok(summary)
+    let judged = checker::check(&workload.history()).map_err(|violation| match violation.kind {
+        Kind::Undecided => Failure::Unjudged(violation),
+        Kind::Names => Failure::Broken(violation),
+        _ if cluster.is_beyond_promises() => Failure::Unpromised(violation),
+        _ => Failure::Broken(violation),
+    });
+    if matches!(judged, Ok(_) | Err(Failure::Unjudged(_))) {
+        workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
+    }
+    judged
 }
 
 async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {

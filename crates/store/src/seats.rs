@@ -8,7 +8,7 @@ use std::sync::Arc;
 use host::Task;
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Refusal};
-use protocol::{At, Epoch, Group, GroupId, Header, Sabotage, Seat, sabotaged};
+use protocol::{At, Epoch, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
 use tokio::sync::{Notify, watch};
 use vault::Tables;
 
@@ -120,12 +120,16 @@ impl Seats {
         self.member(at.group).ok_or(Refusal::NotReady)
     }
 
-    /// The book that it keeps for a seat that it has left, if it is in exactly that epoch.
-    pub(crate) fn former_tenure(&self, at: At, seat: Seat) -> Answer<Tenure> {
+    /// The book that `own` keeps for a seat that it has left, if it is in exactly that epoch. If it lost the
+    /// seat before it heard of it, that is an empty one.
+    pub(crate) fn former_tenure(&self, at: At, seat: Seat, own: ServerId) -> Answer<Tenure> {
         self.check_epoch(at)?;
-        let kept = self.tenure(at.group).filter(|tenure| tenure.seat == seat);
-        let has_left = |tenure: &Tenure| self.groups[&at.group].member(tenure.seat).since > tenure.since;
-        kept.filter(has_left).ok_or(Refusal::NotReady)
+        let member = self.groups[&at.group].members.get(seat.index());
+        if !member.is_some_and(|member| member.formers.iter().any(|former| former.server == own)) {
+            return Err(Refusal::NotReady);
+        }
+        let empty = Tenure { group: at.group, since: Epoch::default(), seat };
+        Ok(self.tenure(at.group).filter(|tenure| tenure.seat == seat).unwrap_or(empty))
     }
 
     pub(crate) fn check_epoch(&self, at: At) -> Answer<()> {

@@ -102,7 +102,7 @@ pub(super) async fn run(post: Post) {
         if current.is_empty() {
             watch.turn(&page, is_full);
         }
-        rest(&post, is_first && page.is_empty()).await;
+        rest(&post, is_first && page.is_empty() && undecided == 0).await;
     }
 }
 

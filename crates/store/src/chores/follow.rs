@@ -140,7 +140,7 @@ impl Member {
 impl Server {
     /// The other side: answers a peer that follows this member.
     pub(crate) async fn inform(&self, Follow { at, seat, from }: Follow) -> Answer<Page> {
-        if self.seats.lock().former_tenure(at, seat).is_ok() {
+        if self.seats.lock().former_tenure(at, seat, self.config.server).is_ok() {
             return self.bequeath(Follow { at, seat, from }).await;
         }
         if let Start::News(cursor) = from {

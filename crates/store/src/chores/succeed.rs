@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::quorum::Standing;
-use protocol::store::{Answer, Cursor, Follow, News, Page, Refusal, Start};
-use protocol::{Former, Holding, Version};
+use protocol::store::{Answer, Cursor, Follow, News, Page, Start};
+use protocol::{Former, Header, Holding};
 use tokio::time::sleep;
 
 use super::Post;
 use super::follow::{await_graves, page_of};
-use crate::book::{self, Book};
-use crate::server::Server;
+use crate::book::{self, Book, Trust};
+use crate::server::{Server, refusal};
 
 /// The members usually suffice, so they get this long first.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -38,33 +38,36 @@ pub(super) async fn run(post: &Post) {
 
 /// Goes back through the formers. One that was itself still blank or fenced passes the question on.
 async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
-    let mut known = BTreeSet::new();
+    let mut held = BTreeSet::new();
     for former in formers.iter().rev() {
-        let Page { standing, fenced, .. } = read_book(post, former, &mut known).await?;
+        let (Page { standing, fenced, .. }, unmarked) = read_book(post, former).await?;
+        let those = |holding| unmarked.iter().filter(move |it| it.1 == holding).map(|it| it.0.version);
+        held.extend(those(Holding::Fragment));
+        // An earlier former may have held these.
+        let doubtful: BTreeSet<_> = those(Holding::Inherited { blank: true }).collect();
         let step = post.step(|member, book| {
             if !fenced {
                 member.note_unfenced(post.seat, book);
             }
             if standing != Standing::Blank && member.heir {
                 tracing::debug!(rare = "took over from a former", group = %post.group.id, former = %former.server);
-                book.clear_blanks_but(&known)?;
+                book.clear_blanks_but(&(&held | &doubtful))?;
                 member.standing = member.standing.max(Standing::Joining);
                 book.set_trust(member.trust());
             }
             Ok(())
         });
         step.ok()?;
-        if standing != Standing::Blank && !fenced {
+        if standing != Standing::Blank && !fenced && doubtful.is_empty() {
             break;
         }
     }
     Some(())
 }
 
-/// Inherits all that a former knows, and notes in `known` the unmarked records that it may have acknowledged.
-/// Returns the last page.
-async fn read_book(post: &Post, former: &Former, known: &mut BTreeSet<Version>) -> Option<Page> {
-    let mut from = Start::Unmarked(None);
+/// Inherits all that a former knows. Returns the last page, and what it has of each unmarked record.
+async fn read_book(post: &Post, former: &Former) -> Option<(Page, Vec<(Header, Holding)>)> {
+    let (mut from, mut unmarked) = (Start::Unmarked(None), Vec::new());
     loop {
         let follow = Follow { at: post.group.at(), seat: post.seat, from: from.clone() };
         let asked = post.server.peers.ask_at(&post.group, &former.address, follow, Bytes::new());
@@ -72,16 +75,14 @@ async fn read_book(post: &Post, former: &Former, known: &mut BTreeSet<Version>) 
         post.server.vault.room().await;
         // The former may have acknowledged these, so for them its successor counts as blank.
         post.step(|_, book| page.news.iter().try_for_each(|news| book.hear(news, true))).ok()?;
-        let unmarked = page.news.iter().filter_map(|news| match news {
-            News::Unmarked(header, holding) => Some((header, *holding)),
+        unmarked.extend(page.news.iter().filter_map(|news| match news {
+            News::Unmarked(header, holding) => Some((header.clone(), *holding)),
             _ => None,
-        });
-        let held = unmarked.clone().filter(|(_, holding)| *holding != Holding::Inherited { blank: false });
-        known.extend(held.map(|(header, _)| header.version));
+        }));
         from = match from {
             Start::Unmarked(_) if page.last => Start::Log(Cursor::default()),
-            Start::Unmarked(_) => Start::Unmarked(Some(unmarked.clone().next_back()?.0.clone())),
-            _ if page.last => return await_graves(post, page.graves).await.map(|()| page),
+            Start::Unmarked(_) => Start::Unmarked(Some(unmarked.last()?.0.clone())),
+            _ if page.last => return await_graves(post, page.graves).await.map(|()| (page, unmarked)),
             _ => Start::Log(page.next),
         };
     }
@@ -92,13 +93,17 @@ impl Server {
     pub(crate) async fn bequeath(&self, Follow { at, seat, from }: Follow) -> Answer<Page> {
         let (page, lsn) = {
             let seats = self.seats.lock();
-            let tenure = seats.former_tenure(at, seat)?;
+            let tenure = seats.former_tenure(at, seat, self.config.server)?;
             let mut tables = self.vault.lock();
-            let trust = book::trust(&tables, tenure).ok().flatten().ok_or(Refusal::NotReady)?;
+            let trust = book::trust(&tables, tenure).map_err(refusal)?.unwrap_or(Trust {
+                blank: true,
+                fenced: true,
+                heir: true,
+            });
             let standing = if trust.blank { Standing::Blank } else { Standing::Joining };
             let book = Book::new(&mut tables, tenure, at.epoch, &self.config.tuning);
             (page_of(&book, seat, &from, standing, trust.fenced), tables.lsn())
         };
-        self.vault.durable(lsn).await.and(page).map_err(crate::server::refusal)
+        self.vault.durable(lsn).await.and(page).map_err(refusal)
     }
 }
