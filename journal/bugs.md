@@ -103,6 +103,13 @@ book to show; or it knew a header only because it was blank. Either way the last
 **A member counted a record as undecided after it had gone.** A reader had asked about it, and the member then went to sleep
 with that count, so health never returned. 1 in 20,000. It has no test of its own.
 
+**A voter that restarted waited for a log that only a learner had.** As leader it had sent the learner an entry, and died before
+writing it itself. With two other voters lost its vote was needed, and it withheld it for ever. 1 in 36,000.
+
+**redb panicked on a page that another vault had reused.** A request still held a store that had failed, and let go of it after
+the directory was open again; redb reads as it closes. A vault that has stopped now reads nothing. 1 in 39,000, and no test
+of its own.
+
 **Not fixed: an old disk while a seat changes hands.** A replacement is blank, so a move, or the replacement of a
 server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write
 that had only k + 1 holders can be dropped. The design does not promise that case, but it is easier to reach than its

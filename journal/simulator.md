@@ -21,11 +21,12 @@ clocks from the start.
 Rot had the same trouble: random bits mostly hit dead parts of the log, and what they did hit was soon overwritten. Only
 12 of 2,000 seeds ever met a rotten fragment. Now it also strikes once more when the writing has stopped.
 
-**Four times the test was wrong.**
+**Five times the test was wrong.**
 - Both copies of a node's identity rotted. The daemon rightly refuses to start and says to empty its directory, so the
   simulated administrator now does.
 - Cancelling a drain is refused while the server is down. The administrator now tries again.
 - A crash that was set for a node's nth next disk change could go off in the calm. It now lapses with its episode.
+- Two servers were wiped while there were only four voters, as the metadata node's disk had lately failed. That needs five.
 - A read in the calm missed a deadline of 2 s. It needed dozens of lookups, as the seed had chosen pages of two records,
   and a tenth of all messages still took up to 300 ms. The deadline stays, and those delays now end with the storm.
 

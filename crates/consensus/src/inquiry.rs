@@ -63,9 +63,10 @@ impl Findings {
         self.0.values().max_by_key(|testimony| testimony.last)
     }
 
-    /// The end of the best log.
+    /// The end of the best log among the voters. What only a learner has was never committed, and a learner
+    /// cannot stand, so to wait for a log as good as its own could be to wait for ever.
     pub fn best_log(&self) -> Option<LogId> {
-        self.best()?.last
+        self.best()?.membership.voter_ids().filter_map(|id| self.0.get(&id)?.last).max()
     }
 
     /// The highest vote, as a promise to that candidate rather than as news that it won.
@@ -175,6 +176,14 @@ mod tests {
         assert!(!findings(&[1, 2, 3, 9], &five).has_majority_plus(1));
         assert!(findings(&[1, 2, 3], &five).has_majority_plus(0));
         assert!(!findings(&[1, 2], &five).has_majority_plus(0));
+    }
+
+    #[test]
+    fn a_learners_longer_log_holds_up_no_election() {
+        let voters = testimony(1, 5, &[&[1, 2, 3]]);
+        let mut found = findings(&[1, 2, 3], &voters);
+        found.0.insert(VoterId(9), testimony(1, 6, &[&[1, 2, 3]]));
+        assert_eq!(found.best_log(), voters.last);
     }
 
     #[test]

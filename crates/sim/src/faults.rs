@@ -417,17 +417,19 @@ impl<'a> Faults<'a> {
     }
 }
 
-/// With no client writing and all healed, two servers may be lost together. If it can, this strikes in the
+/// With no client writing and all healed, two servers may be lost together, given five voters. If it can, this strikes in the
 /// middle of a compaction.
 pub(crate) async fn lose_two(cluster: &Cluster) -> Result<(), Failure> {
     let (plan, dice, mut servers) = (&cluster.plan, cluster.world.dice(), cluster.with_role(Role::Store));
-    let has_voters = servers.len() >= plan.metadata_nodes + 3;
-    if plan.code.k() < 2 || plan.code.m() < 2 || !has_voters || plan.has(Fault::Rot) {
+    if plan.code.k() < 2 || plan.code.m() < 2 || plan.has(Fault::Rot) {
         return Ok(());
     }
     // Members take a record for abandoned, and see to it, only after a while.
     sleep(NOTICE * 2).await;
     inspection::await_health(cluster).await?;
+    if inspection::status(cluster).await.is_ok_and(|status| status.voters.len() < 5) {
+        return Ok(());
+    }
     let compactor = timeout(NOTICE * 3, cluster.world.next_rare("compaction sent")).await.ok().flatten();
     servers.sort_by_cached_key(|server| (Some(&server.node) != compactor.as_ref(), dice.word()));
     sleep(dice.millis(0..=2)).await;

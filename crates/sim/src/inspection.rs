@@ -55,7 +55,7 @@ pub(crate) async fn await_health(cluster: &Cluster) -> Result<(), Failure> {
     eventually(check).await.map_err(|why| Failure::Stalled(format!("the cluster does not heal: {why}")))
 }
 
-async fn status(cluster: &Cluster) -> Result<Status, String> {
+pub(crate) async fn status(cluster: &Cluster) -> Result<Status, String> {
     cluster.service().call(GetStatus).await.map_err(|error| error.to_string())
 }
 

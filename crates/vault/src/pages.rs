@@ -94,6 +94,8 @@ impl PageFile {
     }
 
     fn read_slots(&self, first: u64, length: usize) -> Result<Vec<u8>> {
+        // Once this vault has stopped, another may open the file and reuse any page.
+        self.directory.check()?;
         let mut slots = vec![0; length];
         if self.file.read_at(first * SLOT as u64, &mut slots)? < length {
             return Err(Error::Corrupt("the index is cut short".into()));
