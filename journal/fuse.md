@@ -1,0 +1,85 @@
+# The FUSE mount
+
+All figures are from Linux 7.3 on a shared machine of 32 cores. Nothing has been run on an older kernel: what is
+said of those comes from reading about them.
+
+## Ranks on one node took turns
+
+The kernel holds an inode's lock exclusively through any write that ends past its cached size, and through fsync. A
+checkpoint file is not sized in advance, so every write of the highest rank, and most of the others', is such a write.
+
+We tried three ways out on a scratch file system that threw the data away and answered each write after 10 ms. The
+machine was idle. MiB/s, one mount, one run each:
+
+| | 4 ranks, 1 MiB calls | 16 ranks, 1 MiB calls | 4 ranks, 47,008 bytes | 16 ranks, 47,008 bytes |
+|---|---|---|---|---|
+| nothing | 157 | 422 | 4.3 | 7.0 |
+| an empty `FUSE_NOTIFY_STORE` at a huge offset, during each write | 156 | 417 | 4.3 | 4.3 |
+| the same with one byte | 318 | 918 | 14.9 | 38.9 |
+| a kernel inode for each writer (**lanes**) | 365 | 1,400 | 17.0 | 65.1 |
+| nothing, but the file sized in advance | 361 | 1,345 | | |
+
+- The empty store was our first guess, and does nothing: the kernel raises its size only if bytes were stored.
+- With one byte it works, but falls short, probably because writers that chose the exclusive lock before the size rose
+  still queue for it, as does each fsync. It needs `FOPEN_PARALLEL_DIRECT_WRITES`, so it would do nothing before
+  Linux 6.2. And it tells the kernel a lie, which `O_APPEND`'s position, `copy_file_range` and mappings all use.
+- Lanes tell no lie and need no recent kernel. They cost a second walk of the path for each writer after the first, a
+  false `(deleted)` in `/proc`, and nothing for threads that share one descriptor. We chose them.
+
+On the real system (12 servers at 200 Mbit/s, 4 mounts, 16 ranks, load average about 240; median of three, with the range):
+
+| | with lanes | without |
+|---|---|---|
+| slabs in 1 MiB calls, MiB/s | 183 (176 to 212) | 154 (146 to 183) |
+| interleaved 47,008-byte records | 32 (28 to 46) | 19 (8 to 21) |
+
+Our first lanes measured the file at every lookup. The kernel holds the directory's lock over the lookups of an `O_CREAT`
+open, and a measure waits behind the data of the ranks that have started: with 32 ranks on 2 mounts, the slowest open took
+1.4 s of a 2.06 s checkpoint. We thought of never measuring at a lookup, but a wrong size on a shared inode would
+truncate the pages of a running program. A fresh lane is nobody else's, so only that goes unmeasured, and once a file
+has two writers every lookup gets one.
+
+## A call of 1 MiB became two requests
+
+From a buffer that is off a page boundary it spans 257 pages, and the kernel's limit is 256. The two requests go one after
+the other: on the scratch file system, 186 MiB/s where aligned buffers gave 365. We cannot answer the first early and
+join the two, for we cannot know that a second is coming. So root raises `fs.fuse.max_pages_limit` while it mounts.
+
+It is the default because `malloc` gives such buffers, and because each stray tail is a record of its own, with three
+copies and a header on every member. But we have not yet seen it pay on the real system. With capped links it gave 183
+MiB/s against 199 without, and uncapped 252 against 236 (medians of three and of five), where runs of one setting
+differed by up to two to one. Measure it again on a quiet machine.
+
+## A seek to the end gave an old size
+
+We had assumed that attributes which expire at once cannot be stale. But `lseek` uses the kernel's cached size, and the
+kernel drops our reply if another has landed meanwhile, though that one was measured earlier. With four processes
+calling `fstat` on the same mount, **343 of 2,000** seeks missed a write that had returned on another. A store to the page
+cache is never dropped, so the mount now stores the file's true last byte before it replies: 0 of 2,000. A store cannot
+lower a size, so the same race with a truncate remains, and `docs/SEMANTICS.md` says so.
+
+## The kernel truncates after a failed asynchronous write
+
+It cuts the file back to its cached size, and with it other nodes' slabs. The plan was to refuse a truncate that follows a
+failed write. That is wrong twice: a program may truncate after `ENOSPC`, and a write from a bad address fails inside the
+kernel, where we never see it. The two requests are alike to the bit, but a trace showed that every truncate that a
+program asks for comes just after a `getxattr` of `security.capability` from the same thread, and the kernel's own does not.
+If some kernel stops asking, `ftruncate` will fail there, loudly, and nothing will be lost.
+
+## Killing a process that waits
+
+The kernel reports only the first signal, and not which it was. Failing a write with `EINTR` because a timer fired would
+break programs, and ignoring the report would miss a later SIGKILL. So slow requests poll their caller's `/proc` status.
+
+To bound memory, we first let the reader threads block while the write budget was spent, since requests that are still
+in the kernel can be killed there. But a dying process must have its closes answered, and those queued behind the writes:
+with 96 writers and frozen servers, a killed process was still there after two minutes. Now, once the budget has not moved
+for a second, writes wait in temporary files. Failing them instead would turn a short stall into errors.
+
+## No caching of names
+
+Names and attributes expire at once, so each step of a path is a request to the metadata service. The kernel follows each
+lookup with a `getattr` of the same inode, and the mount answers that from the lookup. A short time-out in the kernel
+would have saved the same trip, but it opens the race above to `stat` as well. The price is in
+`docs/CONFORMANCE.md`: work on many small files is several times slower than on a peer that caches for a second. Leases
+on directories would be the next step.
