@@ -16,7 +16,7 @@ use protocol::size::{self, Outline};
 use protocol::store::{Announce, Answer, Extent, Measure, Request};
 use protocol::wire::Call;
 use protocol::{At, Fact, FileId, GroupId, Seat};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::peer::Miss;
 use crate::round::{Attempts, Event, Round, Stop};
@@ -24,6 +24,9 @@ use crate::servers::Roster;
 use crate::{Error, Servers};
 
 const RETRY: Duration = Duration::from_millis(50);
+/// A sweep waits this long for each answer until most servers have given theirs. They may have to be
+/// connected to first, and asking group by group costs ten times the messages.
+const PATIENCE: Duration = Duration::from_secs(2);
 /// How many facts go in one sweep.
 const BATCH: usize = 4096;
 
@@ -102,7 +105,7 @@ impl Servers {
         try_join_all(finished.collect::<Vec<_>>()).await
     }
 
-    /// Asks every server once, until each group is decided or it is time to hedge.
+    /// Asks every server once, until each group is decided or the answers stop coming.
     async fn sweep<Q: Question>(&self, question: &Q, rosters: &[Arc<Roster>]) -> Vec<Option<Q::Outcome>> {
         let mut by_server = BTreeMap::<&str, Vec<(usize, Seat)>>::new();
         for (item, roster) in rosters.iter().enumerate() {
@@ -119,9 +122,12 @@ impl Servers {
 
         let mut answers: Vec<_> = rosters.iter().map(|_| BTreeMap::new()).collect();
         let mut outcomes: Vec<_> = rosters.iter().map(|_| None).collect();
-        let hedge = Instant::now() + self.hedge();
+        let (began, asked) = (Instant::now(), calls.len());
         while outcomes.iter().any(Option::is_none) {
-            let Ok(Some((seats, reply))) = timeout_at(hedge, calls.next()).await else { break };
+            let patience = if calls.len() * 2 > asked { PATIENCE } else { began.elapsed().min(PATIENCE) };
+            let Ok(Some((seats, reply))) = timeout(patience.max(self.hedge()), calls.next()).await else {
+                break;
+            };
             for ((item, seat), answer) in seats.into_iter().zip(reply.map(|(all, _)| all).unwrap_or_default())
             {
                 if let (Ok(answer), None) = (answer, &outcomes[item]) {

@@ -102,10 +102,12 @@ impl Reading<'_> {
         };
         asked.iter().for_each(|(&seat, &columns)| ask(&mut round, seat, columns));
 
+        // The code cannot do without more than m, and asking them twice would only lengthen their queues.
+        let avoided = if avoided.len() > code.m() { Seats::default() } else { avoided };
         let mut answers = Answers::new();
         let outcome = loop {
             let event = round.next().await?;
-            let impatient = matches!(event, Event::Tick);
+            let impatient = matches!(event, Event::Tick) && round.is_overdue();
             match event {
                 Event::Answer(seat, found, bulk) if found.end > range.start => {
                     drop(answers.insert(seat, (found, bulk)))

@@ -64,6 +64,9 @@ pub(crate) struct Round<'a, C: Call> {
     began: Instant,
     /// When a member was last heard.
     heard: Instant,
+    /// The members whose first call has ended, and how far into the round the last of those did.
+    ended: Seats,
+    latest: Option<Duration>,
     pause: Duration,
     tick: Instant,
 }
@@ -84,6 +87,8 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             probed,
             began,
             heard: began,
+            ended: Seats::default(),
+            latest: None,
             pause,
             tick: began + pause,
         }
@@ -97,6 +102,12 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
     /// The members that have been asked, and have not answered.
     pub(crate) fn waiting(&self) -> Seats {
         self.waiting
+    }
+
+    /// Whether those that have not answered are late beside those that have. When all are slow the cluster
+    /// is busy, and a hedge would make it busier.
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.waiting.is_empty() || self.latest.is_some_and(|latest| self.began.elapsed() >= latest * 2)
     }
 
     /// Ends the round, leaving the caller the calls that have not been answered.
@@ -128,6 +139,10 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
 
     fn hear(&mut self, seat: Seat, reply: Reply<C>) -> Result<Event<C::Reply>, Stop> {
         self.waiting.remove(seat);
+        if !self.ended.contains(seat) {
+            self.ended.insert(seat);
+            self.latest = Some(self.began.elapsed());
+        }
         match reply {
             Ok((answer, bulk)) => Ok(Event::Answer(seat, answer, bulk)),
             Err(Miss::Refused(Refusal::Behind)) if !self.told.contains(seat) => {

@@ -229,8 +229,9 @@ impl Servers {
     }
 
     pub(crate) fn note_read(&self, took: Duration) {
-        let took = took.min(Duration::from_millis(500)).as_micros() as u64;
         let usual = self.0.usual_read.load(Relaxed);
+        // One stall must not blunt the hedge, but queues that stay long must.
+        let took = (took.as_micros() as u64).min(usual.max(250_000) * 2);
         self.0.usual_read.store(usual - usual / 16 + took / 16, Relaxed);
     }
 

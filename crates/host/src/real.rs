@@ -19,6 +19,9 @@ use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
 
 /// How long a connection is idle before the kernel asks whether its peer has vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
+/// A job's clients all connect at once, and one that finds the queue full tries again only after a second.
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
 
 pub(crate) struct Computer(Handle);
 
@@ -53,7 +56,12 @@ impl Machine for Computer {
 
     fn listen(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
         let address = address.to_owned();
-        async move { Ok(Box::new(TcpListener::bind(address).await?) as Box<dyn Listener>) }.boxed()
+        async move {
+            let listener = TcpListener::bind(address).await?;
+            rustix::net::listen(&listener, BACKLOG)?;
+            Ok(Box::new(listener) as Box<dyn Listener>)
+        }
+        .boxed()
     }
 
     fn open_disk(&self, directory: &Path) -> io::Result<Arc<dyn Disk>> {

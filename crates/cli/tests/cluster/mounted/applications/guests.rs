@@ -79,7 +79,14 @@ impl Guest {
     }
 
     fn lookup(&self, file: FileId) -> Lookup {
-        Lookup { at: self.group.at(), file, chunk: 0, range: 0..100, columns: self.group.code.seats().collect(), floor: None }
+        Lookup {
+            at: self.group.at(),
+            file,
+            chunk: 0,
+            range: 0..100,
+            columns: self.group.code.seats().collect(),
+            floor: None,
+        }
     }
 
     /// A record of the first bytes of its file, as an honest guest would make it but for `twist`.
