@@ -9,12 +9,14 @@ import subprocess
 import tempfile
 import time
 
-from cluster import HERE, Cluster, Job, finish, until
+from cluster import BUILT, HERE, Cluster, Job, finish, until
 
 SLABS = Job()
 PREVIOUS = Job(name="previous")
 VICTIM = 7
 FAULT_AFTER_SECONDS = 3
+MPIRUN = """mpirun --allow-run-as-root --oversubscribe --bind-to none --timeout 120
+    --mca mpi_yield_when_idle 1 --mca pml ob1 --mca btl self,vader --mca io romio321"""
 
 
 def figures(write):
@@ -48,6 +50,16 @@ def wide(setup):
 
 def records(setup):
     return plain(setup, Job(slab_mib=16, flags=("--strided", "--xfer", 47008)))
+
+
+def pnetcdf(setup):
+    """Through FUSE. The program reads every value back by itself."""
+    subprocess.run(["mpicc", "-O2", "-o", BUILT / "variables", HERE / "variables.c", "-lpnetcdf", "-lm"], check=True)
+    with Cluster(setup) as cluster:
+        command = [*MPIRUN.split(), "-n", str(max(4, 64 // setup.shrink)), BUILT / "variables"]
+        command += ["--mounts", ",".join(cluster.mounts), "--mib", str(2048 // setup.shrink)]
+        report = json.loads(subprocess.check_output(command, stdin=subprocess.DEVNULL))
+    yield {"write": report["write_mib_s"], "read": report["read_mib_s"]}
 
 
 def disturbed(setup, fault):

@@ -97,9 +97,10 @@ def spread(values):
 
 def restart_all(cluster, job):
     """Every server is killed and started again. The job reads at once, without waiting for health."""
-    for server in cluster.daemons("s"):
+    servers = cluster.daemons("s")
+    for server in servers:
         server.kill()
-    until(lambda: not cluster.daemons("s"))
+    until(lambda: not any(server.path.exists() for server in servers))  # Only then are their ports free.
     start = time.monotonic()
     cluster.rig("call", "each", cluster.servers, "start_server")
     cluster.read(job)
