@@ -24,6 +24,7 @@ fn passes(
 ) {
     for seed in 0..seeds {
         if let Err(failure) = stage(seed, Tracing::Off, &plan, &trouble).outcome {
+            stage(seed, Tracing::Debug, &plan, &trouble);
             panic!("seed {seed}: {failure}");
         }
     }
