@@ -119,11 +119,13 @@ fn a_failed_write_that_was_read_is_not_undone_by_a_compaction() {
             servers(cluster).into_iter().find(|server| *server != compactor).expect("there are four");
         world.cut(&compactor, &unreached);
         writer.set_clock_error(-HOUR_MILLIS * 2);
+        writer.set_link_latency(Some(Latency { usual: 100, ..Latency::QUICK }));
         tokio::select! {
             biased;
             _ = world.next_rare("second round") => writer.reset_connections(1.0),
             _ = late.write(0, 40) => panic!("it is below the floor"),
         }
+        writer.set_link_latency(None);
         worker.read(0, 40).await.expect("all is well");
         world.mend(&compactor, &unreached);
         Ok(())

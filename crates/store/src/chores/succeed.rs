@@ -59,10 +59,15 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
         });
         step.ok()?;
         if standing != Standing::Blank && !fenced && doubtful.is_empty() {
-            break;
+            return Some(());
         }
     }
-    Some(())
+    // Every former has left the earlier epochs, and those before them were let go only after a fence.
+    post.step(|member, book| {
+        member.note_unfenced(post.seat, book);
+        Ok(())
+    })
+    .ok()
 }
 
 /// Inherits all that a former knows. Returns the last page, and what it has of each unmarked record.
