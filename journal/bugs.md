@@ -86,6 +86,7 @@ and having nothing undecided, may both need the replacement first. The last two 
 
 **A member looked only at its first page of unmarked records.** Those were covered elsewhere, by a record on its second
 page, which nobody told it of because it was a holder. So it marked neither, for ever. The page now turns. 1 in 20,000.
+It first turned so slowly that one more seed, with pages of seven records and a dead member to wait for, ran out of time.
 
 **A failed write was read, and then undone by a compaction.** The only wrong answer found: 1 seed in 20,000. A write below
 the floor was stored and completed, its writer gave up before the second round, and the compaction's record, which had
@@ -98,7 +99,7 @@ unless a majority of it outlives every metadata node and one server. 1 in 30,000
 
 **A seat that changed hands twice in a row stalled its group.** The middle holder had never heard of the seat, and had no
 book to show; or it knew a header only because it was blank. Either way the last holder must go on to the first. Once each in
-33,000. Only the first has a test.
+33,000. Only the first has a test, which then showed that a former with no book must still count toward the fence.
 
 **A member counted a record as undecided after it had gone.** A reader had asked about it, and the member then went to sleep
 with that count, so health never returned. 1 in 20,000. It has no test of its own.

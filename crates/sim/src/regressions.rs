@@ -126,6 +126,8 @@ fn a_failed_write_that_was_read_is_not_undone_by_a_compaction() {
             _ = late.write(0, 40) => panic!("it is below the floor"),
         }
         writer.set_link_latency(None);
+        // A new client on the same machine tells the checker that the write has failed.
+        workload.worker(cluster).await;
         worker.read(0, 40).await.expect("all is well");
         world.mend(&compactor, &unreached);
         Ok(())

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
 use protocol::quorum::{Evidence, Standing, Verdict};
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
-use protocol::{Header, Seat, Seats, Version};
+use protocol::{Epoch, Header, Seat, Seats, Version};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Post;
@@ -60,8 +60,8 @@ impl Watch {
     }
 
     /// Goes on to the next page, or back to the first, once this one's records have had time to be polled.
-    fn turn(&mut self, page: &[Header], is_full: bool) {
-        if page.is_empty() || self.turned.elapsed() > ABANDONED + 2 * PERIOD {
+    fn turn(&mut self, page: &[Header], is_full: bool, epoch: Epoch) {
+        if page.iter().all(|header| header.epoch < epoch) || self.turned.elapsed() > ABANDONED + 2 * PERIOD {
             (self.after, self.turned) = (page.last().filter(|_| is_full).cloned(), Instant::now());
         }
     }
@@ -100,7 +100,7 @@ pub(super) async fn run(post: Post) {
             ask_for_epoch(&post, silent, !demanded.is_empty()).await;
         }
         if current.is_empty() {
-            watch.turn(&page, is_full);
+            watch.turn(&page, is_full, post.group.epoch);
         }
         rest(&post, is_first && page.is_empty() && undecided == 0).await;
     }
