@@ -111,9 +111,10 @@ fn a_failed_write_that_was_read_is_not_undone_by_a_compaction() {
         worker.create("a", false).await.expect("all is well");
         late.create("a", false).await.expect("all is well");
         for offset in 0..40 {
-            worker.write(offset, 1).await.expect("all is well");
+            worker.write(offset * 2, 1).await.expect("all is well");
         }
-        // The compaction's record misses one member, and a write with a slow clock gets no second round.
+        // The compaction's record misses one member, and a write with a slow clock fills the holes in it
+        // and gets no second round.
         let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
         let unreached =
             servers(cluster).into_iter().find(|server| *server != compactor).expect("there are four");
