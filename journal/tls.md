@@ -35,7 +35,7 @@ bandwidths show mostly what share of it a run got. Trust the CPU columns.
 | on | 300 | 5.20 | 360 | 4.69 |
 
 By the medians TLS adds 1.0 CPU-s to each GiB written (27%) and 0.8 to each GiB read (25%), about half of it at the
-client. Six more pairs on a slightly earlier build, at loads of 130 to 180, gave 1.2 and 0.7. Where processors are the
+client. Six more pairs on a slightly earlier build, at loads of 130 to 180, gave 1.1 and 0.7. Where processors are the
 limit, expect a fifth less bandwidth. Where links or disks are, expect little change, but that was not measured.
 
 **Known limits.** Each connection keeps a 32 KiB read buffer, since rustls would otherwise read 4 KiB at a time: by
