@@ -1,5 +1,6 @@
 //! Clients die or freeze in the middle of their writes.
 
+use std::process::{Command, Stdio};
 use std::thread;
 
 use anyhow::{Result, ensure};
@@ -86,5 +87,26 @@ fn applications_killed_in_their_calls_leave_readers_that_agree() -> Result<()> {
         trial.kill_load()?;
     }
     trial.start_load()?;
+    trial.conclude().map(drop)
+}
+
+/// Its lease has lapsed once the other mount is given a lock that it held.
+#[test]
+fn a_client_that_is_cut_off_past_its_lease_harms_nothing_when_it_returns_as_root() -> Result<()> {
+    let mut trial = Trial::start(binary(), plan(&[PATIENT]), LINKS)?;
+    let locks = [0, 1].map(|mount| trial.dir(mount).join("lock"));
+    let mut holder = Command::new("flock").arg(&locks[0]).arg("cat").stdin(Stdio::piped()).spawn()?;
+    let is_free =
+        || Command::new("flock").arg("-n").arg(&locks[1]).arg("true").status().is_ok_and(|it| it.success());
+    wait_until("the lock to be taken", || Ok(!is_free()))?;
+
+    trial.excusing_errors(|trial| {
+        trial.wiring().cut(MOUNTS[0], soak::Cut::Both)?;
+        wait_until("the lease to lapse", || Ok(is_free()))?;
+        trial.await_progress_on([1])?;
+        trial.wiring().mend()?;
+        trial.await_recovery()
+    })?;
+    holder.wait()?;
     trial.conclude().map(drop)
 }
