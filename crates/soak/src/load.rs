@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::{Clock, Opened, Recorder};
 
-/// The zones of a hot file straddle multiples of this, which is the default chunk size.
+/// The zones of a hot file straddle multiples of this, and so the edges of chunks of the default size.
 const ZONE_SPACING: u64 = 8 << 20;
 const ZONE: u64 = 128 << 10;
 const WIDE_FILE: u64 = 32 << 20;
