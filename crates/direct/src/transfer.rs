@@ -3,7 +3,6 @@
 //! Each batch is a task, so some are encoded while others are on the wire. Extents that follow one another in
 //! the file share a batch. Memory beyond what a short read returns is left as it was.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::{io, slice};
 
@@ -57,7 +56,7 @@ pub(crate) struct Plan {
     size: u64,
 }
 
-/// Extents that follow one another within one cell. There is at least one, and none is empty.
+/// Extents that follow one another within one chunk. There is at least one, and none is empty.
 struct Batch(Vec<Extent>);
 
 /// Where the file ends, if a read met that.
@@ -68,20 +67,7 @@ impl Plan {
         if extents.iter().any(|extent| extent.end() > MAX_FILE_SIZE) {
             return Err(io::Error::from_raw_os_error(libc::EINVAL));
         }
-        let mut batches: Vec<Batch> = Vec::new();
-        for extent in extents {
-            let mut offset = extent.offset;
-            while offset < extent.end() {
-                let cell = cell(visit.file.layout(), offset);
-                let base = extent.base.wrapping_add((offset - extent.offset) as usize);
-                let part = Extent { offset, base, len: (cell.end.min(extent.end()) - offset) as usize };
-                match batches.last_mut().filter(|last| offset > cell.start && last.end() == offset) {
-                    Some(last) => last.0.push(part),
-                    None => batches.push(Batch(vec![part])),
-                }
-                offset = part.end();
-            }
-        }
+        let batches = cut(visit.file.layout(), extents);
         Ok(Self { visit: visit.clone(), right, batches, size })
     }
 
@@ -138,13 +124,24 @@ impl Flight {
     }
 }
 
-/// The stretch around an offset that no batch may reach out of. It is whole rows of units, so parity is not padded.
-fn cell(layout: &Layout, offset: u64) -> Range<u64> {
+/// Cuts only between rows of units, so that it pads no parity.
+fn cut(layout: &Layout, extents: &[Extent]) -> Vec<Batch> {
     let (chunk, row) = (u64::from(layout.chunk), u64::from(layout.unit) * layout.code.k() as u64);
-    let len = BATCH.next_multiple_of(row);
-    let within = offset % chunk;
-    let start = offset - within % len;
-    start..(start + len).min(offset - within + chunk)
+    let limit = |start: u64| (start + BATCH).next_multiple_of(row).min((start + 1).next_multiple_of(chunk));
+    let mut batches: Vec<Batch> = Vec::new();
+    for extent in extents {
+        let mut offset = extent.offset;
+        while offset < extent.end() {
+            let open = batches.pop_if(|last| last.end() == offset && offset < limit(last.offset()));
+            let end = limit(open.as_ref().map_or(offset, Batch::offset)).min(extent.end());
+            let base = extent.base.wrapping_add((offset - extent.offset) as usize);
+            let mut batch = open.unwrap_or(Batch(Vec::new()));
+            batch.0.push(Extent { offset, base, len: (end - offset) as usize });
+            batches.push(batch);
+            offset = end;
+        }
+    }
+    batches
 }
 
 impl Batch {

@@ -1,0 +1,91 @@
+# Around the kernel: the preload library, the C API and capabilities
+
+All figures here are from the rig (20 servers, 16 mounts, 8+2) on a 32-core machine that other work kept at a load
+of 130 to 270. They can rank choices that differ widely, and no more. `docs/PERFORMANCE.md` has the quiet ones.
+
+## No table of descriptors
+
+DAOS's libioil keeps a table by descriptor, and so must watch `open`, `dup`, `close`, `fcntl`, `fork` and `mmap`, and
+still misses raw system calls and inherited locks. We began from that shape, and then dropped the table: each large
+call asks the mount, by one ioctl, which file it has and whether it may go around. The answer is a fresh capability, so
+that is renewal too. The library exports nothing but reads and writes.
+
+The price is a trip to the mount for each call, two if the file grows, and that a stopped mount stops its guests. So small
+calls stay with the kernel. One rank, uncapped, MiB/s written:
+
+| call | FUSE | preload |
+|---|---|---|
+| 32 KiB | 10.4 | 9.6 |
+| 128 KiB | 47.5 | 50.2 |
+| 1 MiB | 167 | 247 |
+
+A descriptor that holds a lock gets no pass, so the fence on lapsed holders stays in one place. ROMIO's data sieving
+therefore runs at FUSE's speed.
+
+## Threads with their own descriptors
+
+A shell's `exec 5>log`, or a daemon's loop of `close`, would put a user's file where our socket was, and we would write
+frames into it. Moving sockets to high numbers only makes that rarer. Our threads take a table of their own, with
+`close_range(CLOSE_RANGE_UNSHARE)`. The catch is that waking tokio writes to an eventfd, so the program's threads may
+not do it, and hand their work to a porter.
+
+Wrong guess: that a forked child could simply build a new runtime. With tokio's `signal` feature, which the command line
+had turned on for the whole workspace, every runtime duplicates a descriptor that is kept in a global. Children got
+`EBADF` and fell back to the mount, with the right bytes; the test saw it only because it counts what passes through the
+mount. The command line now uses `signal-hook`.
+
+## What a guest could have done
+
+A capability for one file is not enough, for the servers act on what a writer tells them. Each of these came from
+reading the store as an attacker, and has a test.
+
+| A guest sends | Harm | Now |
+|---|---|---|
+| a group in a later epoch | takes over or evicts a member | its `Learn` only asks. Members hear from the service or from one another, so groups need no signatures. |
+| a mark on a record that one member holds | the rest try to heal it for ever, and the group is never healthy | acknowledgements carry a MAC; a mark carries their XOR, from k + 1 seats |
+| two headers with one version | members and readers mix up their fragments | its writer id is a digest of the header |
+| a generation that never begins | the file has no size, so `stat` hangs | allowed only up to the signed one, or one whose cut the member has |
+| the greatest counter or time, a unit of 1, a compacted record | cannot be outranked; costs much CPU | refused |
+| a cut, a floor, background priority, any of the members' own requests | many | refused |
+| one group a million times in a `Measure` | a huge answer | refused |
+| an ioctl on a directory, whose handle is 0 like the first open file's | that file | refused by the mount |
+
+Ignoring guests' marks would have been simpler, but then every member polls every other for each record of a checkpoint.
+A capability in the connection's handshake would have meant connections for each file, and new ones at each renewal; it
+rides on each request instead.
+
+Left open. A guest can leave a record unfinished and demand a decision, which takes a new epoch; members now grant that
+once in 3 s at most, and we have not measured what it costs a busy group. The digest has 64 bits, so about 2^32 hashes
+buy one pair of twin headers in the guest's own file.
+
+## How much to have in flight
+
+First: whole 8 MiB chunks, 32 MiB at a time. Sixteen aggregators that each read 64 MiB over links of 200 Mbit/s then fell to a
+third of their speed. We suspect that the queues outlasted the hedge, and readers asked twice. But a rank alone wants a wide
+window. MiB/s:
+
+| batch, window in MiB | PnetCDF write, 64 MiB buffers | read | one rank writing, uncapped |
+|---|---|---|---|
+| 8, 32 | 174 | 85 | 382, 505 |
+| 1, 16 | 157 | 172 | 287, 396 |
+| 2, 8 | 178 | 239 | |
+| 4, 64 | | | 577, 550 |
+| **2, from 4 to 64 by latency** | 277 | 249 | 448, 619, 421 |
+
+Letting the window fall to 1 MiB was worse: 128 to 153 with ROMIO's default buffers, against 143 to 217. One, two or four
+worker threads could not be told apart at this load. One rank with a 64 MiB buffer peaked at 194 MiB in all.
+
+Not solved: on capped links, 64 ranks that each write 32 MiB in one call are slower than with calls of 1 MiB (282 against
+339, 234 against 280).
+
+## 2 GiB in 30 variables
+
+`bench/variables.c`, 64 ranks, ROMIO with 16 aggregators, links of 200 Mbit/s. Slabs in the same minutes: 305 MiB/s.
+
+| MiB/s written | preload | FUSE |
+|---|---|---|
+| one `wait_all` for all variables | 219, 219 | 193 |
+| a collective call for each | 135 | 142 |
+
+Larger collective buffers did not help (207 at 64 MiB, 204 at 128). Later, at a load of 260, three runs gave 199, 143 and
+214 against slabs at 284. The ranks spin while they wait, so this case suffers most from a busy machine.
