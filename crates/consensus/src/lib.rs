@@ -29,6 +29,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use transport::ClusterKey;
 
+pub use network::forge_letter;
 pub use replica::Replica;
 pub use roster::Member;
 pub use tables::FIRST_FREE_TABLE;

@@ -54,6 +54,11 @@ pub(crate) enum Body {
     Install { transfer: u64, pages: u64, vote: Vote, meta: SnapshotMeta },
 }
 
+/// Encodes a letter to a voter, taking all the rest of it from `source`. This is how a fuzzer makes them.
+pub fn forge_letter<'de, D: serde::Deserializer<'de>>(to: VoterId, source: D) -> Result<Bytes, D::Error> {
+    Letter::deserialize(source).map(|letter| wire::encode(&Letter { to, ..letter }))
+}
+
 /// The encoded reply, or why there is none.
 pub(crate) type Reply = Result<Bytes, Silence>;
 
