@@ -109,7 +109,7 @@ impl Reading<'_> {
             let event = round.next().await?;
             let impatient = matches!(event, Event::Tick) && round.is_overdue();
             match event {
-                Event::Answer(seat, found, bulk) if found.end > range.start => {
+                Event::Answer(seat, found, bulk) if found.fits(code, range.start) => {
                     drop(answers.insert(seat, (found, bulk)))
                 }
                 Event::Told(seat) => ask(&mut round, seat, asked[&seat]),

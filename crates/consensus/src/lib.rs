@@ -17,6 +17,7 @@ mod pulse;
 mod replica;
 mod roster;
 mod runtime;
+mod scrutiny;
 mod seat;
 mod snapshot;
 mod tables;

@@ -21,6 +21,7 @@ use crate::inquiry::{Findings, Inquiry, Testimony};
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::network::{Body, Letter, Network, Reply, Silence};
+use crate::scrutiny::is_credible;
 use crate::snapshot::{self, Image, Snapshot, Stage};
 use crate::tables::{ID, VOTE};
 use crate::tenure::{self, Tenure};
@@ -182,6 +183,10 @@ impl Seat {
     pub async fn answer(&self, letter: Letter) -> Reply {
         if letter.to != self.id {
             return Err(Silence::Stranger);
+        }
+        if !is_credible(&letter, &self.vault.lock()).map_err(Silence::failed)? {
+            tracing::warn!(rare = "incredible letter", from = %letter.from, "refused a message that breaks Raft's rules");
+            return Err(Silence::failed("that breaks Raft's rules"));
         }
         if let Body::Append(_) = letter.body {
             *self.contact.lock() = Instant::now();

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use layout::{GroupId, Stripe};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::guest::Receipt;
 use crate::{Epoch, FileId, Generation, Seats, Timestamp, WriterId};
@@ -33,10 +33,17 @@ pub struct Header {
     /// The file's mtime, unless another record has a later one.
     pub time: Timestamp,
     /// Which bytes it has, and how they are cut into fragments.
+    #[serde(deserialize_with = "checked")]
     pub stripe: Stripe,
     /// Whether a compaction wrote it. It then only repeats what lies below it, and replaces that only once every
     /// member has it: so background work never leaves a healed chunk less safe, nor in doubt.
     pub compacted: bool,
+}
+
+/// No header is decoded whose geometry could make arithmetic overflow, in a request, a reply or a table.
+fn checked<'de, D: Deserializer<'de>>(source: D) -> Result<Stripe, D::Error> {
+    let stripe = Stripe::deserialize(source)?;
+    stripe.check().map(|()| stripe).map_err(serde::de::Error::custom)
 }
 
 impl Header {

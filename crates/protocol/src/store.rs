@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use layout::{GroupId, Seat};
+use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::GraveCursor;
@@ -159,6 +159,13 @@ pub struct Found {
     pub sent: Vec<(u32, Range<u32>)>,
 }
 
+impl Found {
+    /// Whether it could answer a lookup from this byte of a chunk, in a group with this code.
+    pub fn fits(&self, code: Code, start: u32) -> bool {
+        self.end > start && self.records.iter().all(|record| record.header.stripe.code == code)
+    }
+}
+
 /// Asks for blocks of a fragment, which come as the bulk. Fragments never change, so no epoch is needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
@@ -270,6 +277,16 @@ pub struct Page {
     pub followed: Cursor,
     /// The tombstones that it has acted on. A joiner must have these too.
     pub graves: GraveCursor,
+}
+
+impl Page {
+    /// Whether it could come from a group with this code.
+    pub fn fits(&self, code: Code) -> bool {
+        self.news.iter().all(|news| match news {
+            News::Marked(header) | News::Unmarked(header, _) => header.stripe.code == code,
+            News::Fact(..) => true,
+        })
+    }
 }
 
 /// Asks what a member has of some records.

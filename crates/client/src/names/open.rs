@@ -68,6 +68,7 @@ impl Client {
             file.learn(*generation, *mtime_order);
             return Ok(file);
         }
+        layout.check().map_err(|_| Refusal::Invalid)?;
         let servers = self.servers();
         let unknown = || layout.groups.iter().copied().filter(|&group| !servers.knows(group));
         if unknown().next().is_some() {

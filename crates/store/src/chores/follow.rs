@@ -81,9 +81,8 @@ async fn read_log(post: &Post, peer: Seat, start: fn(Cursor) -> Start) -> Option
 
 async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
     post.update(|member| member.term.silent.remove(peer));
-    let Some((page, _)) =
-        post.ask(peer, Follow { at: post.group.at(), seat: post.seat, from }, Bytes::new()).await
-    else {
+    let answer = post.ask(peer, Follow { at: post.group.at(), seat: post.seat, from }, Bytes::new()).await;
+    let Some((page, _)) = answer.filter(|(page, _)| page.fits(post.group.code)) else {
         post.update(|member| member.term.silent.insert(peer));
         return None;
     };

@@ -76,7 +76,7 @@ async fn read_book(post: &Post, former: &Former) -> Option<(Page, Vec<(Header, H
     loop {
         let follow = Follow { at: post.group.at(), seat: post.seat, from: from.clone() };
         let asked = post.server.peers.ask_at(&post.group, &former.address, follow, Bytes::new());
-        let (page, _) = asked.await.ok()?;
+        let (page, _) = asked.await.ok().filter(|(page, _)| page.fits(post.group.code))?;
         post.server.vault.room().await;
         // The former may have acknowledged these, so for them its successor counts as blank.
         post.step(|_, book| page.news.iter().try_for_each(|news| book.hear(news, true))).ok()?;

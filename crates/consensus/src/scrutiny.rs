@@ -1,0 +1,72 @@
+//! Refuses letters that no voter which follows Raft could have sent. `openraft` would panic at them.
+//!
+//! This is no defence against a voter that lies with care: whoever has the cluster key can rewrite the log.
+
+use openraft::EntryPayload;
+use openraft::raft::AppendEntriesRequest;
+use protocol::meta::Voter;
+use vault::Tables;
+
+use crate::network::{Body, Letter};
+use crate::tables::{APPLIED, VOTE};
+use crate::types::{LogId, SnapshotMeta, Types, Vote};
+
+/// No term or index gets this far, so counting on from one cannot overflow.
+const NEVER: u64 = 1 << 62;
+
+/// Whether a letter makes sense in itself, and beside what this voter has applied.
+pub(crate) fn is_credible(letter: &Letter, tables: &Tables) -> Result<bool, vault::Error> {
+    let (vote, is_coherent, positions) = match &letter.body {
+        Body::Inquire | Body::Page(_) => return Ok(true),
+        Body::PreVote(request) | Body::Vote(request) => (request.vote, !request.vote.committed, vec![]),
+        Body::TakeOver(request) => (*request.from_leader(), true, vec![]),
+        Body::Append(request) => {
+            let entries = request.entries.iter().map(|entry| entry.log_id);
+            let positions = entries.chain(request.prev_log_id).chain(request.leader_commit).collect();
+            (request.vote, request.vote.committed && is_a_run(request), positions)
+        }
+        Body::Install { vote, meta, .. } => {
+            (*vote, vote.committed && is_a_state(meta), meta.last_log_id.into_iter().collect())
+        }
+    };
+    // A deposed leader's log may differ from ours anywhere. Raft tells it so, and does nothing else.
+    let is_deposed = tables.get(VOTE, &())?.is_some_and(|own: Vote| vote.leader_id < own.leader_id);
+    let applied = tables.get(APPLIED, &())?.filter(|_| !is_deposed);
+    let is_possible = |id: &LogId| {
+        id.index < NEVER
+            && id.leader_id <= vote.leader_id
+            && applied.is_none_or(|applied| share_a_log(id, &applied))
+            && positions.last().is_none_or(|other| share_a_log(id, other))
+    };
+    let is_anothers = vote.leader_id.node_id != letter.to;
+    Ok(is_coherent && is_anothers && vote.leader_id.term < NEVER && positions.iter().all(is_possible))
+}
+
+/// Along a log, the leaders only rise.
+fn share_a_log(one: &LogId, other: &LogId) -> bool {
+    one.cmp(other) == one.index.cmp(&other.index)
+}
+
+/// Whether the entries follow one another with no gap.
+fn is_a_run(request: &AppendEntriesRequest<Types>) -> bool {
+    let mut last = request.prev_log_id;
+    request.entries.iter().all(|entry| {
+        let before = last.replace(entry.log_id);
+        entry.log_id.index.checked_sub(1) == before.map(|id| id.index)
+            && before < last
+            && !matches!(&entry.payload, EntryPayload::Membership(voters) if !is_whole(voters))
+    })
+}
+
+fn is_a_state(SnapshotMeta { last_log_id, last_membership }: &SnapshotMeta) -> bool {
+    let was_applied = |(changed, last): (LogId, LogId)| changed <= last && share_a_log(&changed, &last);
+    last_membership.log_id().zip(*last_log_id).is_some_and(was_applied)
+        && is_whole(last_membership.membership())
+}
+
+/// Whether there are voters, each with an address.
+fn is_whole(voters: &openraft::Membership<crate::VoterId, Voter>) -> bool {
+    let sets = voters.get_joint_config();
+    !sets.is_empty()
+        && sets.iter().all(|set| !set.is_empty() && set.iter().all(|id| voters.get_node(id).is_some()))
+}
