@@ -179,7 +179,7 @@ impl Reading<'_> {
 
     /// Copies each source's live bytes to `out`, whose first byte is byte `start` of the chunk.
     async fn assemble(&self, plan: &Plan, answers: &Answers, start: u32, out: &mut [u8]) -> Result<(), Stop> {
-        let at_hand = verified_blocks(answers);
+        let at_hand = verified_blocks(plan, answers);
         let heard: Seats = answers.keys().copied().collect();
         let mut needs = Vec::new();
         for source in &plan.sources {
@@ -234,8 +234,10 @@ fn hull(source: &Source) -> Range<u32> {
     source.spans[0].start..source.spans[source.spans.len() - 1].end
 }
 
-/// The blocks that came with the answers and pass their checksums, by record.
-fn verified_blocks(answers: &Answers) -> BTreeMap<Version, Vec<Blocks>> {
+/// The blocks of the plan's records that came with the answers and pass their checksums.
+fn verified_blocks(plan: &Plan, answers: &Answers) -> BTreeMap<Version, Vec<Blocks>> {
+    let used: BTreeMap<_, _> =
+        plan.sources.iter().map(|source| (source.header.version, &source.header)).collect();
     let mut verified = BTreeMap::<_, Vec<_>>::new();
     for (&seat, (found, bulk)) in answers {
         let mut bulk = bulk.clone();
@@ -243,7 +245,9 @@ fn verified_blocks(answers: &Answers) -> BTreeMap<Version, Vec<Blocks>> {
             let Some(header) = found.records.get(*index as usize).map(|record| &record.header) else { break };
             let sealed =
                 bulk.split_to(header.stripe.sealed_range(seat, blocks.clone()).len().min(bulk.len()));
-            if header.stripe.verify(seat, blocks.clone(), &sealed).is_ok() {
+            if used.get(&header.version) == Some(&header)
+                && header.stripe.verify(seat, blocks.clone(), &sealed).is_ok()
+            {
                 verified.entry(header.version).or_default().push(Blocks {
                     seat,
                     blocks: blocks.clone(),
