@@ -79,6 +79,9 @@ impl Writer {
         let mut attempts = Attempts::default();
         loop {
             let roster = servers.roster(draft.group)?;
+            if roster.group.code != draft.stripe.code {
+                return Err(Error::UnknownGroup(draft.group));
+            }
             if let Some(guard) = guard {
                 guard.admit().await?;
             }

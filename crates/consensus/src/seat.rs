@@ -197,7 +197,9 @@ impl Seat {
         let raft = self.raft().ok_or(Silence::InDoubt);
         match letter.body {
             Body::Inquire => reply(self.testimony()),
-            Body::Append(request) => {
+            Body::Append(mut request) => {
+                // Only so much is shown to be in this log. `openraft` would remember the rest on trust.
+                request.leader_commit = request.leader_commit.min(request.last_log_id());
                 let result = raft?.append_entries(request).await;
                 reply(result.map(|result| -> StreamAppendResult<Types> { result.map_err(Into::into) }))
             }

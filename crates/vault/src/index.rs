@@ -63,7 +63,9 @@ impl Index {
         }
         file.sync().map_err(Error::failed_sync)?;
         directory.remove(DRAFT)?;
-        let index = Self::open_file(directory, FILE, identity, cache_bytes)?;
+        let pages = Pages::new(directory.clone(), file, identity);
+        pages.check_length()?;
+        let index = Self::over(pages, directory, cache_bytes)?;
         index.pages.mirror()?;
         index.snapshot()
     }

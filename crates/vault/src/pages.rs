@@ -27,6 +27,8 @@ const SUM: usize = 4;
 const SLOT: usize = PAGE + SUM;
 /// The room for redb's header, and for a copy of it with its serial number and checksum.
 const HEADER: usize = 500;
+/// Where a mirrored header notes the file's length. redb's own writes clear that, and it shrinks only after one.
+const LENGTH_AT: usize = HEADER - 8;
 const COPY: usize = 8 + HEADER + SUM;
 
 #[derive(Clone)]
@@ -63,9 +65,18 @@ impl Pages {
         pages
     }
 
+    /// Refuses a file that has lost its end, at which redb would panic.
+    pub(crate) fn check_length(&self) -> Result<()> {
+        let mut header = [0; HEADER];
+        self.0.read_header(&mut header)?;
+        let is_whole = u64::decode(&mut &header[LENGTH_AT..]) <= Some(self.0.file.length()?);
+        if is_whole { Ok(()) } else { Err(Error::Corrupt("the index is cut short".into())) }
+    }
+
     /// Makes both copies of the header the same, durably.
     pub(crate) fn mirror(&self) -> Result<()> {
-        let header = self.0.header.lock().bytes.clone();
+        let mut header = self.0.header.lock().bytes[..LENGTH_AT].to_vec();
+        self.0.file.length()?.encode(&mut header);
         self.0.write_header(&header)?;
         self.0.sync()
     }

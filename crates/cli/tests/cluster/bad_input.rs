@@ -70,13 +70,16 @@ fn a_wrong_key_is_refused() {
     // A daemon says so, and keeps trying. Were it to exit, one node with the wrong key could end others as they start.
     let log = target.cluster.dir().join("intruder.log");
     let mut server = target.intruder("store", &empty);
-    let _server = Running::logging_to(server.arg("--key").arg(&wrong), &log);
-    let refused = |log: String| log.contains("different cluster key");
-    harness::wait_until("both ends to complain", || {
-        Ok(refused(fs::read_to_string(&log).unwrap()) && refused(target.cluster.log(Node::Meta(0))))
+    let complaints = |log: String| log.matches("different cluster key").count();
+    let earlier = complaints(target.cluster.log(Node::Meta(0)));
+    let mut server = Running::logging_to(server.arg("--key").arg(&wrong), &log);
+    harness::wait_until("both ends to complain, and the server to try again", || {
+        let refusals = complaints(target.cluster.log(Node::Meta(0))) - earlier;
+        Ok(complaints(fs::read_to_string(&log).unwrap()) > 0 && refusals > 1)
     })
     .unwrap();
     target.assert_unharmed();
+    assert!(server.is_running());
 }
 
 #[test]

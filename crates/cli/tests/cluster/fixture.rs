@@ -75,6 +75,10 @@ impl Running {
         self.0.as_ref().unwrap().id()
     }
 
+    pub fn is_running(&mut self) -> bool {
+        self.0.as_mut().unwrap().try_wait().unwrap().is_none()
+    }
+
     pub fn finish(mut self) -> Ended {
         let child = self.0.as_mut().unwrap();
         harness::wait_until("a command to end", || Ok(child.try_wait().unwrap().is_some())).unwrap();

@@ -92,6 +92,19 @@ fn rot_in_the_index_header_never_rolls_back_a_checkpoint() {
 }
 
 #[test]
+fn an_index_that_has_lost_its_end_is_corruption() {
+    simulate(0, async |node| {
+        populate(&node).await;
+        let image = node.snapshot();
+        for length in (0..file(&node, "index").length().unwrap()).step_by(BLOCK) {
+            node.restore(image.clone());
+            file(&node, "index").set_length(length).unwrap();
+            assert!(matches!(open(&node).await, Err(Error::Corrupt(_))), "{length} bytes passed");
+        }
+    });
+}
+
+#[test]
 fn a_missing_file_is_corruption() {
     simulate(0, async |node| {
         let expected = populate(&node).await;

@@ -8,7 +8,7 @@ use host::{Access, BLOCK, Host};
 use simhost::{Node, Stop};
 use stripeline_vault::{Blob, Error, Options, Vault};
 
-use crate::machine::{DIRECTORY, allocated, commit, open, open_with, settle, simulate};
+use crate::machine::{DIRECTORY, allocated, commit, disk, open, open_with, settle, simulate};
 use crate::model::ROWS;
 
 const BLOB: usize = 40_000;
@@ -25,6 +25,16 @@ async fn fill(vault: &Vault, most: usize) -> Vec<Blob> {
     }
     commit(vault).await.unwrap();
     blobs
+}
+
+fn keeps_a_block_of_a_blob(node: &Node) -> bool {
+    let disk = disk(node);
+    disk.list().unwrap().iter().filter(|name| name.ends_with(".log")).any(|name| {
+        let file = disk.open(name, Access::Cached).unwrap();
+        let mut bytes = vec![0; file.length().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        bytes.chunks(BLOCK).any(|block| block == [1; BLOCK])
+    })
 }
 
 /// Takes all the room that is left, as another program might.
@@ -52,6 +62,7 @@ fn freed_blobs_give_their_space_back() {
             assert!(allocated(&node, ".log") < 16 * BLOCK as u64, "more is left than is not worth a hole");
             assert_eq!(vault.space().used, 0);
             assert_eq!(node.files().len(), 4, "only the format, index, ballast and one segment remain");
+            assert!(!keeps_a_block_of_a_blob(&node), "what is left could hide a whole blob");
         });
     }
 }
