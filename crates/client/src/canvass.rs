@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 use layout::Code;
 use protocol::quorum::{Doubt, Standing, Tally};
 use protocol::size::{self, Outline};
-use protocol::store::{Announce, Answer, Extent, Measure, Request};
+use protocol::store::{Announce, Answer, Extent, MAX_ITEMS, Measure, Request};
 use protocol::wire::Call;
 use protocol::{At, Fact, FileId, GroupId, Seat};
 use tokio::time::{Instant, timeout};
@@ -27,8 +27,6 @@ const RETRY: Duration = Duration::from_millis(50);
 /// A sweep waits this long for each answer until most servers have given theirs. They may have to be
 /// connected to first, and asking group by group costs ten times the messages.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How many facts go in one sweep.
-const BATCH: usize = 4096;
 
 /// Something to ask of each of a list of groups, which are named by their places in it.
 trait Question: Sync {
@@ -81,7 +79,7 @@ impl Question for Remember<'_> {
 impl Servers {
     /// Returns once each fact is complete in its group.
     pub async fn announce(&self, facts: Vec<(GroupId, FileId, Fact)>) -> Result<(), Error> {
-        for batch in facts.chunks(BATCH) {
+        for batch in facts.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
             self.in_time(self.canvass(&Remember(batch), &groups)).await?;
         }

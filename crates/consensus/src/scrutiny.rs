@@ -16,8 +16,12 @@ const NEVER: u64 = 1 << 62;
 
 /// Whether a letter makes sense in itself, and beside what this voter has applied.
 pub(crate) fn is_credible(letter: &Letter, tables: &Tables) -> Result<bool, vault::Error> {
+    Ok(is_credible_beside(letter, tables.get(VOTE, &())?, tables.get(APPLIED, &())?))
+}
+
+fn is_credible_beside(letter: &Letter, own: Option<Vote>, applied: Option<LogId>) -> bool {
     let (vote, is_coherent, positions) = match &letter.body {
-        Body::Inquire | Body::Page(_) => return Ok(true),
+        Body::Inquire | Body::Page(_) => return true,
         Body::PreVote(request) | Body::Vote(request) => (request.vote, !request.vote.committed, vec![]),
         Body::TakeOver(request) => (*request.from_leader(), true, vec![]),
         Body::Append(request) => {
@@ -30,8 +34,8 @@ pub(crate) fn is_credible(letter: &Letter, tables: &Tables) -> Result<bool, vaul
         }
     };
     // A deposed leader's log may differ from ours anywhere. Raft tells it so, and does nothing else.
-    let is_deposed = tables.get(VOTE, &())?.is_some_and(|own: Vote| vote.leader_id < own.leader_id);
-    let applied = tables.get(APPLIED, &())?.filter(|_| !is_deposed);
+    let is_deposed = own.is_some_and(|own| vote.leader_id < own.leader_id);
+    let applied = applied.filter(|_| !is_deposed);
     let is_possible = |id: &LogId| {
         id.index < NEVER
             && id.leader_id <= vote.leader_id
@@ -39,7 +43,7 @@ pub(crate) fn is_credible(letter: &Letter, tables: &Tables) -> Result<bool, vaul
             && positions.last().is_none_or(|other| share_a_log(id, other))
     };
     let is_anothers = vote.leader_id.node_id != letter.to;
-    Ok(is_coherent && is_anothers && vote.leader_id.term < NEVER && positions.iter().all(is_possible))
+    is_coherent && is_anothers && vote.leader_id.term < NEVER && positions.iter().all(is_possible)
 }
 
 /// Along a log, the leaders only rise.
@@ -69,4 +73,48 @@ fn is_whole(voters: &openraft::Membership<crate::VoterId, Voter>) -> bool {
     let sets = voters.get_joint_config();
     !sets.is_empty()
         && sets.iter().all(|set| !set.is_empty() && set.iter().all(|id| voters.get_node(id).is_some()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::VoterId;
+    use crate::types::Entry;
+
+    const OWN: VoterId = VoterId(1);
+    const OTHER: VoterId = VoterId(2);
+
+    fn id((term, index): (u64, u64)) -> LogId {
+        LogId::new(Vote::new(term, OTHER).leader_id, index)
+    }
+
+    /// Judges an append, as a voter in term 3 that has applied entry 10, of term 2.
+    fn believes(vote: Vote, previous: (u64, u64), entries: &[(u64, u64)]) -> bool {
+        let entries =
+            entries.iter().map(|&at| Entry { log_id: id(at), payload: EntryPayload::Blank }).collect();
+        let append =
+            AppendEntriesRequest { vote, prev_log_id: Some(id(previous)), entries, leader_commit: None };
+        let letter = Letter { to: OWN, from: OTHER, address: String::new(), body: Body::Append(append) };
+        is_credible_beside(&letter, Some(Vote::new(3, OTHER)), Some(id((2, 10))))
+    }
+
+    #[test]
+    fn a_vote_in_the_voters_own_name_or_at_the_end_of_time_is_refused() {
+        assert!(believes(Vote::new_committed(3, OTHER), (2, 10), &[(2, 11), (3, 12)]));
+        assert!(!believes(Vote::new_committed(4, OWN), (2, 10), &[]));
+        assert!(!believes(Vote::new_committed(u64::MAX, OTHER), (2, 10), &[]));
+    }
+
+    #[test]
+    fn entries_that_no_log_could_hold_are_refused() {
+        for entries in [[(2, 11), (2, 13)], [(3, 11), (2, 12)], [(2, 11), (4, 12)]] {
+            assert!(!believes(Vote::new_committed(3, OTHER), (2, 10), &entries), "{entries:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_deposed_leader_may_contradict_what_was_applied() {
+        assert!(!believes(Vote::new_committed(3, OTHER), (3, 9), &[]));
+        assert!(believes(Vote::new_committed(1, OTHER), (1, 12), &[]));
+    }
 }

@@ -13,7 +13,7 @@ mod site;
 mod stream;
 mod tape;
 
-pub use site::{Site, simulate};
+pub use site::{NAMES, Site, connect, contents, key, simulate, start};
 pub use tape::Tape;
 
 /// Tries one input.

@@ -15,7 +15,7 @@ use transport::ClusterKey;
 use crate::Tape;
 
 /// The metadata node, and then the storage servers.
-pub(crate) const NAMES: [&str; 5] = ["meta", "a", "b", "c", "d"];
+pub const NAMES: [&str; 5] = ["meta", "a", "b", "c", "d"];
 pub(crate) const DIRECTORY: &str = "/node";
 /// Time for the chores to act on what a target has left.
 const AFTERMATH: Duration = Duration::from_secs(8);
@@ -37,7 +37,8 @@ fn is_traced() -> bool {
     std::env::var_os("TRACE").is_some()
 }
 
-pub(crate) fn key() -> ClusterKey {
+/// The cluster key.
+pub fn key() -> ClusterKey {
     ClusterKey::from_bytes([1; 32])
 }
 
@@ -46,7 +47,7 @@ pub(crate) fn address(name: &str) -> String {
 }
 
 /// Boots a machine and starts its node, which runs until the machine stops.
-pub(crate) async fn start(world: &World, name: &str) -> Result<(), node::Error> {
+pub async fn start(world: &World, name: &str) -> Result<(), node::Error> {
     let (host, mut tuning) = (world.node(name).boot(), Tuning::default());
     tuning.voter.vault = vault::Options::tiny();
     tuning.store.vault = vault::Options::tiny();
@@ -65,7 +66,8 @@ pub(crate) async fn start(world: &World, name: &str) -> Result<(), node::Error> 
     Ok(())
 }
 
-pub(crate) async fn connect(host: &Host) -> client::Result<Client> {
+/// An honest client.
+pub async fn connect(host: &Host) -> client::Result<Client> {
     let options = client::Options { deadline: AFTERMATH * 8, ..client::Options::default() };
     Client::connect(host, &[address(NAMES[0])], key(), options).await
 }
@@ -134,7 +136,8 @@ impl Site {
     }
 }
 
-pub(crate) fn contents() -> Vec<u8> {
+/// What both files hold at first.
+pub fn contents() -> Vec<u8> {
     (0..10_000u32).map(|at| (at % 251) as u8).collect()
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::Deserializer;
 use serde::de::DeserializeOwned;
 use simhost::Dice;
 
@@ -46,7 +47,8 @@ impl Tape {
         T::deserialize(self.forger()).ok()
     }
 
-    pub(crate) fn forger(&mut self) -> Forger<'_> {
+    /// The tape as a serde format, in which any type can be read.
+    pub fn forger(&mut self) -> impl Deserializer<'static> {
         Forger { tape: self, names: ["", ""] }
     }
 

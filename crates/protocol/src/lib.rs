@@ -19,6 +19,8 @@ mod ids;
 mod ranges;
 mod record;
 mod sabotage;
+#[cfg(test)]
+mod samples;
 
 pub use group::{At, Former, Group, Member, Seats};
 pub use ids::{Boot, Epoch, FileId, Generation, ServerId, Timestamp, WriterId};

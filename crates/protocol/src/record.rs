@@ -142,3 +142,26 @@ pub struct Sighting {
     /// Whether the member knows that it is complete.
     pub marked: bool,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::header;
+    use crate::wire;
+
+    #[test]
+    fn a_header_whose_geometry_is_impossible_does_not_decode() {
+        let flaws: [fn(&mut Stripe); 4] = [
+            |stripe| stripe.range.end = u32::MAX,
+            |stripe| stripe.range.start = 11,
+            |stripe| stripe.chunk.unit = 0,
+            |stripe| stripe.chunk.rotation = 200,
+        ];
+        for flaw in flaws {
+            let mut header = header(0, 1, 0..10);
+            assert!(wire::decode::<Header>(&wire::encode(&header)).is_ok());
+            flaw(&mut header.stripe);
+            assert!(wire::decode::<Header>(&wire::encode(&header)).is_err());
+        }
+    }
+}

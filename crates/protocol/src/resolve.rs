@@ -68,3 +68,75 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
     }
     Ok(Plan { end, generation, sources, passed_over })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::quorum::Standing::{Blank, CaughtUp};
+    use crate::samples::{CHUNK, code, header, held, marked};
+    use crate::{Cut, Sighting};
+
+    fn found(records: &[Sighting]) -> Found {
+        let (generation, cuts, sent) = Default::default();
+        Found { standing: CaughtUp, end: 100, generation, cuts, records: records.to_vec(), sent }
+    }
+
+    /// The counter of the record that supplies each span of bytes 0..100, in the order of the bytes.
+    fn spans(answers: &[Found]) -> Result<Vec<(u64, Range<u32>)>, Doubt> {
+        let plan = resolve(code(), CHUNK, 0..100, &Vec::from_iter(code().seats().zip(answers)))?;
+        let of =
+            |source: Source| source.spans.into_iter().map(move |span| (source.header.version.counter, span));
+        let mut spans: Vec<_> = plan.sources.into_iter().flat_map(of).collect();
+        spans.sort_by_key(|(_, span)| span.start);
+        Ok(spans)
+    }
+
+    #[test]
+    fn each_byte_comes_from_the_highest_record_that_anyone_has_marked() {
+        let (low, high) = (header(0, 1, 10..90), header(0, 2, 40..50));
+        let answers = [found(&[marked(&low)]), found(&[]), found(&[marked(&high)])];
+        assert_eq!(spans(&answers), Ok(vec![(1, 10..40), (2, 40..50), (1, 50..90)]));
+    }
+
+    #[test]
+    fn too_few_answers_or_no_witness_set_decide_nothing() {
+        let blank = Found { standing: Blank, ..found(&[]) };
+        assert_eq!(spans(&[found(&[]), found(&[])]), Err(Doubt::TooFew));
+        assert_eq!(spans(&[found(&[]), blank.clone(), blank]), Err(Doubt::TooFew));
+    }
+
+    #[test]
+    fn an_unmarked_record_is_passed_over_waited_for_or_used_as_its_holders_grow() {
+        let (low, high) = (header(0, 1, 0..100), header(0, 2, 0..100));
+        let with = |holders| {
+            [0, 1, 2].map(|nth| found(&[marked(&low), held(&high)][..1 + usize::from(nth < holders)]))
+        };
+        assert_eq!(spans(&with(1)), Ok(vec![(1, 0..100)]));
+        assert_eq!(spans(&with(2)), Err(Doubt::Undecided(high.clone())));
+        assert_eq!(spans(&with(3)), Ok(vec![(2, 0..100)]));
+    }
+
+    #[test]
+    fn an_undecided_record_holds_nobody_up_if_it_is_covered_or_only_a_compaction() {
+        let (low, middle) = (header(0, 1, 0..50), header(0, 2, 0..100));
+        let compaction = Header { compacted: true, ..header(0, 3, 0..100) };
+        let holder = found(&[held(&low), marked(&middle), held(&compaction)]);
+        assert_eq!(spans(&[holder.clone(), holder, found(&[held(&compaction)])]), Ok(vec![(2, 0..100)]));
+    }
+
+    #[test]
+    fn a_cut_that_one_member_knows_hides_only_earlier_generations() {
+        let records = found(&[marked(&header(0, 9, 0..100)), marked(&header(1, 1, 60..70))]);
+        let cut = |generation, from| Cut { generation: Generation(generation), from, size: from };
+        let with = |cuts| spans(&[records.clone(), records.clone(), Found { cuts, ..found(&[]) }]);
+        assert_eq!(with(vec![cut(1, CHUNK + 30)]), Ok(vec![(9, 0..30), (1, 60..70)]));
+        assert_eq!(with(vec![cut(1, 0), cut(2, CHUNK + 65)]), Ok(vec![(1, 60..65)]));
+        assert_eq!(with(vec![cut(1, 1 << 40)]), Ok(vec![(9, 0..60), (1, 60..70), (9, 70..100)]));
+    }
+
+    #[test]
+    fn the_plan_ends_where_the_shortest_answer_does() {
+        let whole = found(&[marked(&header(0, 1, 0..100))]);
+        assert_eq!(spans(&[whole.clone(), Found { end: 40, ..found(&[]) }, whole]), Ok(vec![(1, 0..40)]));
+    }
+}

@@ -84,3 +84,58 @@ pub fn outline(code: Code, answers: &[(Seat, &Extent)]) -> Result<Outline, Doubt
     }
     Ok(outline)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Sighting;
+    use crate::quorum::Standing::CaughtUp;
+    use crate::samples::{CHUNK, code, header, held};
+
+    /// A member that has the cut of one generation, and is sure of a reach in that or another.
+    fn sure(cut: u64, generation: u64, end: u64) -> Extent {
+        let reach = Reach { generation: Generation(generation), end };
+        let outline = Outline { reach, generation: Generation(cut), ..Outline::default() };
+        Extent { standing: CaughtUp, outline, beyond: Vec::new() }
+    }
+
+    fn holding(beyond: &[&Header]) -> Extent {
+        Extent { beyond: beyond.iter().copied().map(held).collect::<Vec<Sighting>>(), ..sure(0, 0, 7) }
+    }
+
+    fn size(answers: &[Extent]) -> Result<Option<u64>, Doubt> {
+        outline(code(), &Vec::from_iter(code().seats().zip(answers))).map(|it| it.size().map(|size| size.end))
+    }
+
+    #[test]
+    fn one_members_word_is_enough_once_a_read_quorum_has_answered() {
+        assert_eq!(size(&[sure(0, 0, 5), sure(0, 0, 9)]), Err(Doubt::TooFew));
+        assert_eq!(size(&[sure(0, 0, 5), sure(0, 0, 9), sure(0, 0, 0)]), Ok(Some(9)));
+    }
+
+    #[test]
+    fn a_truncate_outranks_a_longer_file_and_its_undecided_records() {
+        let old = header(0, 1, 0..50);
+        assert_eq!(size(&[holding(&[&old]), holding(&[&old]), sure(1, 1, 3)]), Ok(Some(3)));
+    }
+
+    #[test]
+    fn there_is_no_size_while_a_record_is_ahead_of_its_cut() {
+        assert_eq!(size(&[sure(0, 1, 5), sure(0, 0, 9), sure(0, 0, 9)]), Ok(None));
+    }
+
+    #[test]
+    fn the_furthest_record_that_is_not_absent_decides_whatever_its_version() {
+        let (near, far) = (header(0, 2, 0..10), header(0, 1, 0..50));
+        let (one, both) = (holding(&[&near]), holding(&[&near, &far]));
+        assert_eq!(size(&[both.clone(), one.clone(), one.clone()]), Ok(Some(CHUNK + 10)));
+        assert_eq!(size(&[both.clone(), both.clone(), one]), Err(Doubt::Undecided(far)));
+        assert_eq!(size(&[both.clone(), both.clone(), both]), Ok(Some(CHUNK + 50)));
+    }
+
+    #[test]
+    fn a_record_with_no_bytes_counts_and_an_unfinished_compaction_does_not() {
+        let (empty, compaction) = (header(0, 1, 20..20), Header { compacted: true, ..header(0, 2, 0..50) });
+        assert_eq!(size(&[0; 3].map(|_| holding(&[&empty, &compaction]))), Ok(Some(CHUNK + 20)));
+    }
+}

@@ -36,6 +36,9 @@ crate::calls! {
     }
 }
 
+/// The most groups in a [`Measure`], which is more than any server is in, and the most facts in an [`Announce`].
+pub const MAX_ITEMS: usize = 4096;
+
 /// A reply, or the reason for none.
 pub type Answer<T> = Result<T, Refusal>;
 

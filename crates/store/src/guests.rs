@@ -12,8 +12,6 @@ use crate::server::Server;
 
 /// Counters and times from here on are refused, so that others can always go above a guest's.
 const END_OF_TIME: u64 = 1 << 63;
-/// More groups than any server is in.
-const MAX_MEASURED: usize = 4096;
 
 impl Server {
     /// The request, if the guest with this claim may make it.
@@ -74,6 +72,5 @@ impl Server {
 
 /// An answer is far larger than its question, so no group may be named twice.
 fn is_modest(Measure { groups, .. }: &Measure) -> bool {
-    groups.len() <= MAX_MEASURED
-        && BTreeSet::from_iter(groups.iter().map(|at| at.group)).len() == groups.len()
+    BTreeSet::from_iter(groups.iter().map(|at| at.group)).len() == groups.len()
 }

@@ -9,8 +9,8 @@ use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::Receipt;
 use protocol::quorum::Standing;
 use protocol::store::{
-    Ack, Announce, Answer, Chunks, Extent, Fetch, Found, Learn, ListChunks, Lookup, Marks, Measure, Poll,
-    Polled, Priority, Refusal, Request, Write,
+    Ack, Announce, Answer, Chunks, Extent, Fetch, Found, Learn, ListChunks, Lookup, MAX_ITEMS, Marks,
+    Measure, Poll, Polled, Priority, Refusal, Request, Write,
 };
 use protocol::{At, FileId, Header, Mark, wire};
 use serde::Serialize;
@@ -31,11 +31,21 @@ impl Handler for Server {
             Some(claim) => wire::decode(&message.head).map_err(invalid).and_then(|it| self.admit(claim, it)),
             None => wire::decode(&message.head).map_err(invalid),
         };
-        match request {
+        match request.and_then(within_limits) {
             Ok(request) => self.dispatch(caller.clone(), request, message.into_bulk()),
             Err(refusal) => ready(refuse(refusal)).boxed(),
         }
     }
+}
+
+/// Each of these items is a few bytes, and its answer may be a whole group.
+fn within_limits(request: Request) -> Answer<Request> {
+    let items = match &request {
+        Request::Measure(call) => call.groups.len(),
+        Request::Announce(call) => call.0.len(),
+        _ => 0,
+    };
+    if items <= MAX_ITEMS { Ok(request) } else { Err(Refusal::Invalid("too many items".into())) }
 }
 
 fn reply<T: Serialize>(answer: Answer<T>) -> Message {

@@ -42,7 +42,7 @@ fn voters_outlive_forged_letters() {
 
 #[test]
 fn clients_and_servers_outlive_forged_replies() {
-    survives("replies", 200);
+    survives("replies", 1000);
 }
 
 #[test]
