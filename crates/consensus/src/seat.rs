@@ -185,7 +185,7 @@ impl Seat {
             return Err(Silence::Stranger);
         }
         if !is_credible(&letter, &self.vault.lock()).map_err(Silence::failed)? {
-            tracing::warn!(rare = "incredible letter", from = %letter.from, "refused a message that breaks Raft's rules");
+            tracing::warn!(from = %letter.from, "refused a message that breaks Raft's rules");
             return Err(Silence::failed("that breaks Raft's rules"));
         }
         if let Body::Append(_) = letter.body {
