@@ -74,3 +74,7 @@ limit was CPU and disk, not links. So 8+2 stays the default, and `format --code 
 Storage servers now default to one thread beside their disk threads, and mounts to two. With large writes and no cap
 that made no difference (277-328% of raw, against 313%). **Trap:** with transparent huge pages mimalloc took a storage
 server to 530 MiB; without them it peaks at 80.
+
+**Trap:** at full size, storage servers still peaked at 229-335 MiB, against a limit of 256. Each of the 32 disk threads
+allocated the buffers that it read into, and so kept pages of its own in every size. With the buffers allocated by the
+thread that asks, eight read passes no longer raise the peak at all (48 MiB, where they took it from 50 to 95).

@@ -46,6 +46,7 @@ pub use state::Usage;
 pub use tables::{Table, Tables};
 
 use directory::Directory;
+use segments::AlignedBuffer;
 use state::Shared;
 
 /// A handle on an open vault. Dropping the last one without [`Vault::close`] is like a crash.
@@ -108,8 +109,9 @@ impl Vault {
             let lsn = self.lock().lsn();
             self.durable(lsn).await?;
         }
-        let shared = self.shared.clone();
-        self.shared.host.unblock(move || shared.read_blob(blob, range.start..end)).await
+        // Allocators keep a heap for each thread, so the many disk threads must not allocate.
+        let (shared, buffer) = (self.shared.clone(), AlignedBuffer::for_reading(end - range.start));
+        self.shared.host.unblock(move || shared.read_blob(blob, range.start..end, buffer)).await
     }
 
     /// Waits while too much is uncommitted or not yet in the index. Those who make changes call this

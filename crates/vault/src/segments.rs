@@ -112,9 +112,18 @@ impl Segments {
 
     /// Reads any range of a segment. Gives nothing if the file ends first.
     pub(crate) fn read(&self, id: SegmentId, range: Range<u64>) -> Result<Option<Bytes>> {
+        self.read_into(id, range, AlignedBuffer::default())
+    }
+
+    /// Like [`Self::read`], into memory of the caller's.
+    pub(crate) fn read_into(
+        &self,
+        id: SegmentId,
+        range: Range<u64>,
+        mut buffer: AlignedBuffer,
+    ) -> Result<Option<Bytes>> {
         let start = range.start - range.start % BLOCK as u64;
         let (skip, end) = ((range.start - start) as usize, (range.end - start) as usize);
-        let mut buffer = AlignedBuffer::default();
         let read = self.reader(id)?.read_at(start, buffer.get(end.next_multiple_of(BLOCK)))?;
         Ok((read >= end).then(|| buffer.into_bytes().slice(skip..end)))
     }
@@ -125,6 +134,11 @@ impl Segments {
 pub(crate) struct AlignedBuffer(Vec<u8>);
 
 impl AlignedBuffer {
+    /// With room to read `length` bytes from any offset.
+    pub(crate) fn for_reading(length: usize) -> Self {
+        Self(vec![0; length.next_multiple_of(BLOCK) + 2 * BLOCK])
+    }
+
     /// `length` bytes that hold anything.
     pub(crate) fn get(&mut self, length: usize) -> &mut [u8] {
         if self.0.len() < length + BLOCK {

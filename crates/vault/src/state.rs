@@ -20,7 +20,7 @@ use crate::index::Snapshot;
 use crate::options::Options;
 use crate::overlay::Overlay;
 use crate::scan::View;
-use crate::segments::Segments;
+use crate::segments::{AlignedBuffer, Segments};
 use crate::signal::{Signal, Urgency};
 use crate::sweep::Litter;
 
@@ -212,9 +212,10 @@ impl Shared {
         }
     }
 
-    pub(crate) fn read_blob(&self, blob: Blob, range: Range<usize>) -> Result<Bytes> {
+    pub(crate) fn read_blob(&self, blob: Blob, range: Range<usize>, buffer: AlignedBuffer) -> Result<Bytes> {
         let offset = |within| blob.at.offset.saturating_add(within as u64);
-        let bytes = self.segments.read(blob.at.segment, offset(range.start)..offset(range.end))?;
+        let bytes =
+            self.segments.read_into(blob.at.segment, offset(range.start)..offset(range.end), buffer)?;
         bytes.ok_or_else(|| self.stop(blob.at.segment.corrupt("is cut short")))
     }
 
