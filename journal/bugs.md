@@ -115,3 +115,27 @@ of its own.
 server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write
 that had only k + 1 holders can be dropped. The design does not promise that case, but it is easier to reach than its
 wording suggests. The simulator counts these seeds apart.
+
+## One server behind two addresses counted twice, and a read went stale
+
+Found by reading, and shown by `a_server_behind_two_addresses_counts_once`. A request named its group and epoch but not its
+server. If a dead member's address came to lead to another member (a stale DNS name would do), a straggler could be a
+witness set all by itself, and a reader passed over an acknowledged write. Every request now names its server.
+
+## Found by fuzzing
+
+**An index that had lost its end made redb panic at every start.** The server would have crashed in a loop, where it
+should erase its records and rejoin. The header now notes the file's length: `an_index_that_has_lost_its_end_is_corruption`.
+2 inputs in 300.
+
+**Headers were checked in most requests, and in no reply.** An impossible range, unit or rotation overflowed in four
+places. Such a header now does not decode at all: `a_header_whose_geometry_is_impossible_does_not_decode`. Clients also
+divided by a layout's chunk of zero, and indexed fragments by the seats of a group with another code. These have no tests
+of their own: the seeds of `clients_and_servers_outlive_forged_replies` are what found them.
+
+**openraft panics at a letter that breaks Raft's rules**: a vote in the receiver's own name, the last term, a snapshot that
+contradicts the log. Five kinds, in 11 inputs of 30. `consensus/src/scrutiny.rs` now refuses them. It also took a commit
+far beyond the log on trust, and later built snapshots in a busy loop: 2 inputs in 300. That figure is now clamped.
+
+**A million items in one `Measure`** were all answered, in a reply too large to send. Found while writing the targets.
+The limit was for guests only: `a_request_with_too_many_items_is_refused_as_a_whole`.

@@ -105,10 +105,11 @@ impl Servers {
 
     /// Asks every server once, until each group is decided or the answers stop coming.
     async fn sweep<Q: Question>(&self, question: &Q, rosters: &[Arc<Roster>]) -> Vec<Option<Q::Outcome>> {
-        let mut by_server = BTreeMap::<&str, Vec<(usize, Seat)>>::new();
+        let mut by_server = BTreeMap::<_, Vec<(usize, Seat)>>::new();
         for (item, roster) in rosters.iter().enumerate() {
             for seat in roster.group.code.seats() {
-                by_server.entry(&roster.group.member(seat).address).or_default().push((item, seat));
+                let member = roster.group.member(seat);
+                by_server.entry((member.server, &member.address)).or_default().push((item, seat));
             }
         }
         let mut calls = FuturesUnordered::new();

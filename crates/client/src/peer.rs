@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
-use protocol::store::{Answer, Marks, Refusal, Request};
+use protocol::store::{Answer, Envelope, Marks, Refusal, Request};
 use protocol::wire::{self, Call};
-use protocol::{MAX_MARKS, Mark};
+use protocol::{MAX_MARKS, Mark, ServerId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use transport::{Link, Message};
@@ -38,6 +38,7 @@ pub enum Miss {
 pub(crate) type Reply<C> = Result<(<C as Call>::Reply, Bytes), Miss>;
 
 pub(crate) struct Peer {
+    server: ServerId,
     link: Link,
     /// A guest's.
     wallet: Option<Arc<Wallet>>,
@@ -56,8 +57,9 @@ struct Outbox {
 }
 
 impl Peer {
-    pub(crate) fn new(link: Link, wallet: Option<Arc<Wallet>>) -> Self {
+    pub(crate) fn new(server: ServerId, link: Link, wallet: Option<Arc<Wallet>>) -> Self {
         Self {
+            server,
             link,
             wallet,
             gauge: Mutex::new(Gauge::new(Instant::now())),
@@ -75,8 +77,8 @@ impl Peer {
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
         let bulk = if bulk.is_empty() { Vec::new() } else { vec![bulk] };
         let head = match &self.wallet {
-            Some(wallet) => wallet.present(call.into()),
-            None => wire::encode::<Request>(&call.into()),
+            Some(wallet) => wire::encode(&Envelope { to: self.server, body: wallet.present(call.into()) }),
+            None => wire::encode(&Envelope::<Request> { to: self.server, body: call.into() }),
         };
         let pending = self.link.call(Message { head, bulk });
         async move {
@@ -104,7 +106,7 @@ impl Peer {
                     gauge.deliver(received.len(), now);
                     gauge.note_read(now - began, now);
                 }
-                Err(Miss::Refused(_)) => gauge.deliver(sent, now),
+                Err(Miss::Refused(refusal)) if *refusal != Refusal::Stranger => gauge.deliver(sent, now),
                 Err(_) => gauge.fail(now),
             }
             drop(gauge);

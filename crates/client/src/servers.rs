@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use protocol::cluster::FetchGroups;
 use protocol::store::{Learn, Priority, Refusal, Request};
 use protocol::wire::Call;
-use protocol::{Group, GroupId, Seat, Seats};
+use protocol::{Group, GroupId, Seat, Seats, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use transport::{Credential, Link, Service};
@@ -56,8 +56,8 @@ struct Shared {
     credential: Credential,
     wallet: Option<Arc<Wallet>>,
     options: Options,
-    /// By address. The rosters own the peers, so a server that has left every group is forgotten.
-    peers: Mutex<BTreeMap<String, Weak<Peer>>>,
+    /// By name and address. The rosters own the peers, so a server that has left every group is forgotten.
+    peers: Mutex<BTreeMap<(ServerId, String), Weak<Peer>>>,
     rosters: RwLock<BTreeMap<GroupId, Arc<Roster>>>,
     /// Held while it is being consulted.
     directory: Arc<tokio::sync::Mutex<Option<MetaLink>>>,
@@ -114,9 +114,13 @@ impl Servers {
         if known || !group.is_well_formed() {
             return;
         }
-        let members = group.members.iter().map(|member| self.peer(&member.address)).collect();
+        let members = group.members.iter().map(|member| self.peer(member.server, &member.address)).collect();
         let formers = group.code.seats().flat_map(|seat| {
-            group.member(seat).formers.iter().map(move |former| (seat, self.peer(&former.address)))
+            group
+                .member(seat)
+                .formers
+                .iter()
+                .map(move |former| (seat, self.peer(former.server, &former.address)))
         });
         let formers = formers.collect();
         rosters.insert(group.id, Arc::new(Roster { group, members, formers }));
@@ -157,7 +161,7 @@ impl Servers {
     where
         C: Call<Request = Request> + Clone,
     {
-        let peer = self.peer(address);
+        let peer = self.peer(group.server_at(address).ok_or(Refusal::Stranger)?, address);
         match peer.call(call.clone(), bulk.clone()).await {
             Err(Miss::Refused(Refusal::Behind)) => peer.call(Learn(group.clone()), Bytes::new()).await?,
             reply => return reply,
@@ -244,13 +248,13 @@ impl Servers {
         self.0.unfinished.subscribe()
     }
 
-    fn peer(&self, address: &str) -> Arc<Peer> {
-        let mut peers = self.0.peers.lock();
-        peers.get(address).and_then(Weak::upgrade).unwrap_or_else(|| {
+    fn peer(&self, server: ServerId, address: &str) -> Arc<Peer> {
+        let (mut peers, name) = (self.0.peers.lock(), (server, address.to_owned()));
+        peers.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let link = Link::new(&self.0.host, address, Service::Store, self.0.credential.clone());
-            let peer = Arc::new(Peer::new(link, self.0.wallet.clone()));
+            let peer = Arc::new(Peer::new(server, link, self.0.wallet.clone()));
             peers.retain(|_, peer| peer.strong_count() > 0);
-            peers.insert(address.to_owned(), Arc::downgrade(&peer));
+            peers.insert(name, Arc::downgrade(&peer));
             peer
         })
     }

@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use protocol::guest::{Capability, Need, Right, Visit};
 use protocol::store::Request;
-use protocol::{FileId, GroupId, wire};
+use protocol::{FileId, GroupId};
 
 /// What a guest has from its mount, and what it needs from it.
 #[derive(Default)]
@@ -35,8 +34,8 @@ impl Wallet {
         self.deserted.lock().insert(group);
     }
 
-    /// The head of the message that makes a request.
-    pub(crate) fn present(&self, request: Request) -> Bytes {
+    /// A request, with the capability that it needs.
+    pub(crate) fn present(&self, request: Request) -> Visit {
         let held = self.capabilities.read();
         let capability = match Need::of(&request) {
             Need::Right(file, right) => held.get(&(file, right)),
@@ -46,6 +45,6 @@ impl Wallet {
             }
             Need::Nothing | Need::Key => None,
         };
-        wire::encode(&Visit { capability: capability.copied(), request })
+        Visit { capability: capability.copied(), request }
     }
 }

@@ -70,7 +70,9 @@ impl Handler for Liar {
         let tape = &mut *self.tape.lock();
         let reply = match self.service {
             _ if tape.is_spent() => return Box::pin(std::future::pending()),
-            Service::Store => wire::decode(&request.head).ok().and_then(|request| as_store(tape, request)),
+            Service::Store => {
+                wire::decode(&request.head).ok().and_then(|store::Envelope { body, .. }| as_store(tape, body))
+            }
             _ => wire::decode(&request.head).ok().and_then(|ask| as_service(tape, ask)),
         };
         Box::pin(async move {

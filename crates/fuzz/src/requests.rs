@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use protocol::guest::{Need, Receipt, Right, Visit};
 use protocol::meta::{self, Ask, Question, RequestId};
-use protocol::store::{Ack, Answer, Fill, Marks, Priority, Request, Write};
-use protocol::{Header, Mark, Seat, wire};
+use protocol::store::{Ack, Answer, Envelope, Fill, Marks, Priority, Request, Write};
+use protocol::{Header, Mark, Seat, ServerId, wire};
+use serde::Serialize;
 use tokio::time::timeout;
 use transport::{Credential, Link, Message, Service};
 
@@ -36,7 +36,7 @@ pub(crate) fn as_guest(tape: &mut Tape) {
             }
             let reads = matches!(Need::of(&request), Need::Right(_, Right::Read));
             let capability = Some(if reads { read.capability } else { write.capability });
-            let wrap = |request: &Request| wire::encode(&Visit { capability, request: request.clone() });
+            let wrap = |request: &Request| Visit { capability, request: request.clone() };
             let replies = members.ask(tape, &request, wrap).await;
             if let Request::Write(write) = request {
                 members.ask(tape, &Marks(vec![mark(write, &replies)]).into(), wrap).await;
@@ -55,7 +55,7 @@ pub(crate) fn to_stores(tape: &mut Tape) {
         let members = Members::new(&site, key().into());
         while !tape.is_spent() {
             if let Some(request) = members.forge(tape) {
-                members.ask(tape, &request, wire::encode).await;
+                members.ask(tape, &request, Request::clone).await;
             }
         }
         use_scratch(&site).await;
@@ -117,7 +117,7 @@ pub(crate) fn to_voters(tape: &mut Tape) {
 
 /// The members of the files' group, by seat.
 struct Members {
-    links: Vec<Link>,
+    links: Vec<(ServerId, Link)>,
     /// The records sent so far, for later requests to be about.
     headers: parking_lot::Mutex<Vec<Header>>,
 }
@@ -125,7 +125,7 @@ struct Members {
 impl Members {
     fn new(site: &Site, credential: Credential) -> Self {
         let link = |member: protocol::Member| {
-            Link::new(&site.host, &member.address, Service::Store, credential.clone())
+            (member.server, Link::new(&site.host, &member.address, Service::Store, credential.clone()))
         };
         Self { links: site.group().members.into_iter().map(link).collect(), headers: Default::default() }
     }
@@ -165,11 +165,11 @@ impl Members {
     }
 
     /// Sends a request to all the members or to some, each with its own fragment.
-    async fn ask(
+    async fn ask<T: Serialize>(
         &self,
         tape: &mut Tape,
         request: &Request,
-        wrap: impl Fn(&Request) -> Bytes,
+        wrap: impl Fn(&Request) -> T,
     ) -> Vec<Option<Message>> {
         let left_out = tape.pick(&[0, 0, 0, 0, 1, 3, 6, 7, 14]);
         show(&(left_out, request));
@@ -182,9 +182,9 @@ impl Members {
             }
             _ => Vec::new(),
         };
-        let calls = self.links.iter().enumerate().map(async |(seat, link)| {
-            let message =
-                Message { head: wrap(request), bulk: fragments.get(seat).cloned().into_iter().collect() };
+        let calls = self.links.iter().enumerate().map(async |(seat, (to, link))| {
+            let head = wire::encode(&Envelope { to: *to, body: wrap(request) });
+            let message = Message { head, bulk: fragments.get(seat).cloned().into_iter().collect() };
             if left_out >> seat & 1 == 0 { send(link, message).await } else { None }
         });
         join_all(calls).await

@@ -62,6 +62,14 @@ impl Group {
         self.code.seats().find(|&seat| self.member(seat).server == server)
     }
 
+    /// The member or former that listens at an address.
+    pub fn server_at(&self, address: &str) -> Option<ServerId> {
+        let members = self.members.iter().map(|member| (member.server, &member.address));
+        let formers =
+            self.members.iter().flat_map(|member| &member.formers).map(|it| (it.server, &it.address));
+        members.chain(formers).find_map(|(server, other)| (other == address).then_some(server))
+    }
+
     /// Whether a server is still wanted as a source for a seat that it has left.
     pub fn has_former(&self, server: ServerId) -> bool {
         self.members.iter().flat_map(|member| &member.formers).any(|former| former.server == server)

@@ -12,7 +12,8 @@ use crate::guest::Receipt;
 use crate::quorum::Standing;
 use crate::size::Outline;
 use crate::{
-    At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Seats, Sighting, Version,
+    At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId, Sighting,
+    Version,
 };
 
 crate::calls! {
@@ -38,6 +39,15 @@ crate::calls! {
 
 /// The most groups in a [`Measure`], which is more than any server is in, and the most facts in an [`Announce`].
 pub const MAX_ITEMS: usize = 4096;
+
+/// A [`Request`], or a guest's visit, as it travels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope<T> {
+    /// No other server answers it. An address may lead to another member, who would then count twice.
+    pub to: ServerId,
+    /// What is asked.
+    pub body: T,
+}
 
 /// A reply, or the reason for none.
 pub type Answer<T> = Result<T, Refusal>;
@@ -78,6 +88,9 @@ pub enum Refusal {
     /// The request makes no sense.
     #[error("bad request: {0}")]
     Invalid(String),
+    /// The request was for another server.
+    #[error("another server is at its address")]
+    Stranger,
 }
 
 /// Whose time a request spends.

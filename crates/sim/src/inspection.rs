@@ -166,7 +166,11 @@ impl<'a> Member<'a> {
     }
 
     async fn call<C: Call<Request = Request>>(&self, call: C) -> Result<(C::Reply, bytes::Bytes), String> {
-        let reply = self.link.call(Message::new(wire::encode::<Request>(&call.into()))).await;
+        let request = protocol::store::Envelope::<Request> {
+            to: self.group.member(self.seat).server,
+            body: call.into(),
+        };
+        let reply = self.link.call(Message::new(wire::encode(&request))).await;
         let reply = reply.map_err(|error| error.to_string())?;
         let answer: Answer<C::Reply> = wire::decode(&reply.head).map_err(|error| error.to_string())?;
         Ok((answer.map_err(|refusal| refusal.to_string())?, reply.into_bulk()))

@@ -9,11 +9,12 @@ use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::Receipt;
 use protocol::quorum::Standing;
 use protocol::store::{
-    Ack, Announce, Answer, Chunks, Extent, Fetch, Found, Learn, ListChunks, Lookup, MAX_ITEMS, Marks,
-    Measure, Poll, Polled, Priority, Refusal, Request, Write,
+    Ack, Announce, Answer, Chunks, Envelope, Extent, Fetch, Found, Learn, ListChunks, Lookup, MAX_ITEMS,
+    Marks, Measure, Poll, Polled, Priority, Refusal, Request, Write,
 };
 use protocol::{At, FileId, Header, Mark, wire};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Handler, Message};
 
@@ -26,10 +27,9 @@ const READS: usize = 16;
 
 impl Handler for Server {
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, message: Message) -> BoxFuture<'static, Message> {
-        let invalid = |malformed: wire::Malformed| Refusal::Invalid(malformed.to_string());
         let request = match &caller.claim {
-            Some(claim) => wire::decode(&message.head).map_err(invalid).and_then(|it| self.admit(claim, it)),
-            None => wire::decode(&message.head).map_err(invalid),
+            Some(claim) => self.open(&message.head).and_then(|it| self.admit(claim, it)),
+            None => self.open(&message.head),
         };
         match request.and_then(within_limits) {
             Ok(request) => self.dispatch(caller.clone(), request, message.into_bulk()),
@@ -61,6 +61,12 @@ fn reply_with_bulk<T: Serialize>(answer: Answer<(T, Vec<Bytes>)>) -> Message {
 }
 
 impl Server {
+    fn open<T: DeserializeOwned>(&self, head: &[u8]) -> Answer<T> {
+        let Envelope { to, body } =
+            wire::decode(head).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        if to == self.config.server { Ok(body) } else { Err(Refusal::Stranger) }
+    }
+
     fn dispatch(
         self: Arc<Self>,
         caller: Arc<Caller>,

@@ -1,5 +1,6 @@
-//! Every target from fixed seeds, requests that are too large for a tape to make, and the pinned formats.
+//! Every target from fixed seeds, hostile cases that a tape cannot make, and the pinned formats.
 
+mod aliases;
 mod disk_format;
 mod floods;
 mod seeds;

@@ -58,7 +58,7 @@ fn no_message_changes_unnoticed() {
     let now = preamble()
         + &format!("{letters}  Raft's letters\n")
         + &lines! {
-            guest::Visit, guest::Question, guest::Told<Credential>,
+            store::Envelope<guest::Visit>, guest::Question, guest::Told<Credential>,
             Answer<store::Ack>, store::Found, store::Extent, store::Page, store::Polled, store::Chunks,
             meta::Ask, meta::Answer, meta::FormatProgress,
             cluster::Request, cluster::Orders, cluster::Objection, Group, status::Status,

@@ -70,7 +70,8 @@ impl Guest {
     async fn call<C: Call<Request = Request>>(&self, seat: Seat, call: C, bulk: Bytes) -> Answer<C::Reply> {
         let address = &self.group.member(seat).address;
         let link = Link::new(&Host::real(), address, Service::Store, self.pass.credential.clone());
-        let head = wire::encode(&Visit { capability: Some(self.pass.capability), request: call.into() });
+        let body = Visit { capability: Some(self.pass.capability), request: call.into() };
+        let head = wire::encode(&protocol::store::Envelope { to: self.group.member(seat).server, body });
         wire::decode(&link.call(Message { head, bulk: vec![bulk] }).await.unwrap().head).unwrap()
     }
 
