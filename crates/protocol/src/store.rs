@@ -283,6 +283,8 @@ pub struct Page {
     pub standing: Standing,
     /// Whether it is a replacement that may not acknowledge writes yet.
     pub fenced: bool,
+    /// Whether it is a replacement that has lost nothing of its own, so that its formers know the rest.
+    pub heir: bool,
     /// The entries.
     pub news: Vec<News>,
     /// Where the next page of the log starts.

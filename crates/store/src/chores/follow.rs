@@ -14,7 +14,7 @@ use protocol::store::{Answer, Cursor, Follow, News, Page, Refusal, Start};
 use tokio::time::{sleep, timeout};
 
 use super::{Post, succeed};
-use crate::book::{self, Book, Result};
+use crate::book::{self, Book, Result, Trust};
 use crate::seats::Member;
 use crate::server::Server;
 
@@ -148,12 +148,12 @@ impl Server {
         }
         let page = self.in_epoch(at, |member, book| match &from {
             Start::News(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
-                page_of(book, seat, &Start::Log(book.head()?), member.standing, member.fenced)
+                page_of(book, seat, &Start::Log(book.head()?), member.standing, member.trust())
             }
             Start::Unmarked(Some(after)) if member.check(after).is_err() => {
-                page_of(book, seat, &Start::Unmarked(None), member.standing, member.fenced)
+                page_of(book, seat, &Start::Unmarked(None), member.standing, member.trust())
             }
-            _ => page_of(book, seat, &from, member.standing, member.fenced),
+            _ => page_of(book, seat, &from, member.standing, member.trust()),
         });
         self.durable(page?).await
     }
@@ -165,7 +165,7 @@ pub(super) fn page_of(
     seat: Seat,
     from: &Start,
     standing: Standing,
-    fenced: bool,
+    Trust { fenced, heir, .. }: Trust,
 ) -> Result<Page> {
     let (news, next, last) = match from {
         Start::Unmarked(after) => {
@@ -184,7 +184,7 @@ pub(super) fn page_of(
         Start::Log(cursor) => book.excerpt(*cursor, None)?,
     };
     let (followed, graves) = (book.cursor(seat)?, book::graves(book.tables)?.read);
-    Ok(Page { standing, fenced, news, next, last, followed, graves })
+    Ok(Page { standing, fenced, heir, news, next, last, followed, graves })
 }
 
 impl Member {

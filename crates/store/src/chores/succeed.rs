@@ -39,8 +39,10 @@ pub(super) async fn run(post: &Post) {
 /// Goes back through the formers. One that was itself still blank or fenced passes the question on.
 async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
     let mut held = BTreeSet::new();
+    // What a former has lost of its own, those before it never knew. They can then vouch for nothing.
+    let mut unbroken = true;
     for former in formers.iter().rev() {
-        let (Page { standing, fenced, .. }, unmarked) = read_book(post, former).await?;
+        let (Page { standing, fenced, heir, .. }, unmarked) = read_book(post, former).await?;
         let those = |holding| unmarked.iter().filter(move |it| it.1 == holding).map(|it| it.0.version);
         held.extend(those(Holding::Fragment));
         // An earlier former may have held these.
@@ -49,7 +51,7 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
             if !fenced {
                 member.note_unfenced(post.seat, book);
             }
-            if standing != Standing::Blank && member.heir {
+            if standing != Standing::Blank && member.heir && unbroken {
                 tracing::debug!(rare = "took over from a former", group = %post.group.id, former = %former.server);
                 book.clear_blanks_but(&(&held | &doubtful))?;
                 member.standing = member.standing.max(Standing::Joining);
@@ -58,6 +60,7 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
             Ok(())
         });
         step.ok()?;
+        unbroken &= heir;
         if standing != Standing::Blank && !fenced && doubtful.is_empty() {
             return Some(());
         }
@@ -103,11 +106,12 @@ impl Server {
             let trust = book::trust(&tables, tenure).map_err(refusal)?.unwrap_or(Trust {
                 blank: true,
                 fenced: true,
-                heir: true,
+                // It may have had a book, and lost it.
+                heir: false,
             });
             let standing = if trust.blank { Standing::Blank } else { Standing::Joining };
             let book = Book::new(&mut tables, tenure, at.epoch, &self.config.tuning);
-            (page_of(&book, seat, &from, standing, trust.fenced), tables.lsn())
+            (page_of(&book, seat, &from, standing, trust), tables.lsn())
         };
         self.vault.durable(lsn).await.and(page).map_err(refusal)
     }
