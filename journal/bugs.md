@@ -139,3 +139,10 @@ far beyond the log on trust, and later built snapshots in a busy loop: 2 inputs 
 
 **A million items in one `Measure`** were all answered, in a reply too large to send. Found while writing the targets.
 The limit was for guests only: `a_request_with_too_many_items_is_refused_as_a_whole`.
+
+## An earlier former vouched for a later one's loss
+
+*Found by the model,* once it had the rule for taking over. At 1+2, seat C passed to E and then to D, and E's records were
+erased. D passed over E as blank, read C's book, and stopped being blank, though C had never seen what E acknowledged. With
+one more blank member that made a witness set, and a read gave a hole. A page now says whether its sender has lost anything
+of its own, and no former before such a one can vouch for the seat. Only the model has a test of this.
