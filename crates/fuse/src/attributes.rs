@@ -1,10 +1,8 @@
-//! Reading and changing attributes, and keeping the kernel's own idea of a file's size from doing harm.
+//! Reading and changing attributes.
 
 use std::collections::HashSet;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use client::namespace::{Attributes, Changes, Kind, SetTime};
 use fuser::{Errno, FileHandle, INodeNo, SetAttr, TimeOrNow};
 use parking_lot::Mutex;
@@ -35,6 +33,7 @@ impl Volume {
         let attributes = self.client.stat(file_of(node)).await.map_err(Failure::of_inode)?;
         self.set_id.observe(&attributes);
         if let Some(handle) = handle {
+            // The kernel drops our reply if it has meanwhile taken another, perhaps measured earlier.
             self.insist_on_size(&*self.files.get(handle)?, attributes.size).await?;
         }
         if let Some((probe @ Step::Probed, _)) = caller.previous {
@@ -50,28 +49,6 @@ impl Volume {
         let (Step::Found(attributes), at) = caller.previous? else { return None };
         let is_echo = attributes.id == file_of(node) && at.elapsed() < SAME_CALL && !self.lanes.is_open(node);
         is_echo.then_some(attributes)
-    }
-
-    /// A seek to the end uses the kernel's cached size, and the kernel drops our reply if it has meanwhile
-    /// taken another, which may have been measured earlier. It never drops a store to its page cache, and
-    /// storing the last byte raises the size. That byte could overwrite a shared mapping's, though.
-    async fn insist_on_size(&self, file: &OpenFile, size: u64) -> Result<()> {
-        let is_news = file.sought_end.load(Ordering::Acquire) != size;
-        if let Some(last) = size.checked_sub(1).filter(|_| is_news && !self.options.shared_maps) {
-            self.raise_size(file, last, file.handle.read(last, 1).await?).await;
-            file.sought_end.store(size, Ordering::Release);
-        }
-        Ok(())
-    }
-
-    /// Makes the kernel's cached size cover the byte at `last`.
-    pub(crate) async fn raise_size(&self, file: &OpenFile, last: u64, byte: Bytes) {
-        let (node, Some(kernel)) = (file.node(), self.kernel.get().cloned()) else { return };
-        // The store waits for the page, which may be waiting for a read of ours.
-        let stored = tokio::task::spawn_blocking(move || kernel.store(node, last, &byte)).await;
-        if let Ok(Err(error)) = stored {
-            tracing::warn!("cannot tell the kernel a file's size: {error}");
-        }
     }
 
     pub(crate) async fn set_attributes(

@@ -81,6 +81,10 @@ impl Volume {
         length: u64,
     ) -> Result<u64> {
         let target = self.files.get(to.0)?;
+        if length <= max_request() as u64 {
+            // The kernel may have cut this range off at its own size. It would give the next one no bytes.
+            self.catch_up_size(&*self.files.get(from.0)?).await?;
+        }
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if !read.bytes.is_empty() {
             let _loan = self.borrow_in_time(&self.writes, encoded_size(&target, read.bytes.len())).await?;

@@ -18,8 +18,6 @@ use crate::volume::{Failure, Result, Volume};
 /// One open file description.
 pub(crate) struct OpenFile {
     pub handle: Handle,
-    /// The size that the last seek to the end gave the kernel.
-    pub sought_end: AtomicU64,
     place: Place,
     /// As it was opened, which is when the kernel checked permissions.
     flags: OpenFlags,
@@ -57,7 +55,7 @@ pub(crate) struct OpenFiles {
 impl OpenFiles {
     fn insert(&self, handle: Handle, place: Place, flags: OpenFlags) -> FileHandle {
         let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
-        let file = OpenFile { handle, sought_end: 0.into(), place, flags, failed_write: false.into() };
+        let file = OpenFile { handle, place, flags, failed_write: false.into() };
         self.files.write().insert(number, Arc::new(file));
         number
     }

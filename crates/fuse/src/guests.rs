@@ -66,7 +66,7 @@ impl Volume {
             }
             Question::Grown { last, byte } => {
                 self.check_right(&file, Right::Write)?;
-                self.raise_size(&file, last.min(MAX_FILE_SIZE - 1), vec![byte].into()).await;
+                self.raise_size(&file, last.min(MAX_FILE_SIZE - 1), vec![byte].into()).await?;
                 Told::Noted
             }
         };

@@ -5,9 +5,10 @@
 //!
 //! A request comes in through `requests`, and `door` hands it to a task and goes back for the next. The task
 //! calls a method of `volume::Volume`, in `names`, `attributes`, `files`, `data`, `locks`, `xattrs` or
-//! `guests`, and `replies` turns the result into the kernel's terms. Three modules make up for what FUSE lacks:
+//! `guests`, and `replies` turns the result into the kernel's terms. Four modules make up for what FUSE lacks:
 //!
 //! - `lanes` lets the ranks on one node grow a file side by side;
+//! - `sizes` tells the kernel when another node has grown a file;
 //! - `trails` tells what a request is for from the one before it;
 //! - `signals` lets a waiting caller be killed.
 
@@ -26,6 +27,7 @@ mod page_limit;
 mod replies;
 mod requests;
 mod signals;
+mod sizes;
 pub mod striping;
 mod trails;
 mod volume;

@@ -39,6 +39,8 @@ impl Filesystem for Door {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let lacks = |what| io::Error::other(format!("this kernel's FUSE lacks {what:?}"));
         config.add_capabilities(NEEDED).map_err(lacks)?;
+        // With this, an `fstat` that finds a new mtime empties the page cache, which `sendfile` reads through.
+        config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA).map_err(lacks)?;
         if self.volume.options.shared_maps {
             config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(lacks)?;
         }
@@ -207,10 +209,17 @@ impl Filesystem for Door {
     }
 
     fn read(
-        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
-        _: Option<LockOwner>, reply: ReplyData,
+        &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        self.answer(request, reply, async move |volume, _| volume.read(file, offset, length as usize).await);
+        self.answer(request, reply, async move |volume, _| {
+            let read = volume.read(file, offset, length as usize).await?;
+            // Only reads for the page cache have no owner.
+            if owner.is_none() {
+                volume.padding.note(node, offset + read.bytes.len() as u64..offset + u64::from(length));
+            }
+            Ok(read)
+        });
     }
 
     fn write(
@@ -222,6 +231,13 @@ impl Filesystem for Door {
             Ok(file) => self.answer_write(request, reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),
         }
+    }
+
+    fn poll(
+        &self, request: &Request, _: INodeNo, file: FileHandle, wanted: PollEvents, _: Option<PollNotifier>,
+        reply: ReplyPoll,
+    ) {
+        self.answer(request, reply, async move |volume, _| volume.poll(file, wanted).await);
     }
 
     fn copy_file_range(
@@ -259,10 +275,11 @@ impl Filesystem for Door {
     }
 
     fn release(
-        &self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, _: &Request, node: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
         self.volume.files.close(file);
+        self.volume.padding.forget_if(node, || !self.volume.lanes.is_open(node));
         reply.ok();
     }
 

@@ -10,6 +10,7 @@ use crate::attributes::SetIdFiles;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::lanes::Lanes;
+use crate::sizes::Padding;
 use crate::trails::Trails;
 
 /// Encoded bytes of the writes that have not been answered.
@@ -25,6 +26,7 @@ pub(crate) struct Volume {
     pub kernel: OnceLock<Notifier>,
     pub files: OpenFiles,
     pub lanes: Lanes,
+    pub padding: Padding,
     pub trails: Trails,
     pub set_id: SetIdFiles,
     pub writes: Budget,
@@ -39,6 +41,7 @@ impl Volume {
             kernel: OnceLock::new(),
             files: OpenFiles::default(),
             lanes: Lanes::default(),
+            padding: Padding::default(),
             trails: Trails::default(),
             set_id: SetIdFiles::default(),
             writes: Budget::new(WRITE_BUDGET),

@@ -2,6 +2,7 @@
 
 mod applications;
 mod coherence;
+mod growth;
 mod locks;
 mod posix;
 mod syscalls;

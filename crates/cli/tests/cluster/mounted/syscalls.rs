@@ -3,10 +3,12 @@
 #![allow(unsafe_code, reason = "these are bare system calls")]
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::ptr;
+
+use io_uring::{IoUring, opcode, types::Fd};
 
 fn check(result: impl Into<i64>) -> io::Result<()> {
     if result.into() < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
@@ -35,19 +37,58 @@ pub fn with_map(file: &File, length: usize, flags: i32, touch: impl FnOnce(&mut 
 /// Makes an asynchronous write from an address that is not mapped, and returns its result.
 pub fn write_asynchronously_from_nowhere(file: &File, offset: i64) -> io::Result<i64> {
     const WRITE: u16 = 1;
+    // SAFETY: a write changes no memory.
+    unsafe { submit_and_wait(WRITE, file, (8, 100), offset) }
+}
+
+/// Reads as `libaio` does.
+pub fn read_asynchronously(file: &File, offset: i64) -> io::Result<Vec<u8>> {
+    const READ: u16 = 0;
+    let mut bytes = [0; 100];
+    // SAFETY: the buffer outlives the read.
+    let length = unsafe { submit_and_wait(READ, file, (bytes.as_mut_ptr() as u64, 100), offset) }?;
+    Ok(bytes[..usize::try_from(length).unwrap()].to_vec())
+}
+
+/// The operation must be free to use `buffer`, which is an address and a length.
+unsafe fn submit_and_wait(operation: u16, file: &File, buffer: (u64, u64), offset: i64) -> io::Result<i64> {
     let (mut context, mut event) = (0u64, [0i64; 4]);
     // SAFETY: an `iocb` is plain integers, and every pointer is to a local of the size that the call expects.
     unsafe {
         let mut request: libc::iocb = std::mem::zeroed();
-        request.aio_lio_opcode = WRITE;
+        request.aio_lio_opcode = operation;
         request.aio_fildes = file.as_raw_fd() as u32;
-        (request.aio_buf, request.aio_nbytes, request.aio_offset) = (8, 100, offset);
+        ((request.aio_buf, request.aio_nbytes), request.aio_offset) = (buffer, offset);
         check(libc::syscall(libc::SYS_io_setup, 1i64, &raw mut context))?;
         check(libc::syscall(libc::SYS_io_submit, context, 1i64, [&raw mut request].as_ptr()))?;
         check(libc::syscall(libc::SYS_io_getevents, context, 1i64, 1i64, &raw mut event, 0i64))?;
         check(libc::syscall(libc::SYS_io_destroy, context))?;
     }
     Ok(event[2])
+}
+
+/// Reads through `io_uring`.
+pub fn read_by_ring(file: &File, offset: u64) -> io::Result<Vec<u8>> {
+    let (mut ring, mut bytes) = (IoUring::new(1)?, [0; 100]);
+    let read = opcode::Read::new(Fd(file.as_raw_fd()), bytes.as_mut_ptr(), 100).offset(offset).build();
+    // SAFETY: the buffer outlives the read.
+    unsafe { ring.submission().push(&read) }.unwrap();
+    ring.submit_and_wait(1)?;
+    let length = ring.completion().next().unwrap().result();
+    Ok(bytes[..usize::try_from(length).unwrap()].to_vec())
+}
+
+/// Sends a small file into a pipe, and returns what comes out.
+pub fn read_by_sendfile(file: &File) -> io::Result<Vec<u8>> {
+    let (mut exit, entrance) = io::pipe()?;
+    let mut bytes = vec![0; rustix::fs::sendfile(&entrance, file, Some(&mut 0), 1 << 15)?];
+    exit.read_exact(&mut bytes).map(|()| bytes)
+}
+
+/// Calls `copy_file_range` until it reports the end.
+pub fn copy_to_end(source: &File, target: &File) -> io::Result<()> {
+    while rustix::fs::copy_file_range(source, None, target, None, 1 << 30)? > 0 {}
+    Ok(())
 }
 
 /// Waits until a thread or process is in this system call, and waiting for a mount to answer.

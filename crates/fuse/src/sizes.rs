@@ -1,0 +1,95 @@
+//! Brings the kernel's own idea of a file's size up to date.
+//!
+//! Seeks to the end, copies and asynchronous reads go by that size. A store to the page cache raises it and,
+//! unlike a reply with attributes, is never dropped. Only a file's true bytes are ever stored.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use fuser::{FileHandle, INodeNo, PollEvents};
+use parking_lot::Mutex;
+use protocol::guest::Right;
+
+use crate::files::OpenFile;
+use crate::volume::{Result, Volume};
+
+impl Volume {
+    /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
+    /// act: the kernel answers a read that starts beyond its size by itself.
+    pub(crate) async fn poll(&self, file: FileHandle, wanted: PollEvents) -> Result<PollEvents> {
+        let file = self.files.get(file)?;
+        if wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read) {
+            // A failure is for the read to report. `io_uring` would meet it by polling again.
+            let _ = self.catch_up_size(&file).await;
+        }
+        Ok(PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM)
+    }
+
+    /// Makes the kernel's size cover every write that has returned, on any node.
+    pub(crate) async fn catch_up_size(&self, file: &OpenFile) -> Result<()> {
+        self.insist_on_size(file, file.handle.measure().await?.size).await
+    }
+
+    /// Does nothing if shared mappings are allowed, for the store could overwrite a byte of one.
+    pub(crate) async fn insist_on_size(&self, file: &OpenFile, size: u64) -> Result<()> {
+        if let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) {
+            self.raise_size(file, last, file.handle.read(last, 1).await?).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the kernel's size cover the byte at `last`.
+    pub(crate) async fn raise_size(&self, file: &OpenFile, last: u64, byte: Bytes) -> Result<()> {
+        let exposed = self.padding.of(file.node()).filter(|zeros| zeros.start < last);
+        if let Some(zeros) = exposed.filter(|_| !self.options.shared_maps) {
+            let bytes = file.handle.read(zeros.start, (zeros.end - zeros.start) as usize).await?;
+            let left = zeros.start + bytes.len() as u64..zeros.end;
+            self.store(file.node(), zeros.start, bytes).await;
+            self.padding.shrink(file.node(), &zeros, left);
+        }
+        self.store(file.node(), last, byte).await;
+        Ok(())
+    }
+
+    async fn store(&self, node: INodeNo, offset: u64, bytes: Bytes) {
+        let Some(kernel) = self.kernel.get().cloned() else { return };
+        // The store waits for the page, which may be waiting for a read of ours.
+        let stored = tokio::task::spawn_blocking(move || kernel.store(node, offset, &bytes)).await;
+        if let Ok(Err(error)) = stored {
+            tracing::warn!("cannot tell the kernel a file's size: {error}");
+        }
+    }
+}
+
+/// Where the page cache of each open node holds zeros, because the file ended there when it was read. They
+/// must be replaced before the size rises past them, or `sendfile` and mappings would take them for data.
+#[derive(Default)]
+pub(crate) struct Padding(Mutex<HashMap<INodeNo, Range<u64>>>);
+
+impl Padding {
+    pub(crate) fn note(&self, node: INodeNo, zeros: Range<u64>) {
+        if !zeros.is_empty() {
+            self.0.lock().insert(node, zeros);
+        }
+    }
+
+    /// The next open empties the page cache, so a node's padding matters only until its last close.
+    pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
+        let mut nodes = self.0.lock();
+        if is_closed() {
+            nodes.remove(&node);
+        }
+    }
+
+    fn of(&self, node: INodeNo) -> Option<Range<u64>> {
+        self.0.lock().get(&node).filter(|zeros| !zeros.is_empty()).cloned()
+    }
+
+    /// Does nothing if other padding has been noted meanwhile.
+    fn shrink(&self, node: INodeNo, from: &Range<u64>, to: Range<u64>) {
+        if let Some(zeros) = self.0.lock().get_mut(&node).filter(|zeros| *zeros == from) {
+            *zeros = to;
+        }
+    }
+}
