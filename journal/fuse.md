@@ -83,3 +83,33 @@ lookup with a `getattr` of the same inode, and the mount answers that from the l
 would have saved the same trip, but it opens the race above to `stat` as well. The price is in
 `docs/CONFORMANCE.md`: work on many small files is several times slower than on a peer that caches for a second. Leases
 on directories would be the next step.
+
+We counted requests in search of waste. `ls -l` of 500 files made 503 lookups, 1,007 `getattr` and 2 `getxattr` from inside
+the directory, and 1,004, 1,507 and 2 through a path one directory deep. Our guess had been ACLs and labels, but the mount
+refuses those without asking anyone, and `ls` stops at the first refusal. Nothing is fetched twice, so we changed nothing.
+One trip of the three could go if the mount checked permissions itself, with the directory's mode in the lookup's reply.
+
+## Calls that the kernel answers by itself
+
+Asynchronous reads and `copy_file_range` return 0 at the kernel's cached size without sending a request. Tests across two
+mounts (`mounted/growth.rs`) showed it: a copy of a file of 9 MiB ended, with success, after 100 bytes.
+
+- **`io_uring`** polls a file before each read, and we had been refusing `poll`. Now a poll measures the file and stores
+  its last byte. That is dear. Random reads a second, one at a time (12 servers, load average about 95, two runs), beside
+  `libaio`, which takes the same path without the poll: 225 and 263 against 1,187 and 1,363 at 4 KiB; 185 and 191 against
+  367 and 369 at 1 MiB. We chose the right answer. A descriptor with `O_NONBLOCK` is not polled.
+- We do not skip the store when the size is the one stored last, as seeks once did: a truncate and an `fstat` may have
+  lowered the kernel's in between.
+- **A copy** that may have been cut off raises the size in the same way, so the next call goes on.
+- **`libaio`, and a copy that starts beyond the size**, send nothing that we could answer or refuse. We thought through, and
+  did not build, a lane whose size is kept far beyond the end. Every `fstat` reply would have to be dropped, freezing the
+  mode that permissions are checked against. A seek to the end needs the true size, we cannot tell when it has used it, and
+  if it raced with a store it would return the false one. That trades a short read for worse.
+- **`sendfile` and `splice`** were believed to bypass the page cache on new kernels. On 7.3 they do not, short of `O_DIRECT`:
+  they gave overwritten bytes, even after an `fstat`. `FUSE_AUTO_INVAL_DATA` mends the last part. We did not try evicting
+  pages as soon as they are read, for the same pages hold running programs.
+- That test found a bug of our own. Raising the size exposed the zeros that pad a cached last page, so after a seek to the
+  end `sendfile` gave **zeros in place of data**. Now the mount remembers the padding and stores the true bytes over it.
+  Invalidating the page would be simpler, but makes the kernel drop the seek's reply.
+- **A seek against a remote truncate** was wrong in 0 of 1,000 tries, with four threads in `fstat`. The race is still
+  there on paper, for no notification lowers a size.

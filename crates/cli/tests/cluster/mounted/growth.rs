@@ -60,7 +60,7 @@ fn a_read_through_libaio_sees_appended_bytes_after_an_fstat() {
 fn sendfile_gives_no_padding_after_a_seek_has_found_a_new_end() {
     let [here, mut there] = files("padding");
     let bytes = noise(10_000);
-    for (old, new) in [(0, 10), (10, 20), (20, 30), (30, 10_000)] {
+    for (old, new) in [(0, 1), (1, 10), (10, 20), (20, 30), (30, 10_000)] {
         here.write_all_at(&bytes[old..new], old as u64).unwrap();
         assert_eq!(there.seek(SeekFrom::End(0)).unwrap(), new as u64);
         assert!(syscalls::read_by_sendfile(&there).unwrap() == bytes[..new], "wrong bytes at size {new}");
