@@ -112,12 +112,16 @@ impl Home {
 /// The copies that exist.
 fn read(disk: &dyn Disk) -> io::Result<Vec<Copy>> {
     let names = disk.list()?;
-    let read_copy = |name| {
+    let (mut copies, mut failure) = (Vec::new(), None);
+    for name in COPIES.into_iter().filter(|name| names.iter().any(|it| it == name)) {
         let mut bytes = vec![0; MAX_BYTES];
         let length = disk.open(name, Access::Cached).and_then(|file| file.read_at(0, &mut bytes));
-        length.ok().and_then(|length| decode(&bytes[..length])).unwrap_or(Copy::Damaged)
-    };
-    Ok(COPIES.into_iter().filter(|name| names.iter().any(|it| it == name)).map(read_copy).collect())
+        let length = length.map_err(|error| failure = Some(error)).ok();
+        copies.push(length.and_then(|length| decode(&bytes[..length])).unwrap_or(Copy::Damaged));
+    }
+    // A disk that cannot be read just now may be intact, and nobody must be told to empty it.
+    let is_useless = copies.iter().all(|copy| matches!(copy, Copy::Damaged));
+    failure.filter(|_| is_useless).map_or(Ok(copies), Err)
 }
 
 fn write(disk: &dyn Disk, identity: &Identity) -> io::Result<()> {

@@ -15,7 +15,7 @@ const MEMORY: f64 = 0.5;
 /// Below this many bytes a second, clients are quiet.
 const QUIET: f64 = MIB;
 /// A load that lasts longer than this is no burst.
-const BURST: Duration = Duration::from_secs(90);
+const BURST: Duration = Duration::from_secs(45);
 const IN_A_BURST: Allowance = Allowance { share: 1.0 / 48.0, floor: MIB / 2.0 };
 const UNDER_STEADY_LOAD: Allowance = Allowance { share: 1.0 / 3.0, floor: 8.0 * MIB };
 /// A waiter looks this often whether the clients have gone quiet.
