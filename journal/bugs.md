@@ -137,6 +137,9 @@ of their own: the seeds of `clients_and_servers_outlive_forged_replies` are what
 contradicts the log. Five kinds, in 11 inputs of 30. `consensus/src/scrutiny.rs` now refuses them. It also took a commit
 far beyond the log on trust, and later built snapshots in a busy loop: 2 inputs in 300. That figure is now clamped.
 
+**A heartbeat's counter that leapt and fell back overflowed the leader's total.** libFuzzer found it in about 1,000 inputs,
+where 300 random ones had not: `counters_that_leap_and_fall_back_overflow_nothing`.
+
 **A million items in one `Measure`** were all answered, in a reply too large to send. Found while writing the targets.
 The limit was for guests only: `a_request_with_too_many_items_is_refused_as_a_whole`.
 

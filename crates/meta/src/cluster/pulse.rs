@@ -82,7 +82,8 @@ impl Pulse {
         } else if report.seats.iter().all(SeatReport::is_healed) {
             self.false_starts = 0;
         }
-        self.healed_bytes += report.traffic.healed_bytes.saturating_sub(self.report.traffic.healed_bytes);
+        let healed = report.traffic.healed_bytes.saturating_sub(self.report.traffic.healed_bytes);
+        self.healed_bytes = self.healed_bytes.saturating_add(healed);
         (self.report, self.heard, self.starting) = (report, now, false);
         self.measure(now);
         self.judge(now, tuning.grace);
@@ -142,5 +143,25 @@ pub fn rates(before: &Traffic, after: &Traffic, elapsed: Duration) -> Rates {
         reads: each_second(|traffic| traffic.reads),
         write_micros: rise(|traffic| traffic.write_micros) / rise(|traffic| traffic.writes).max(1),
         read_micros: rise(|traffic| traffic.read_micros) / rise(|traffic| traffic.reads).max(1),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counters_that_leap_and_fall_back_overflow_nothing() {
+        let report = |healed_bytes| {
+            Arc::new(Heartbeat {
+                traffic: Traffic { healed_bytes, ..Traffic::default() },
+                ..Heartbeat::default()
+            })
+        };
+        let mut pulse = Pulse::new(report(0), Instant::now());
+        for healed_bytes in [u64::MAX, 0, u64::MAX] {
+            pulse.update(report(healed_bytes), Instant::now(), &Tuning::default());
+        }
+        assert_eq!(pulse.healed_bytes, u64::MAX);
     }
 }
