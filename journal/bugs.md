@@ -149,3 +149,9 @@ The limit was for guests only: `a_request_with_too_many_items_is_refused_as_a_wh
 erased. D passed over E as blank, read C's book, and stopped being blank, though C had never seen what E acknowledged. With
 one more blank member that made a witness set, and a read gave a hole. A page now says whether its sender has lost anything
 of its own, and no former before such a one can vouch for the seat. Only the model has a test of this.
+
+## Not fixed: a settler can fill in a record under a compaction
+
+*Found by the model,* once it checked that a compaction changes nothing. A failed write that only a former, an old disk or
+a wiped member holds escapes the check beneath the floor. At 1+2 one holder is enough to fill it in, so it can be read and
+then undone. See `known-late-fill` in [model/](../model/README.md).
