@@ -21,6 +21,9 @@ clocks from the start.
 Rot had the same trouble: random bits mostly hit dead parts of the log, and what they did hit was soon overwritten. Only
 12 of 2,000 seeds ever met a rotten fragment. Now it also strikes once more when the writing has stopped.
 
+Trusting an old disk was hardly ever caught, for it needs a member that missed a write, one that forgot it, and the third out of reach.
+One fault now stages just that. It is still the hardest to catch: 2 seeds in 300, for a server and for a voter alike.
+
 **Five times the test was wrong.**
 - Both copies of a node's identity rotted. The daemon rightly refuses to start and says to empty its directory, so the
   simulated administrator now does.
