@@ -217,7 +217,11 @@ impl Server {
             }
             // The seat is another run's. The next heartbeat will be told to register again.
             Some(_) => {}
-            None if group.has_former(self.config.server) => {}
+            None if group.has_former(self.config.server) => {
+                if !book::has_registered(tables)? {
+                    self.note_lost_book(seats, tables, &group)?;
+                }
+            }
             None => self.give_up(seats, tables, group.id),
         }
         Ok(())
@@ -237,6 +241,17 @@ impl Server {
             _chores: chores::start_for_seat(&post),
             bells: post.bells,
         }
+    }
+
+    /// A former whose records were erased must not pass for one that never took up its seat.
+    fn note_lost_book(&self, seats: &mut Seats, tables: &mut Tables, group: &Group) -> Result<()> {
+        let had = |&seat: &Seat| group.member(seat).formers.iter().any(|it| it.server == self.config.server);
+        if let Some(seat) = group.code.seats().find(had) {
+            let tenure = Tenure { group: group.id, since: Epoch::default(), seat };
+            book::open(tables, tenure, Trust { blank: true, fenced: true, heir: false })?;
+            seats.tenures.insert(group.id, tenure);
+        }
+        Ok(())
     }
 
     /// Frees the book that it has for a group, if any.

@@ -106,8 +106,8 @@ impl Server {
             let trust = book::trust(&tables, tenure).map_err(refusal)?.unwrap_or(Trust {
                 blank: true,
                 fenced: true,
-                // It may have had a book, and lost it.
-                heir: false,
+                // It never heard of the seat. One whose records were erased has a book that says so.
+                heir: true,
             });
             let standing = if trust.blank { Standing::Blank } else { Standing::Joining };
             let book = Book::new(&mut tables, tenure, at.epoch, &self.config.tuning);
