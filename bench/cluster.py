@@ -100,12 +100,12 @@ class Cluster:
 
         until(removed)
 
-    def start(self, job, phase, mounts=None, wrapper=()):
+    def start(self, job, phase, mounts=None, wrapper=(), stderr=None):
         slab = job.slab_mib * MIB // self.setup.shrink + 4099
         command = [*wrapper, BUILT / "ckpt", "--mounts", ",".join(mounts or self.mounts), "--name", job.name]
         command += ["--ranks", job.ranks, "--read-ranks", job.read_ranks, "--slab", slab, "--timeout", 120]
         command += [f"--{phase}-only", "--keep", *job.flags]
-        return subprocess.Popen(list(map(str, command)), env=self.env, stdout=subprocess.PIPE)
+        return subprocess.Popen(list(map(str, command)), env=self.env, stdout=subprocess.PIPE, stderr=stderr)
 
     def write(self, job):
         return finish(self.start(job, "write"))

@@ -3,6 +3,7 @@
 import time
 from dataclasses import replace
 from statistics import median
+from subprocess import DEVNULL
 
 from cluster import Cluster, Job, finish, until
 
@@ -121,7 +122,8 @@ def kill_job(cluster, job):
         process.kill()
     start = time.monotonic()
     writers.wait()
-    finish(cluster.start(torn, "read", survivors), tolerate=["bad_bytes"])  # Much was never written.
+    # Much was never written, so this asks only that every read returns.
+    finish(cluster.start(torn, "read", survivors, stderr=DEVNULL), tolerate=["bad_bytes"])
     read_s = time.monotonic() - start
     healthy_s = read_s + until(cluster.healthy)
     finish(cluster.start(job, "read", survivors))

@@ -1,4 +1,4 @@
-# Shared by the gluster-* plug-ins, which set LAYOUT and OPTIONS.
+# Sourced by a gluster-* plug-in, which sets LAYOUT and OPTIONS.
 # Packages: glusterfs-server glusterfs-client. There is no metadata daemon.
 # Sharding miscounts the size of a file that several clients extend: use ckpt --presize.
 # Even then it sometimes returns wrong bytes at shard boundaries.
