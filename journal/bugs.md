@@ -155,3 +155,14 @@ of its own, and no former before such a one can vouch for the seat. Only the mod
 *Found by the model,* once it checked that a compaction changes nothing. A failed write that only a former, an old disk or
 a wiped member holds escapes the check beneath the floor. At 1+2 one holder is enough to fill it in, so it can be read and
 then undone. See `known-late-fill` in [model/](../model/README.md).
+
+## A dead settler was never replaced
+
+*Found by a named simulator test,* after a change of message sizes moved its timing. A member asks for a new epoch when the
+settler has failed it twice running. But it goes through its unmarked records a page at a time, and a page with nothing for the
+settler counted as a success. With exactly a full page, every second page was empty, and the group waited for ever.
+
+## A leader adopted a higher vote in its own name
+
+*Found by the fuzzer's seeded run.* A peer that knew such a vote sent it back, and `openraft` took it while still leading.
+An old disk could bring that about too. The leader now takes it as the peer's vote, and steps down.

@@ -12,8 +12,8 @@ use host::Host;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, StreamAppendResult,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
@@ -141,6 +141,17 @@ impl Peer {
         self.ask(body, PATIENCE).await.map_err(|silence| Unreachable::new(&silence).into())
     }
 
+    /// A peer may know a higher vote in this voter's own name, from before its disk went back. `openraft`
+    /// would adopt it and go on leading, so it is put in the peer's name, and ends the term like any other.
+    fn disown(&self, refusal: StreamAppendError<Types>) -> StreamAppendError<Types> {
+        match refusal {
+            StreamAppendError::HigherVote(vote) if vote.leader_id.node_id == self.network.id => {
+                StreamAppendError::HigherVote(Vote::new(vote.leader_id.term.saturating_add(1), self.id))
+            }
+            other => other,
+        }
+    }
+
     async fn send_snapshot(
         &self,
         vote: Vote,
@@ -168,7 +179,7 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let result: StreamAppendResult<Types> = self.call(Body::Append(request)).await?;
-        Ok(result.map_err(Into::into))
+        Ok(result.map_err(|refusal| self.disown(refusal).into()))
     }
 
     async fn pre_vote(

@@ -89,13 +89,17 @@ pub(super) async fn run(post: Post) {
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);
         let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);
-        let is_settled = earlier.is_empty() || hand_to_settler(&post, earlier).await;
-        settler_failures = if is_settled { 0 } else { settler_failures + 1 };
+        // A page with nothing for the settler says nothing about it.
+        let mut is_settler_gone = false;
+        if !earlier.is_empty() {
+            settler_failures = if hand_to_settler(&post, earlier).await { 0 } else { settler_failures + 1 };
+            is_settler_gone = settler_failures > 1;
+        }
         let settle_after = post.server.config.tuning.settle_after;
         let may_hurry = began.elapsed() >= settle_after / HURRY;
         let overdue = |header| (may_hurry && demanded.contains(header)) || watch.age(header) >= settle_after;
-        if settler_failures > 1 || current.iter().any(overdue) {
-            let failed = |seat| !heard.contains(seat) || (settler_failures > 1 && seat == post.group.settler);
+        if is_settler_gone || current.iter().any(overdue) {
+            let failed = |seat| !heard.contains(seat) || (is_settler_gone && seat == post.group.settler);
             let silent = post.others().filter(|&seat| failed(seat)).collect();
             ask_for_epoch(&post, silent, !demanded.is_empty()).await;
         }
