@@ -48,3 +48,13 @@ lasted 45 s. (It was 90 s at first; under a soak's endless load, full health the
 one server's share of a checkpoint in 10 s.
 
 **Not built:** serving first the writes that cannot skip anyone, and healing first what is least protected.
+
+## Hedging under deep queues
+
+512 ranks on 16 servers at 100 Mbit/s queue seconds of work at each server. The hedge could not exceed 1.5 s, so nearly
+every read hedged, and the servers sent 6,555 MiB for a file of 1,538. Now a member is late only at twice the time of the
+latest answer in its round, a read never tries to do without more than m members, and the hedge grows with queues that
+stay long. The same read then took 1,734 MiB, at 143 MiB/s of a possible 191.
+
+**Wrong guess:** that opens among 870 mounts were slow from a listen queue of 128, and from a sweep for the size that fell
+back to asking group by group after one hedge. With both mended, and other changes, O_CREAT went only from 6.8 s to 5.5 s.
