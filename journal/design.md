@@ -18,6 +18,8 @@ Existing systems on one machine: 20 servers with links of 200 Mbit/s (raw = 477 
 | CephFS 16 | 8+2, updated in place | 13-14% | 4% | 14 s |
 | a bare probe of the design below | 8+2, wait for 9 | 76% | | 4 s |
 
+The best restart read among the redundant systems was GlusterFS's, at 87% of raw.
+
 ## The options
 
 | design | why not |
