@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use transport::ClusterKey;
 
 use crate::Plan;
+use crate::faults::Fault;
 
 /// Where every daemon keeps its data.
 pub(crate) const DIR: &str = "data";
@@ -51,14 +52,17 @@ pub(crate) struct Cluster {
     made: Cell<usize>,
     /// While a storage server's old disk is unhealed: how many seats had finished changing hands before.
     seats_settled: Cell<Option<u64>>,
-    overstepped: Cell<bool>,
+    /// When [`Self::watch_seats`] was last called.
+    watched_at: Cell<Duration>,
+    /// When the first old disk came back that met a change of hands.
+    overstepped_at: Cell<Option<Duration>>,
 }
 
 impl Cluster {
     pub(crate) fn start(world: &World, plan: &Plan) -> Self {
         world.set_latency(plan.latency);
         let console = world.node("admin").boot();
-        let (daemons, made, seats_settled, overstepped) = Default::default();
+        let (daemons, made, seats_settled, watched_at, overstepped_at) = Default::default();
         let cluster = Self {
             world: world.clone(),
             plan: plan.clone(),
@@ -67,7 +71,8 @@ impl Cluster {
             daemons,
             made,
             seats_settled,
-            overstepped,
+            watched_at,
+            overstepped_at,
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
         (0..plan.servers).for_each(|_| cluster.add(Role::Store));
@@ -129,17 +134,20 @@ impl Cluster {
         self.restart_if_stopped(daemon);
     }
 
-    /// Begins or ends a time in which no seat may change hands. See [`Self::is_beyond_promises`].
+    /// Begins or ends a time in which no seat may change hands. See [`Self::beyond_promises_since`].
     pub(crate) fn watch_seats(&self, watch: bool) {
-        self.overstepped.set(self.is_beyond_promises());
+        self.overstepped_at.set(self.beyond_promises_since());
+        self.watched_at.set(self.world.elapsed());
         self.seats_settled.set(watch.then(|| self.world.count_rare("formers released")));
     }
 
-    /// Whether a seat was changing hands while an old disk was unhealed. A replacement is blank, so that is a
-    /// second loss, and the design promises nothing. The service decides on those, so no plan can avoid them.
-    pub(crate) fn is_beyond_promises(&self) -> bool {
+    /// When an old disk first came back that was unhealed while a seat changed hands. A replacement is blank, so
+    /// that is a second loss, and the design promises nothing. The service decides on those, so no plan can
+    /// avoid them. This is wider than the design's exception, for the seat may be in any group.
+    pub(crate) fn beyond_promises_since(&self) -> Option<Duration> {
         let begun = self.world.count_rare("move") + self.world.count_rare("replace");
-        self.overstepped.get() || self.seats_settled.get().is_some_and(|settled| begun > settled)
+        let changing = self.seats_settled.get().is_some_and(|settled| begun > settled);
+        self.overstepped_at.get().or(changing.then(|| self.watched_at.get()))
     }
 
     pub(crate) async fn supervise(&self) -> std::convert::Infallible {
@@ -166,14 +174,14 @@ impl Cluster {
             tuning: self.plan.tuning(),
         };
         let (host, node, role) = (daemon.node.boot(), daemon.node.clone(), daemon.role);
-        let terminate = daemon.terminate.clone();
+        let (terminate, rots) = (daemon.terminate.clone(), self.plan.has(Fault::Rot));
         host.clone().detach(async move {
             tracing::debug!("starts");
             let outcome = run(&host, config, role, &terminate).await;
             tracing::debug!(?outcome, "exits");
             match outcome {
-                // Both copies have rotted. The message tells the administrator to do this.
-                Err(node::Error::Nameless(_)) => node.wipe(),
+                // Both copies have rotted. The message tells the administrator to do this. Without rot it is a bug.
+                Err(node::Error::Nameless(_)) if rots => node.wipe(),
                 _ => node.kill(),
             }
         });

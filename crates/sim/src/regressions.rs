@@ -45,7 +45,10 @@ async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unreached: &[No
     worker.create("a", false).await.expect("all is well");
     worker.write(0, cluster.plan.span).await.expect("all is well");
     unreached.iter().for_each(|server| cluster.world.cut(&writer, server));
-    drop(timeout(SECOND, worker.write(0, cluster.plan.span)).await);
+    let stalled = timeout(SECOND, worker.write(0, cluster.plan.span)).await.is_err();
+    // With more servers than that within reach, the file's groups may have none of the unreached.
+    let too_few = cluster.plan.servers - unreached.len() <= cluster.plan.code.k();
+    assert!(stalled || !too_few, "a write returned without k + 1 servers");
     writer.reset_connections(1.0);
     unreached.iter().for_each(|server| cluster.world.mend(&writer, server));
 }

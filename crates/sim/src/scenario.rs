@@ -95,14 +95,20 @@ async fn run(
     // A wrong answer matters more than whatever else went wrong, and often explains it.
     let judged = checker::check(&workload.history()).map_err(|violation| match violation.kind {
         Kind::Undecided => Failure::Unjudged(violation),
-        Kind::Names => Failure::Broken(violation),
-        _ if cluster.is_beyond_promises() => Failure::Unpromised(violation),
+        _ if an_old_disk_explains(&cluster, &violation) => Failure::Unpromised(violation),
         _ => Failure::Broken(violation),
     });
     if matches!(judged, Ok(_) | Err(Failure::Unjudged(_))) {
         workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
     }
     judged
+}
+
+/// An old disk can make a cluster forget, but neither invent bytes nor spoil a call that had returned.
+fn an_old_disk_explains(cluster: &Cluster, violation: &Violation) -> bool {
+    let forgot = !matches!(violation.kind, Kind::Names | Kind::Garbage | Kind::Malformed);
+    let ended = Duration::from_nanos(violation.event.end);
+    forgot && cluster.beyond_promises_since().is_some_and(|since| ended >= since)
 }
 
 async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
