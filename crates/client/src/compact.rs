@@ -54,7 +54,8 @@ impl Servers {
         let roster = self.roster(piece.group)?;
         self.lay_floor(&roster.group, file, piece, floor).await?;
         let mut bytes = vec![0; piece.range.len()];
-        let reading = Reading { servers: self, roster: &roster, file, piece, floor: Some(floor) };
+        let reading =
+            Reading { servers: self, roster: &roster, file, piece, floor: Some(floor), hasty: false };
         let coverage = reading.read(&mut bytes).await?;
         if coverage.oldest_generation != Some(floor.generation) {
             // The cut that began the floor's generation has not reached the members that answered.

@@ -41,6 +41,8 @@ pub(crate) struct Gathering<'a> {
     pub(crate) heard: Seats,
     /// Members that are known not to have their fragment.
     pub(crate) lacking: Seats,
+    /// Whether to give up on a record that seems to have been reclaimed, rather than wait for a slow member.
+    pub(crate) hasty: bool,
 }
 
 impl Gathering<'_> {
@@ -74,7 +76,7 @@ impl Gathering<'_> {
         let mut fetches = FuturesUnordered::new();
         // The seats being fetched that are not yet overdue.
         let mut expected = Seats::default();
-        let mut waits = 0;
+        let (mut lacking, mut waits) = (self.lacking, 0);
         while !have.contains_key(&seat) && have.len() < code.k() && waits < LAST_WAITS {
             while !expected.contains(seat) && have.len() + expected.len() < code.k() {
                 let Some((source, peer)) = sources.pop_front() else { break };
@@ -83,10 +85,16 @@ impl Gathering<'_> {
                     fetches.push(self.fetch(source, peer, blocks.clone()));
                 }
             }
+            if self.is_in_vain(lacking, expected) {
+                break;
+            }
             match timeout(self.servers.hedge() * (1 + waits), fetches.next()).await {
                 Ok(Some((source, sealed))) => {
                     expected.remove(source);
-                    have.extend(sealed.map(|sealed| (source, sealed)));
+                    match sealed {
+                        Some(sealed) => drop(have.insert(source, sealed)),
+                        None => lacking.insert(source),
+                    }
                 }
                 Ok(None) => break,
                 Err(_) => (expected, waits) = (Seats::default(), waits + u32::from(sources.is_empty())),
@@ -98,6 +106,15 @@ impl Gathering<'_> {
             let sources: Vec<_> = have.into_iter().collect();
             (sources.len() >= code.k()).then(|| self.header.stripe.rebuild(seat, blocks.clone(), &sources))
         })
+    }
+
+    /// A complete record is missing from fewer than m members until they begin to reclaim it. If only slow
+    /// ones could still supply it, the record that covers it is the quicker way.
+    fn is_in_vain(&self, lacking: Seats, expected: Seats) -> bool {
+        self.hasty && lacking.len() >= self.header.stripe.code.m() && {
+            let avoided = self.roster.outliers(Proof::TO_AVOID);
+            expected.iter().all(|seat| avoided.contains(seat))
+        }
     }
 
     /// Blocks that are at hand, or that lie beyond the end of a short fragment.
@@ -173,6 +190,7 @@ impl Servers {
             at_hand: own.as_slice(),
             heard: Seats::default(),
             lacking,
+            hasty: false,
         };
         Some(gathering.blocks(seat, header.stripe.all_blocks(seat)).await?.sealed)
     }

@@ -53,7 +53,9 @@ pub(crate) async fn read(
     let mut attempts = Attempts::default();
     loop {
         let roster = servers.roster(piece.group)?;
-        match (Reading { servers, roster: &roster, file, piece, floor: None }).read(out).await {
+        let reading =
+            Reading { servers, roster: &roster, file, piece, floor: None, hasty: attempts.is_hasty() };
+        match reading.read(out).await {
             Ok(coverage) => return Ok(coverage),
             Err(stop) => attempts.after(stop, servers, &roster).await?,
         }
@@ -68,6 +70,8 @@ pub(crate) struct Reading<'a> {
     pub(crate) piece: &'a Piece,
     /// A compaction reads only what lies below its floor.
     pub(crate) floor: Option<Version>,
+    /// See [`Attempts::is_hasty`].
+    pub(crate) hasty: bool,
 }
 
 /// The members' answers to one lookup.
@@ -103,7 +107,7 @@ impl Reading<'_> {
         asked.iter().for_each(|(&seat, &columns)| ask(&mut round, seat, columns));
 
         // The code cannot do without more than m, and asking them twice would only lengthen their queues.
-        let avoided = if avoided.len() > code.m() { Seats::default() } else { avoided };
+        let mut late = if avoided.len() > code.m() { Seats::default() } else { avoided };
         let mut answers = Answers::new();
         let outcome = loop {
             let event = round.next().await?;
@@ -116,14 +120,18 @@ impl Reading<'_> {
                 Event::Answer(..) | Event::Missed(..) | Event::Tick => {}
             }
             let waiting = round.waiting();
-            if !impatient && waiting.iter().any(|seat| !avoided.contains(seat)) {
+            if impatient {
+                late = waiting;
+            } else if waiting.iter().any(|seat| !late.contains(seat)) {
                 continue;
             }
             let found: Vec<_> = answers.iter().map(|(&seat, (found, _))| (seat, found)).collect();
             let all_asked = asked.len() == code.n();
             match resolve(code, self.piece.chunk.start, range.clone(), &found) {
                 Ok(plan) => break Ok(plan),
-                Err(Doubt::Undecided(header)) if all_asked && (impatient || waiting.is_empty()) => {
+                Err(Doubt::Undecided(header))
+                    if all_asked && (impatient || self.hasty || waiting.is_empty()) =>
+                {
                     break Err(Stop::Undecided(header));
                 }
                 // Enough have answered, but too few of them had caught up.
@@ -190,6 +198,7 @@ impl Reading<'_> {
                 at_hand: at_hand.get(&source.header.version).map_or(&[], Vec::as_slice),
                 heard,
                 lacking: heard.iter().filter(|&seat| !source.holders.contains(seat)).collect(),
+                hasty: self.hasty,
             };
             for seat in source.header.stripe.seats_for(hull(source)) {
                 needs.push(async move {

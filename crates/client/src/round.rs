@@ -226,6 +226,11 @@ impl Attempts {
         Ok(())
     }
 
+    /// Early attempts start over rather than wait for a slow member. Later ones wait, for it may be needed.
+    pub(crate) fn is_hasty(&self) -> bool {
+        self.0 < TRIES_BEFORE_SETTLING
+    }
+
     /// Returns at once the first time, and then ever later.
     pub(crate) async fn pause(&mut self) {
         if self.0 > 0 {

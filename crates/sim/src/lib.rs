@@ -16,6 +16,8 @@ mod plan;
 #[cfg(test)]
 mod regressions;
 mod scenario;
+#[cfg(test)]
+mod stragglers;
 mod workload;
 
 pub use plan::Plan;

@@ -15,9 +15,9 @@ use crate::scenario::stage;
 use crate::workload::Workload;
 use crate::{Failure, Plan};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
-fn passes(
+pub(crate) fn passes(
     seeds: u64,
     plan: impl Fn(&Dice) -> Plan,
     trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>,
@@ -53,7 +53,7 @@ async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unreached: &[No
     unreached.iter().for_each(|server| cluster.world.mend(&writer, server));
 }
 
-fn servers(cluster: &Cluster) -> Vec<Node> {
+pub(crate) fn servers(cluster: &Cluster) -> Vec<Node> {
     cluster.with_role(Role::Store).iter().map(|daemon| daemon.node.clone()).collect()
 }
 
