@@ -7,6 +7,7 @@
 //! count for nothing. The leader removes the file's name once all have it open, before it ends the
 //! first round. So a file that is left behind can only invite, and never let anyone go.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
@@ -16,6 +17,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Door, Error, OpenFile, Place, Result, failed_to};
 
 const SLOT: usize = 16 << 10;
+/// The leader reads so many slots in one call, for each call queues behind the others' polling.
+const SLOTS_AT_ONCE: usize = 64;
+/// The least and the greatest pause between polls, for each process of the job. All poll the same few
+/// servers, so it is their sum that must be bounded.
+const PAUSES: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(4));
 /// Longer than any phase should be. A launcher usually ends the job sooner if a process dies.
 const PATIENCE: Duration = Duration::from_secs(3600);
 
@@ -68,7 +74,7 @@ impl Meeting {
         if !self.place.leads() {
             self.post(own.as_ref().map(encode))?;
             own?;
-            return self.hear_from(0).map(|_| Vec::new());
+            return self.hear_from(0..1).map(|_| Vec::new());
         }
         let all = own.and_then(|own| Ok(std::iter::once(own).chain(self.collect()?).collect::<Vec<T>>()));
         self.post(all.as_ref().map(|_| Vec::new()))?;
@@ -78,8 +84,8 @@ impl Meeting {
     /// Answers each invitation that appears, until the leader of one of them ends the first round.
     fn accept_invitation(&mut self) -> Result<()> {
         self.round = 1;
-        poll(0, || {
-            let Some(note) = self.read(0)? else { return Ok(None) };
+        poll(self.place, 0, || {
+            let Some(note) = self.read(0..1)?.pop() else { return Ok(None) };
             if note.round == 0 && note.run != self.run {
                 self.run = note.run;
                 self.post(Ok(Vec::new()))?;
@@ -89,17 +95,27 @@ impl Meeting {
     }
 
     fn collect<T: DeserializeOwned>(&self) -> Result<Vec<T>> {
-        let hear = |process| {
-            let reason = "it runs another release".to_owned();
-            postcard::from_bytes(&self.hear_from(process)?).map_err(|_| Error::Peer { process, reason })
-        };
-        (1..self.place.processes).map(hear).collect()
+        let mut all = Vec::new();
+        let mut process = 1;
+        while process < self.place.processes {
+            for news in self.hear_from(process..self.place.processes.min(process + SLOTS_AT_ONCE))? {
+                let foreign = |_| Error::Peer { process, reason: "it runs another release".to_owned() };
+                all.push(postcard::from_bytes(&news).map_err(foreign)?);
+                process += 1;
+            }
+        }
+        Ok(all)
     }
 
-    fn hear_from(&self, process: usize) -> Result<Vec<u8>> {
+    /// Waits for the first of `processes`, and returns the news of all before one that is still to come.
+    fn hear_from(&self, processes: Range<usize>) -> Result<Vec<Vec<u8>>> {
         let current = |note: &Note| note.run == self.run && note.round >= self.round;
-        let note = poll(process, || Ok(self.read(process)?.filter(current)))?;
-        note.news.map_err(|(process, reason)| Error::Peer { process, reason })
+        let notes = poll(self.place, processes.start, || {
+            let notes: Vec<Note> = self.read(processes.clone())?.into_iter().take_while(current).collect();
+            Ok((!notes.is_empty()).then_some(notes))
+        })?;
+        let news = |note: Note| note.news.map_err(|(process, reason)| Error::Peer { process, reason });
+        notes.into_iter().map(news).collect()
     }
 
     fn post(&self, news: Result<Vec<u8>, &Error>) -> Result<()> {
@@ -114,16 +130,18 @@ impl Meeting {
         file.write((self.place.process * SLOT) as u64, &sealed).map_err(failed_to("write", &self.path))
     }
 
-    /// The note in a slot, unless it is empty or half written.
-    fn read(&self, process: usize) -> Result<Option<Note>> {
-        let Some(file) = &self.file else { return Ok(None) };
-        let mut slot = [0; SLOT];
-        file.read((process * SLOT) as u64, &mut slot).map_err(failed_to("read", &self.path))?;
-        let sealed = postcard::from_bytes::<(u64, &[u8])>(&slot).ok();
-        Ok(sealed
-            .filter(|(sum, note)| *sum == xxh3_64(note))
-            .and_then(|(_, note)| postcard::from_bytes(note).ok()))
+    /// The notes of `processes`, as far as the first slot that is empty or half written.
+    fn read(&self, processes: Range<usize>) -> Result<Vec<Note>> {
+        let Some(file) = &self.file else { return Ok(Vec::new()) };
+        let mut slots = vec![0; processes.len() * SLOT];
+        file.read((processes.start * SLOT) as u64, &mut slots).map_err(failed_to("read", &self.path))?;
+        Ok(slots.chunks(SLOT).map_while(unseal).collect())
     }
+}
+
+fn unseal(slot: &[u8]) -> Option<Note> {
+    let (sum, note) = postcard::from_bytes::<(u64, &[u8])>(slot).ok()?;
+    if sum == xxh3_64(note) { postcard::from_bytes(note).ok() } else { None }
 }
 
 fn encode<T: Serialize>(value: &T) -> Vec<u8> {
@@ -131,15 +149,14 @@ fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 }
 
 /// Asks often at first, for a prompt start, and seldom later, to keep out of the way of ranks at work.
-fn poll<T>(process: usize, mut ask: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+fn poll<T>(place: Place, awaited: usize, mut ask: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    let crowd = place.processes as u32;
     let start = Instant::now();
     while start.elapsed() < PATIENCE {
         if let Some(answer) = ask()? {
             return Ok(answer);
         }
-        std::thread::sleep(
-            (start.elapsed() / 16).clamp(Duration::from_millis(2), Duration::from_millis(250)),
-        );
+        std::thread::sleep((start.elapsed() / 16).clamp(PAUSES.0 * crowd, PAUSES.1 * crowd));
     }
-    Err(Error::Absent(process))
+    Err(Error::Absent(awaited))
 }
