@@ -166,3 +166,9 @@ settler counted as a success. With exactly a full page, every second page was em
 
 *Found by the fuzzer's seeded run.* A peer that knew such a vote sent it back, and `openraft` took it while still leading.
 An old disk could bring that about too. The leader now takes it as the peer's vote, and steps down.
+
+## A mount outlived SIGTERM when its cluster was gone
+
+*Found by stopping 999 processes at once.* The servers went, and all 870 mounts were still there 78 s later: each was trying to
+give its lease back, with the deadline of any other call, five minutes. It now tries for 5 s, and leaves the lease to lapse.
+`a_mounted_client_exits_on_sigterm_though_its_cluster_is_gone`

@@ -23,7 +23,18 @@ draws, not by a job id, since not every launcher has one.
 
 The time from first open to last close needs two machines' clocks. We take it from wall clocks, but hold it between two
 bounds that need none to agree: the longest time of any one process, and the leader's time from before it let the others
-go until it had heard from all. Reporting the upper bound alone would add up to a quarter of a second of polling.
+go until it had heard from all. Reporting the upper bound alone would add the pauses of the polling.
+
+The first meeting was made for 64 processes. Each polled the leader's slot every 2 to 250 ms, and the leader read their slots one
+at a time, behind all that polling. Now the pauses grow with the number of processes, and the leader reads 64 slots in a call.
+870 processes on 10 mounts and 12 servers of one busy machine, with slabs of only 64 KiB, so that meeting is most of the work:
+
+| | the whole job | servers' CPU |
+|---|---|---|
+| before | 20.3 s, 22.7 s | 60 s, 59 s |
+| after | 7.4 s, 5.9 s | 20 s, 22 s |
+
+The price is that processes start further apart, by 0.25 ms for each process of the job or more, and that counts against us.
 
 ## The data
 

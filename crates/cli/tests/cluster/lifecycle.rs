@@ -101,3 +101,12 @@ fn daemons_exit_cleanly_on_sigterm() {
     }
     kept.verify(&cluster);
 }
+
+#[test]
+fn a_mounted_client_exits_on_sigterm_though_its_cluster_is_gone() {
+    let cluster = launch(Plan::servers(5).mounts(1));
+    cluster.kill_all((0..5).map(Node::Store).chain([Node::Meta(0)])).unwrap();
+    let mount = Pid::from_raw(cluster.pid(Node::Mount(0)).unwrap() as i32).unwrap();
+    rustix::process::kill_process(mount, Signal::TERM).unwrap();
+    wait_until("the mount to exit", || Ok(cluster.pid(Node::Mount(0)).is_none())).unwrap();
+}

@@ -18,6 +18,8 @@ const CLOSE_DELAY: Duration = Duration::from_millis(100);
 const MAX_CLOSES: usize = 4096;
 /// The pause after an error that the link does not retry by itself, such as a wrong key.
 const PAUSE: Duration = Duration::from_secs(1);
+/// How long a client that is ending tries to give its lease back. It covers an election.
+const FAREWELL: Duration = Duration::from_secs(5);
 
 impl Session {
     /// Runs for the life of the client.
@@ -28,7 +30,7 @@ impl Session {
     /// Gives the lease back, so that nobody has to wait for it to lapse. [`Session::keep`] must have stopped.
     pub async fn end(&self) -> Result<()> {
         let Some(lease) = self.lose_lease() else { return Ok(()) };
-        Ok(self.meta.call(EndLease(lease)).await??)
+        Ok(self.meta.with_deadline(Some(FAREWELL)).call(EndLease(lease)).await??)
     }
 
     /// Takes a new lease, with a hold on each file that is open here.
