@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -51,7 +52,12 @@ impl Machine for Computer {
 
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Stream>> {
         let address = address.to_owned();
-        async move { stream(TcpStream::connect(address).await?) }.boxed()
+        async move {
+            let socket = TcpStream::connect(address).await?;
+            let peer = socket.peer_addr()?;
+            stream(socket, peer)
+        }
+        .boxed()
     }
 
     fn listen(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
@@ -78,17 +84,19 @@ impl Machine for Computer {
 
 impl Listener for TcpListener {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>> {
-        async { stream(TcpListener::accept(self).await?.0) }.boxed()
+        // A socket that has been reset no longer knows its peer, and that must not fail the port.
+        TcpListener::accept(self)
+            .map(|accepted| accepted.and_then(|(socket, peer)| stream(socket, peer)))
+            .boxed()
     }
 }
 
-fn stream(socket: TcpStream) -> io::Result<Stream> {
+fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEP_ALIVE)?;
-    let peer = socket.peer_addr()?.to_string();
     let (reader, writer) = socket.into_split();
-    Ok(Stream { peer, reader: Box::new(reader), writer: Box::new(writer) })
+    Ok(Stream { peer: peer.to_string(), reader: Box::new(reader), writer: Box::new(writer) })
 }
 
 struct Directory {
@@ -181,5 +189,19 @@ impl DiskFile for OpenFile {
 
     fn allocated(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.blocks() * 512)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_that_resets_before_it_is_accepted_is_no_failure_of_the_port() {
+        let mut port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let caller = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+        sockopt::set_socket_linger(&caller, Some(Duration::ZERO)).unwrap();
+        drop(caller);
+        Listener::accept(&mut port).await.unwrap();
     }
 }
