@@ -13,7 +13,7 @@ use protocol::meta::Directory;
 use protocol::{ServerId, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, RECORDS};
 
 const MAGIC: &[u8; 16] = b"stripeline node\n";
 const FORMAT: u32 = 1;
@@ -80,7 +80,9 @@ impl Home {
         let identity = match copies.iter().find(|copy| **copy != Copy::Damaged) {
             Some(Copy::Intact(identity)) => identity.clone(),
             Some(&Copy::Newer(found)) => return Err(Error::NewerFormat { dir, found }),
-            _ if copies.is_empty() => Identity { role, server: ServerId(host.random()), directory: None },
+            _ if copies.is_empty() && !has_records(&host, &dir, role).map_err(trouble)? => {
+                Identity { role, server: ServerId(host.random()), directory: None }
+            }
             _ => return Err(Error::Nameless(dir)),
         };
         if identity.role != role {
@@ -107,6 +109,11 @@ impl Home {
         }
         Ok(())
     }
+}
+
+/// Under a new identity they would belong to no seat, and be erased.
+fn has_records(host: &Host, dir: &Path, role: Role) -> io::Result<bool> {
+    Ok(role == Role::Storage && !host.open_disk(&dir.join(RECORDS))?.list()?.is_empty())
 }
 
 /// The copies that exist.
@@ -172,6 +179,14 @@ mod tests {
             assert_eq!(open(dir.path(), Role::Storage).await.unwrap(), first);
         }
         COPIES.iter().for_each(|name| std::fs::write(dir.path().join(name), "rot").unwrap());
+        assert!(matches!(open(dir.path(), Role::Storage).await, Err(Error::Nameless(_))));
+    }
+
+    #[tokio::test]
+    async fn records_that_have_lost_their_identity_are_not_given_a_new_one() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::create_dir(dir.path().join("records")).unwrap();
+        std::fs::write(dir.path().join("records/index"), "precious").unwrap();
         assert!(matches!(open(dir.path(), Role::Storage).await, Err(Error::Nameless(_))));
     }
 

@@ -28,6 +28,8 @@ use daemon::Daemon;
 pub use identity::Role;
 use keeper::{Door, Keeper};
 
+const RECORDS: &str = "records";
+
 /// What any node needs.
 #[derive(Clone)]
 pub struct Config {
@@ -78,8 +80,11 @@ pub enum Error {
         /// Its format.
         found: u32,
     },
-    /// Both copies of the identity are damaged.
-    #[error("the identity files in {} are damaged; empty the directory to join as a new node", .0.display())]
+    /// Both copies of the identity are damaged, or are gone and have left records behind.
+    #[error(
+        "the identity files in {} are damaged or missing; put them back, or empty the directory to join as a new node",
+        .0.display()
+    )]
     Nameless(PathBuf),
     /// The directory is another cluster's.
     #[error(transparent)]
@@ -155,7 +160,7 @@ impl StorageNode {
         let link = daemon::link(host, &config, &home);
         let id = home.identity().server;
         let store = store::Config {
-            dir: config.dir.join("records"),
+            dir: config.dir.join(RECORDS),
             server: id,
             address: config.advertise.clone(),
             domain: domain.clone(),
