@@ -103,11 +103,21 @@ unsafe fn take_shortcut(
     // SAFETY: the caller's promise.
     let end = unsafe { shortcut.transfer(&extents) };
     let done = end.map(|end| extents.iter().map(|extent| extent.len_before(end) as i64).sum());
-    let unused = len - done.as_ref().unwrap_or(&0);
-    if matches!(at, At::Position) && unused > 0 {
-        advance(fd, -unused);
+    match (at, &done) {
+        (At::Position, &Ok(done)) if done < len => _ = advance(fd, done - len),
+        (At::Position, Err(_)) => retreat(fd, start, len),
+        _ => {}
     }
     Some(done)
+}
+
+/// Gives back the range that a failed call claimed, unless another has claimed the next: the position would
+/// then fall on that one's bytes.
+fn retreat(fd: c_int, start: i64, len: i64) {
+    if advance(fd, 0) == Some(start + len) && advance(fd, -len).is_some_and(|position| position != start) {
+        // Another came between the look and the move.
+        advance(fd, len);
+    }
 }
 
 /// Moves the file position, and returns where it then is.

@@ -29,9 +29,13 @@ struct Site {
 
 impl Site {
     fn new() -> Site {
+        Site::with_mount_flags(&[])
+    }
+
+    fn with_mount_flags(flags: &[&str]) -> Site {
         let workshop = TempDir::new().unwrap();
         fs::set_permissions(&workshop, Permissions::from_mode(0o755)).unwrap();
-        Site { cluster: launch(&[]), workshop }
+        Site { cluster: launch(flags), workshop }
     }
 
     fn mount(&self, index: usize) -> PathBuf {

@@ -103,6 +103,13 @@ fn a_holder_whose_lock_has_lapsed_cannot_write() {
 }
 
 #[test]
+fn a_failed_write_never_moves_the_position_back_over_anothers_bytes() {
+    let site = Site::with_mount_flags(&["--deadline=5s"]);
+    let servers = (0..site.cluster.plan().servers).map(Node::Store);
+    site.interrupt("failed_write", || site.cluster.kill_all(servers).unwrap());
+}
+
+#[test]
 fn a_process_carries_on_when_every_server_has_restarted_and_one_is_dead() {
     let site = Site::new();
     let servers = (0..site.cluster.plan().servers).map(Node::Store);

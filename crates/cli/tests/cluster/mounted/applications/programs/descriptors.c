@@ -197,6 +197,24 @@ static void lapsed_lock(void) {
     expect_pattern(2 * BLOCK);
 }
 
+static void *write_in_vain(void *unused) {
+    EXPECT_ERROR(write(file, pattern(BLOCK, BLOCK), BLOCK), EIO);
+    return unused;
+}
+
+/* While one write is failing, the next block is claimed, as another writer's call would claim it. */
+static void failed_write(void) {
+    pthread_t doomed;
+    write_next(file);
+    hand_over();
+    write_in_vain(NULL);
+    EXPECT(lseek(file, 0, SEEK_CUR) == BLOCK);
+    EXPECT(pthread_create(&doomed, NULL, write_in_vain, NULL) == 0);
+    while (lseek(file, 0, SEEK_CUR) == BLOCK) sched_yield();
+    off_t claimed = lseek(file, BLOCK, SEEK_CUR);
+    EXPECT(pthread_join(doomed, NULL) == 0 && lseek(file, 0, SEEK_CUR) >= claimed);
+}
+
 static void interlude(void) {
     write_next(file);
     hand_over();
@@ -221,6 +239,7 @@ int main(int count, char **given) {
     SCENE(refusals);
     SCENE(many_files);
     SCENE(lapsed_lock);
+    SCENE(failed_write);
     SCENE(interlude);
     EXPECT(!"a scene that there is");
 }
