@@ -63,6 +63,7 @@ impl Cluster {
             Some(saved) => saved.loopback,
         };
         directory.save(&Saved { plan: plan.clone(), loopback })?;
+        directory.forget_dead_mounts()?;
         let binary = binary.as_ref().to_owned();
         let cluster = Cluster { binary, directory, plan, network: Box::new(loopback), janitor: None };
         cluster.write_config()?;
@@ -315,7 +316,7 @@ impl Cluster {
             self.network.launcher(node).into_iter().map(OsString::from).chain([(&self.binary).into()]);
         let mut command = Command::new(words.next().expect("the binary, at least"));
         command.args(words).stdin(Stdio::null()).env("STRIPELINE_CONFIG", self.config_file());
-        command.env_remove("STRIPELINE_META").env_remove("STRIPELINE_KEY");
+        command.env_remove("STRIPELINE_META").env_remove("STRIPELINE_KEY").env_remove("STRIPELINE_HTTP");
         command
     }
 

@@ -84,6 +84,13 @@ impl Directory {
         started
     }
 
+    /// Takes the mounts that have died, as at a reboot, for ones that were ended on purpose.
+    pub fn forget_dead_mounts(&self) -> Result<()> {
+        let dead = self.started().into_iter().filter(|(_, process)| !process.is_running());
+        let mounts = dead.map(|(node, _)| node).filter(|node| matches!(node, Node::Mount(_)));
+        self.end(&Vec::from_iter(mounts), Signal::KILL)
+    }
+
     /// Ends these nodes at the same moment. A killed mount stays mounted, and dead, as it would in life.
     pub fn end(&self, nodes: &[Node], signal: Signal) -> Result<()> {
         let processes: Vec<Process> = nodes.iter().filter_map(|&node| self.process(node)).collect();

@@ -69,6 +69,24 @@ fn a_mounted_local_cluster_goes_down_and_comes_up_with_its_data() {
 }
 
 #[test]
+fn local_up_brings_back_a_mount_that_has_died() {
+    let cluster = launch(Plan::servers(3).mounts(1));
+    let mount = Pid::from_raw(cluster.pid(Node::Mount(0)).unwrap() as i32).unwrap();
+    rustix::process::kill_process(mount, Signal::KILL).unwrap();
+    wait_until("the mount to die", || Ok(cluster.pid(Node::Mount(0)).is_none())).unwrap();
+    succeed(command(&cluster, "local up --dir").arg(cluster.dir()));
+    fs::write(cluster.home(Node::Mount(0)).join("file"), "works").unwrap();
+}
+
+#[test]
+fn a_local_cluster_leaves_alone_the_status_port_that_the_environment_names() {
+    let cluster = Cluster::scratch(BINARY, Plan::servers(3)).unwrap();
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = taken.local_addr().unwrap().to_string();
+    succeed(command(&cluster, "local up --dir").arg(cluster.dir()).env("STRIPELINE_HTTP", address));
+}
+
+#[test]
 fn a_mount_format_and_servers_may_all_start_before_the_metadata_node_and_get_mounted() {
     let cluster = Cluster::scratch(BINARY, Plan::servers(5).mounts(1)).unwrap();
     std::thread::scope(|scope| {
