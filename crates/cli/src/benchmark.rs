@@ -13,6 +13,7 @@ use protocol::status::ServerState;
 use tokio::runtime::Runtime;
 
 use crate::access::{Access, Entrance};
+use crate::output::emit;
 use crate::process::{self, Threads};
 use crate::{Usage, progress, values};
 
@@ -126,11 +127,10 @@ impl Bench {
             bench::run(&job, place, &Mounts(mounts), &stand)?
         };
         match report {
-            Some(report) if json => println!("{}", serde_json::to_string_pretty(&report)?),
-            Some(report) => println!("{report}"),
-            None => {}
+            Some(report) if json => emit(&format!("{}\n", serde_json::to_string_pretty(&report)?)),
+            Some(report) => emit(&format!("{report}\n")),
+            None => Ok(()),
         }
-        Ok(())
     }
 }
 

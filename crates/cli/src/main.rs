@@ -13,6 +13,7 @@ mod key;
 mod local;
 mod manuals;
 mod mount;
+mod output;
 mod process;
 mod progress;
 mod run;
@@ -135,7 +136,9 @@ impl From<clap::Error> for Usage {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = run() else { return ExitCode::SUCCESS };
+    let Some(error) = run().err().filter(|error| !error.is::<output::Unread>()) else {
+        return ExitCode::SUCCESS;
+    };
     eprintln!("error: {error:#}");
     ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
 }

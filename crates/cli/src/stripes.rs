@@ -7,6 +7,7 @@ use anyhow::Result;
 use fuse::striping::{self, FileStripes, Stripes, Striping};
 use serde_json::{Value, json};
 
+use crate::output::emit;
 use crate::values;
 
 #[derive(clap::Args)]
@@ -41,11 +42,10 @@ impl GetStripe {
     pub fn run(self) -> Result<()> {
         let stripes = striping::get(&self.path)?;
         if self.json {
-            println!("{:#}", as_json(&stripes));
+            emit(&format!("{:#}\n", as_json(&stripes)))
         } else {
-            print!("{}\n{}", self.path.display(), as_text(&stripes)?);
+            emit(&format!("{}\n{}", self.path.display(), as_text(&stripes)?))
         }
-        Ok(())
     }
 }
 

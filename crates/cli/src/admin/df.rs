@@ -18,8 +18,7 @@ pub struct Df {
 impl Df {
     pub fn run(self) -> Result<()> {
         let status = process::block_on(async { Ok(self.admin.link()?.call(GetStatus).await?) })?;
-        self.admin.print(|| as_json(&status), || report(&status));
-        Ok(())
+        self.admin.print(|| as_json(&status), || report(&status))
     }
 }
 

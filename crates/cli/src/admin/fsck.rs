@@ -26,9 +26,9 @@ impl Fsck {
         let path = within_mount(&self.path).unwrap_or_else(|| self.path.clone());
         let path = path.to_str().context("the path is not UTF-8; check its directory instead")?;
         let report = process::block_on(self.check(path))?;
-        self.admin.print(|| json!(report), || summary(&report));
+        let printed = self.admin.print(|| json!(report), || summary(&report));
         ensure!(report.problems.is_empty(), "{}", advice(&report));
-        Ok(())
+        printed
     }
 
     async fn check(&self, path: &str) -> Result<Report> {

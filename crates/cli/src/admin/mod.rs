@@ -8,7 +8,6 @@ pub mod top;
 
 mod table;
 
-use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,6 +16,7 @@ use protocol::status::{ServerStatus, Status};
 use serde_json::{Value, json};
 
 use crate::access::Access;
+use crate::output::emit;
 use crate::values;
 
 /// The flags that these commands share.
@@ -39,16 +39,8 @@ impl Admin {
     }
 
     /// Prints one form or the other.
-    fn print(&self, json: impl FnOnce() -> Value, text: impl FnOnce() -> String) {
-        emit(&if self.json { format!("{:#}\n", json()) } else { text() });
-    }
-}
-
-/// Writes to stdout. A reader that has seen enough, such as `head`, ends the command quietly.
-fn emit(text: &str) {
-    let mut out = std::io::stdout().lock();
-    if out.write_all(text.as_bytes()).and_then(|()| out.flush()).is_err() {
-        std::process::exit(0);
+    fn print(&self, json: impl FnOnce() -> Value, text: impl FnOnce() -> String) -> Result<()> {
+        emit(&if self.json { format!("{:#}\n", json()) } else { text() })
     }
 }
 

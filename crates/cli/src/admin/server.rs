@@ -69,8 +69,7 @@ impl Target {
             await_drained(&link.with_deadline(None), id).await?;
         }
         let json = || json!({ "id": id.to_string(), "address": address, "result": result });
-        self.admin.print(json, || format!("Server {id} ({address}) is {result}. {sequel}\n"));
-        Ok(())
+        self.admin.print(json, || format!("Server {id} ({address}) is {result}. {sequel}\n"))
     }
 
     fn find<'a>(&self, status: &'a Status) -> Result<&'a ServerStatus> {

@@ -27,11 +27,11 @@ impl ShowStatus {
         match process::block_on(async { Ok(self.admin.link()?.call(GetStatus).await) })? {
             Ok(status) => self.admin.print(|| status_json(&status), || report(&status)),
             Err(error) => {
-                self.admin.print(|| unreachable_json(&error), String::new);
-                return Err(error.into());
+                // The failure is the news, whether or not this can be written.
+                _ = self.admin.print(|| unreachable_json(&error), String::new);
+                Err(error.into())
             }
         }
-        Ok(())
     }
 }
 

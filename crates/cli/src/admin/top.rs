@@ -10,7 +10,8 @@ use protocol::status::{Rates, ServerState, ServerStatus, Status};
 use serde_json::{Value, json};
 
 use super::table::{latency, rate, remarks, table};
-use super::{Admin, emit, server_json};
+use super::{Admin, server_json};
+use crate::output::emit;
 use crate::{process, values};
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -46,9 +47,9 @@ impl Top {
                 }
                 let status = link.call(GetStatus).await?;
                 if live {
-                    emit(CLEAR_SCREEN);
+                    emit(CLEAR_SCREEN)?;
                 }
-                self.admin.print(|| as_json(&status), || report(&status, self.rows));
+                self.admin.print(|| as_json(&status), || report(&status, self.rows))?;
             }
             Ok(())
         })

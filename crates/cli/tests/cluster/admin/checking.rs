@@ -1,4 +1,5 @@
 use std::os::unix::fs::FileExt;
+use std::process::Stdio;
 
 use client::namespace::OpenOptions;
 use harness::{Cluster, Node, Plan};
@@ -52,6 +53,18 @@ fn fsck_counts_every_byte_and_names_each_range_once_it_is_lost() {
     });
     let weakened = json(&cluster, "fsck");
     assert_eq!((&weakened["problems"], &weakened["weakened_records"]), (&json!([]), &sound["records"]));
+}
+
+#[test]
+fn fsck_never_claims_success_because_its_report_cannot_be_written() {
+    let cluster = launch(six_servers_and_no_spare());
+    write_files(&cluster, &vec![1; 1 << 20]);
+    let status_into = |out: Stdio| command(&cluster, "fsck").stdout(out).status().unwrap().code();
+    let unread = || std::io::pipe().unwrap().1.into();
+    assert_eq!(status_into(unread()), Some(0));
+    assert_eq!(status_into(std::fs::File::create("/dev/full").unwrap().into()), Some(1));
+    kill_servers(&cluster, 3);
+    assert_eq!(status_into(unread()), Some(1));
 }
 
 #[test]
