@@ -172,3 +172,25 @@ An old disk could bring that about too. The leader now takes it as the peer's vo
 *Found by stopping 999 processes at once.* The servers went, and all 870 mounts were still there 78 s later: each was trying to
 give its lease back, with the deadline of any other call, five minutes. It now tries for 5 s, and leaves the lease to lapse.
 `a_mounted_client_exits_on_sigterm_though_its_cluster_is_gone`
+## Found by reading the code
+
+Each was first shown by its test.
+
+- **A server whose identity files were gone erased its records.** It took a new id, was given no seats, and freed every
+  book. That would befall a whole cluster whose `records/` were on disks of their own, once the system disks were
+  reinstalled. It now refuses to start: `records_that_have_lost_their_identity_are_not_given_a_new_one`.
+- **`sendfile` and mappings missed the program's own preloaded writes**, for only the kernel's writes drop cached pages.
+  `posix_fadvise` after each write would spare mapped pages, and cost every checkpoint something. Instead the mount
+  gives no pass to write a file that has cached pages: `sendfile_and_mappings_see_a_programs_own_writes`.
+- **A failed preloaded `write` moved a shared position back** onto the range that another thread had claimed since, so the
+  next write overwrote that one: `a_failed_write_never_moves_the_position_back_over_anothers_bytes`. The kernel
+  has no compare-and-swap for a position, so two calls that both come between three `lseek`s could still collide.
+- **A connection that was reset before it was accepted failed the accept**, and a daemon then accepted nothing for 200 ms.
+  Five a second, from anyone, would shut a port: `a_caller_that_resets_before_it_is_accepted_is_no_failure_of_the_port`.
+- **`fsck` exited with 0 whenever its report could not be written**, whatever it had found, and so did `status`:
+  `fsck_never_claims_success_because_its_report_cannot_be_written`.
+- **`local up` failed if a mount had died**, as after a reboot, and if `STRIPELINE_HTTP` was set:
+  `local_up_brings_back_a_mount_that_has_died`, `a_local_cluster_leaves_alone_the_status_port_that_the_environment_names`.
+
+Not fixed, and told in [APPLICATIONS.md](../docs/APPLICATIONS.md): the preload library's threads outlive a program that
+ends by `pthread_exit`. They cannot call `exit` for it, as its buffers would be flushed to their descriptors.

@@ -52,6 +52,10 @@ impl Volume {
         let told: Told<Credential> = match question {
             Question::Pass(right) => {
                 self.check_right(&file, right)?;
+                if right == Right::Write && self.padding.may_have_pages(file.node()) {
+                    // Only a write of the kernel's own drops the cached pages that it makes stale.
+                    return Err(Errno::EOPNOTSUPP.into());
+                }
                 Told::Pass(file.handle.pass(uid, right).ok_or(Errno::EOPNOTSUPP)?)
             }
             Question::Layout(from) => {

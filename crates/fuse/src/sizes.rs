@@ -68,14 +68,21 @@ impl Volume {
 
 /// Where the page cache of each open node holds zeros, because the file ended there when it was read. They
 /// must be replaced before the size rises past them, or `sendfile` and mappings would take them for data.
+/// Every node that has been read into the page cache has an entry, if only an empty one.
 #[derive(Default)]
 pub(crate) struct Padding(Mutex<HashMap<INodeNo, Range<u64>>>);
 
 impl Padding {
     pub(crate) fn note(&self, node: INodeNo, zeros: Range<u64>) {
+        let mut nodes = self.0.lock();
+        let known = nodes.entry(node).or_default();
         if !zeros.is_empty() {
-            self.0.lock().insert(node, zeros);
+            *known = zeros;
         }
+    }
+
+    pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
+        self.0.lock().contains_key(&node)
     }
 
     /// The next open empties the page cache, so a node's padding matters only until its last close.

@@ -83,6 +83,11 @@ fn its_calls_and_the_kernels_see_one_another() {
 }
 
 #[test]
+fn sendfile_and_mappings_see_a_programs_own_writes() {
+    play("cached_pages");
+}
+
+#[test]
 fn bad_calls_get_the_kernels_errors() {
     play("refusals");
 }

@@ -6,6 +6,7 @@
 #include <signal.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -155,6 +156,18 @@ static void mixed_with_the_kernel(void) {
     EXPECT(fstat(file, &status) == 0 && status.st_size == 3 * BLOCK);
 }
 
+/* sendfile and mappings go through the page cache, which the kernel empties at a write of its own. */
+static void cached_pages(void) {
+    unsigned char *zeros = calloc(1, BLOCK), *found = malloc(BLOCK);
+    int copy = memfd_create("copy", 0);
+    EXPECT(pwrite(file, zeros, BLOCK, 0) == BLOCK && sendfile(copy, file, &(off_t){0}, BLOCK) == BLOCK);
+    EXPECT(pwrite(file, pattern(0, BLOCK), BLOCK, 0) == BLOCK && sendfile(copy, file, &(off_t){0}, BLOCK) == BLOCK);
+    EXPECT(pread(copy, found, BLOCK, BLOCK) == BLOCK && is_pattern(found, 0, BLOCK));
+    unsigned char *mapped = mmap(NULL, BLOCK, PROT_READ, MAP_PRIVATE, file, 0);
+    EXPECT(is_pattern(mapped, 0, BLOCK));
+    EXPECT(pwrite(file, zeros, BLOCK, 0) == BLOCK && memcmp(mapped, zeros, BLOCK) == 0);
+}
+
 static void refusals(void) {
     unsigned char *bytes = pattern(0, BLOCK);
     write_next(file);
@@ -236,6 +249,7 @@ int main(int count, char **given) {
     SCENE(after_exec);
     SCENE(reused_numbers);
     SCENE(mixed_with_the_kernel);
+    SCENE(cached_pages);
     SCENE(refusals);
     SCENE(many_files);
     SCENE(lapsed_lock);
