@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use host::Host;
-use node::{Config, MetaNode, StorageNode, Tuning};
+use node::{Config, Tuning};
 
 use crate::access::{Access, Entrance};
 use crate::process::{self, Threads};
@@ -64,14 +64,21 @@ pub struct Store {
 impl Daemon {
     /// Runs a metadata node.
     pub fn run(self) -> Result<()> {
-        let config = self.config()?;
+        self.serve(self.config()?, node::Daemon::metadata)
+    }
+
+    fn serve(
+        &self,
+        config: Config,
+        start: impl AsyncFnOnce(&Host, Config) -> Result<node::Daemon, node::Error>,
+    ) -> Result<()> {
         self.threads.serve(USUAL_THREADS, async {
             let terminated = process::termination()?;
             let site = self.web.listen(&config.meta, &config.key).await?;
-            let mut node = MetaNode::start(&Host::real(), config).await?;
+            let mut node = start(&Host::real(), config).await?;
             site.serve_node(node.meter());
             tokio::select! {
-                error = node.stopped() => return Err(error.into()),
+                error = node.failed() => return Err(error.into()),
                 () = terminated => node.stop().await,
             }
             Ok(())
@@ -94,16 +101,6 @@ impl Store {
     pub fn run(self) -> Result<()> {
         let mut config = self.daemon.config()?;
         config.tuning.store.scrub_rest = self.scrub_rest.unwrap_or(config.tuning.store.scrub_rest);
-        self.daemon.threads.serve(USUAL_THREADS, async {
-            let terminated = process::termination()?;
-            let site = self.daemon.web.listen(&config.meta, &config.key).await?;
-            let mut node = StorageNode::start(&Host::real(), config, self.domain).await?;
-            site.serve_node(node.meter());
-            tokio::select! {
-                error = node.stopped() => return Err(error.into()),
-                () = terminated => node.stop().await,
-            }
-            Ok(())
-        })
+        self.daemon.serve(config, async |host, config| node::Daemon::storage(host, config, self.domain).await)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{Client, Handle};
 use host::Host;
 use layout::Code;
-use node::{Config, MetaNode, StorageNode, Tuning};
+use node::{Config, Daemon, Tuning};
 use protocol::Group;
 use protocol::namespace::OpenOptions;
 use simhost::{Tracing, World};
@@ -56,13 +56,11 @@ pub async fn start(world: &World, name: &str) -> Result<(), node::Error> {
     tuning.store.compact_slack = 0;
     let (listen, advertise, meta) = (address(name), address(name), vec![address(NAMES[0])]);
     let config = Config { dir: DIRECTORY.into(), listen, advertise, meta, key: key(), tuning };
-    if name == NAMES[0] {
-        let mut node = MetaNode::start(&host, config).await?;
-        host.detach(async move { drop(node.stopped().await) });
-    } else {
-        let mut node = StorageNode::start(&host, config, None).await?;
-        host.detach(async move { drop(node.stopped().await) });
-    }
+    let mut daemon = match name == NAMES[0] {
+        true => Daemon::metadata(&host, config).await?,
+        false => Daemon::storage(&host, config, None).await?,
+    };
+    host.detach(async move { drop(daemon.failed().await) });
     Ok(())
 }
 

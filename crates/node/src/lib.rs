@@ -8,7 +8,7 @@
 //!  records/                   a storage server's fragments
 //! ```
 //!
-//! Dropping a node is like killing its process. `stop` is the clean way.
+//! Dropping a [`Daemon`] is like killing its process. `stop` is the clean way.
 
 mod daemon;
 mod identity;
@@ -17,17 +17,14 @@ mod keeper;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use host::Host;
-use protocol::ServerId;
 use protocol::cluster::{Space, Traffic};
-use transport::{ClusterKey, Service};
+use transport::ClusterKey;
 
-use daemon::Daemon;
+pub use daemon::Daemon;
 pub use identity::Role;
-use keeper::{Door, Keeper};
 
+const VOTER: &str = "voter";
 const RECORDS: &str = "records";
 
 /// What any node needs.
@@ -116,88 +113,4 @@ pub struct Counters {
     pub requests: BTreeMap<String, u64>,
     /// A storage server's traffic and disk, while its records are open.
     pub store: Option<(Traffic, Space)>,
-}
-
-/// A running metadata node.
-pub struct MetaNode(Daemon);
-
-impl MetaNode {
-    /// Starts one. With an empty directory, it waits to be formatted or taken into the running cluster.
-    pub async fn start(host: &Host, config: Config) -> Result<Self, Error> {
-        let home = identity::Home::open(host, &config.dir, Role::Metadata).await?;
-        let link = daemon::link(host, &config, &home);
-        Ok(Self(Daemon::start(host, config, home, link, None, Vec::new()).await?))
-    }
-
-    /// A way to read its counters.
-    pub fn meter(&self) -> impl Fn() -> Counters + Send + Sync + use<> {
-        self.0.meter(Arc::default())
-    }
-
-    /// Resolves if the node cannot go on.
-    pub async fn stopped(&mut self) -> Error {
-        self.0.failed().await
-    }
-
-    /// Stops cleanly, and releases the port and the directory.
-    pub async fn stop(self) {
-        self.0.stop().await;
-    }
-}
-
-/// A running storage server.
-pub struct StorageNode {
-    daemon: Daemon,
-    keeper: Keeper,
-    door: Arc<Door>,
-    id: ServerId,
-}
-
-impl StorageNode {
-    /// Starts one. With an empty directory it is a new server. Without a `domain` it is a domain by itself.
-    pub async fn start(host: &Host, config: Config, domain: Option<String>) -> Result<Self, Error> {
-        let home = identity::Home::open(host, &config.dir, Role::Storage).await?;
-        let link = daemon::link(host, &config, &home);
-        let id = home.identity().server;
-        let store = store::Config {
-            dir: config.dir.join(RECORDS),
-            server: id,
-            address: config.advertise.clone(),
-            domain: domain.clone(),
-            key: config.key.clone(),
-            meta: link.clone(),
-            tuning: config.tuning.store.clone(),
-        };
-        let door = Arc::new(Door::default());
-        let daemon =
-            Daemon::start(host, config, home, link, domain, vec![(Service::Store, door.clone())]).await?;
-        // Only with the port its own may it register, for that displaces whoever had its address.
-        match Keeper::start(host, store, door.clone()).await {
-            Ok(keeper) => Ok(Self { daemon, keeper, door, id }),
-            Err(error) => {
-                daemon.stop().await;
-                Err(Error::Store(error))
-            }
-        }
-    }
-
-    /// Which server it is.
-    pub fn id(&self) -> ServerId {
-        self.id
-    }
-
-    /// A way to read its counters.
-    pub fn meter(&self) -> impl Fn() -> Counters + Send + Sync + use<> {
-        self.daemon.meter(self.door.clone())
-    }
-
-    /// Resolves if the node cannot go on. A failing disk is no such case: it is tried again.
-    pub async fn stopped(&mut self) -> Error {
-        self.daemon.failed().await
-    }
-
-    /// Stops cleanly, and releases the port and the directory.
-    pub async fn stop(self) {
-        tokio::join!(biased; self.daemon.stop(), self.keeper.stop());
-    }
 }

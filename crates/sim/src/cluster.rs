@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use client::MetaLink;
 use host::Host;
-use node::{MetaNode, StorageNode};
 use simhost::{Latency, Node, World};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -189,18 +188,12 @@ impl Cluster {
 }
 
 async fn run(host: &Host, config: node::Config, role: Role, terminate: &Notify) -> Result<(), node::Error> {
-    match role {
-        Role::Meta => {
-            let mut node = MetaNode::start(host, config).await?;
-            until_terminated(node.stopped(), terminate).await?;
-            node.stop().await;
-        }
-        Role::Store => {
-            let mut node = StorageNode::start(host, config, None).await?;
-            until_terminated(node.stopped(), terminate).await?;
-            node.stop().await;
-        }
-    }
+    let mut daemon = match role {
+        Role::Meta => node::Daemon::metadata(host, config).await?,
+        Role::Store => node::Daemon::storage(host, config, None).await?,
+    };
+    until_terminated(daemon.failed(), terminate).await?;
+    daemon.stop().await;
     tracing::debug!(rare = "clean stop");
     Ok(())
 }

@@ -7,7 +7,7 @@ use protocol::namespace::ROOT;
 use simhost::{Latency, World};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::site::{Running, await_leader, await_voters, count, make, make_all, scenario, seconds, voters};
+use crate::site::{await_leader, await_voters, count, make, make_all, scenario, seconds, voters};
 
 #[test]
 fn the_metadata_node_and_a_voter_are_lost_together_and_an_empty_one_is_taken_in() {
@@ -99,7 +99,7 @@ fn a_wiped_server_that_was_told_only_of_a_lost_metadata_node_is_found_and_votes_
         make_all(&link, 0..50).await;
         site.wipe("m0 s0");
         site.start("s0").await;
-        let Running::Storage(server) = &site.nodes["s0"] else { unreachable!() };
+        let server = &site.nodes["s0"];
         let votes = || {
             link.directory()
                 .borrow()
@@ -148,7 +148,7 @@ fn a_drained_server_hands_over_its_vote_and_frees_its_vault() {
     scenario(async |site| {
         let link = site.cluster(6).await;
         let leaver = voters(&link).await.remove(1);
-        let Running::Storage(server) = &site.nodes[&leaver] else { unreachable!() };
+        let server = &site.nodes[&leaver];
         link.call(Retire { server: server.id(), how: Retirement::Drain }).await.unwrap().unwrap();
         await_voters(&link, |voters| voters.len() == 5 && !voters.contains(&leaver)).await;
         while site.world.node(&leaver).files().iter().any(|(path, _)| path.contains("voter")) {

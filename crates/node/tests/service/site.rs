@@ -8,7 +8,7 @@ use client::{Client, MetaError, MetaLink};
 use protocol::meta::Formatted;
 use protocol::namespace::{Blueprint, Cookie, List, MAX_PAGE, Make, Permissions, Place, ROOT};
 use simhost::{Tracing, World};
-use stripeline_node::{Config, Error, MetaNode, StorageNode, Tuning};
+use stripeline_node::{Config, Daemon, Error, Tuning};
 use tokio::time::{sleep, timeout};
 use transport::ClusterKey;
 
@@ -34,14 +34,9 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
     }
 }
 
-pub enum Running {
-    Meta(MetaNode),
-    Storage(StorageNode),
-}
-
 pub struct Site {
     pub world: World,
-    pub nodes: BTreeMap<String, Running>,
+    pub nodes: BTreeMap<String, Daemon>,
     clients: u32,
 }
 
@@ -68,8 +63,8 @@ impl Site {
             let (listen, meta) = (address.clone(), addresses(known));
             let config = Config { dir: "/node".into(), listen, advertise: address, meta, key: key(), tuning };
             let node = match name.starts_with('m') {
-                true => MetaNode::start(&host, config).await.map(Running::Meta),
-                false => StorageNode::start(&host, config, None).await.map(Running::Storage),
+                true => Daemon::metadata(&host, config).await,
+                false => Daemon::storage(&host, config, None).await,
             };
             self.nodes.insert(name.into(), node.expect("the node starts"));
         }
@@ -84,17 +79,11 @@ impl Site {
     }
 
     pub async fn stop(&mut self, name: &str) {
-        match self.nodes.remove(name).expect("it runs") {
-            Running::Meta(node) => node.stop().await,
-            Running::Storage(node) => node.stop().await,
-        }
+        self.nodes.remove(name).expect("it runs").stop().await;
     }
 
     pub async fn stopped(&mut self, name: &str) -> Error {
-        match self.nodes.get_mut(name).expect("it runs") {
-            Running::Meta(node) => node.stopped().await,
-            Running::Storage(node) => node.stopped().await,
-        }
+        self.nodes.get_mut(name).expect("it runs").failed().await
     }
 
     pub fn link(&mut self, known: &str) -> MetaLink {
