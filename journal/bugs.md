@@ -194,3 +194,9 @@ Each was first shown by its test.
 
 Not fixed, and told in [APPLICATIONS.md](../docs/APPLICATIONS.md): the preload library's threads outlive a program that
 ends by `pthread_exit`. They cannot call `exit` for it, as its buffers would be flushed to their descriptors.
+## The checker gave up on names
+
+*Seeds 1096917 and 1098398.* A long outage fails some eighty creates of three names, each of which may yet take effect. The
+search told them apart, so it tried every subset. Failed calls that would do the same are interchangeable once they have begun,
+so it now spends the earliest and counts them. That loses no order, and the worse seed takes 23,421 steps where 2,000,000 had not
+been enough. A seed that cannot be judged now fails: `hundreds_of_failed_creates_do_not_keep_the_checker_from_a_verdict`.

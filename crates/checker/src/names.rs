@@ -2,7 +2,8 @@
 //! give every outcome. A call that failed takes effect once, at any later time, or never.
 //!
 //! Names that no rename links are judged apart. The search is depth first. It places a call only when
-//! some call's return forces it to, tries failed calls last, and never visits a state twice.
+//! some call's return forces it to, tries failed calls last, and never visits a state twice. Failed calls that
+//! would do the same are interchangeable once they have begun, so it spends the earliest, and only counts them.
 
 use crate::{Call, Event, Kind, Outcome, Violation};
 use std::collections::{BTreeMap, HashMap};
@@ -98,14 +99,25 @@ struct Position<'a> {
     directory: Directory<'a>,
 }
 
-/// A position, and the failed calls that were spent in reaching it.
+/// A position, and how many failed calls of each sort were spent in reaching it.
 type State<'a> = (Position<'a>, Vec<usize>);
+
+/// Gathers the failed calls that would do the same, each sort in order of start.
+fn sorts(events: &[&Event], failed: Vec<usize>) -> Vec<Vec<usize>> {
+    let mut sorts = BTreeMap::<_, Vec<_>>::new();
+    for call in failed {
+        let makes = matches!(events[call].call, Call::Create { .. });
+        let removes = matches!(events[call].call, Call::Unlink { .. });
+        sorts.entry((names_in(events[call]), makes, removes)).or_default().push(call);
+    }
+    sorts.into_values().collect()
+}
 
 struct Search<'a> {
     events: &'a [&'a Event],
     /// Each definite call, in order of return, with the definite calls that are running then.
     returns: Vec<(usize, Vec<usize>)>,
-    failed: Vec<usize>,
+    failed: Vec<Vec<usize>>,
     visited: HashMap<Position<'a>, Vec<Vec<usize>>>,
 }
 
@@ -124,11 +136,11 @@ impl<'a> Search<'a> {
             running.retain(|&other| other != call);
             (call, running.clone())
         });
-        Search { events, returns: returns.collect(), failed, visited: HashMap::new() }
+        Search { events, returns: returns.collect(), failed: sorts(events, failed), visited: HashMap::new() }
     }
 
     fn run(mut self) -> Result<(), Violation> {
-        let mut stack = vec![State::default()];
+        let mut stack = vec![(Position::default(), vec![0; self.failed.len()])];
         let mut furthest = 0;
         for _ in 0..PATIENCE + 8 * self.events.len() {
             let Some(state) = stack.pop() else { return Err(self.explain(Kind::Names, furthest)) };
@@ -146,7 +158,7 @@ impl<'a> Search<'a> {
     /// A position is worth another visit only with failed calls in hand that earlier visits lacked.
     fn is_new(&mut self, (position, spent): &State<'a>) -> bool {
         let visits = self.visited.entry(position.clone()).or_default();
-        let is_new = !visits.iter().any(|earlier| earlier.iter().all(|call| spent.contains(call)));
+        let is_new = !visits.iter().any(|earlier| earlier.iter().zip(spent).all(|(then, now)| then <= now));
         if is_new {
             visits.push(spent.clone());
         }
@@ -161,10 +173,13 @@ impl<'a> Search<'a> {
             position.returned += 1;
             return stack.push((position, spent));
         }
-        let begun = self.failed.iter().take_while(|&&call| self.events[call].start <= self.events[*due].end);
-        for &call in begun.filter(|call| !spent.contains(call)) {
-            if let Some(directory) = apply(&position.directory, self.events[call]) {
-                let spent = spent.iter().copied().chain([call]).collect();
+        for (sort, calls) in self.failed.iter().enumerate() {
+            if let Some(&call) = calls.get(spent[sort])
+                && self.events[call].start <= self.events[*due].end
+                && let Some(directory) = apply(&position.directory, self.events[call])
+            {
+                let mut spent = spent.clone();
+                spent[sort] += 1;
                 stack.push((Position { directory, early: position.early.clone(), ..position }, spent));
             }
         }

@@ -173,3 +173,12 @@ fn every_flaw_is_caught_in_every_run() {
         }
     }
 }
+
+#[test]
+fn a_history_in_which_most_calls_fail_is_judged_all_the_same() {
+    for seed in 0..100 {
+        if let Err(violation) = check(&World::run(seed, 3000, 0.4, None)) {
+            panic!("seed {seed}: {violation}");
+        }
+    }
+}

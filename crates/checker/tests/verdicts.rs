@@ -156,6 +156,19 @@ verdicts! {
 }
 
 #[test]
+fn hundreds_of_failed_creates_do_not_keep_the_checker_from_a_verdict() {
+    let names = ["a", "b", "c"];
+    let mut events: Vec<_> =
+        (0..300).map(|nth| failed(create(1..2, names[nth % 3], Outcome::Done))).collect();
+    // Each of these needs one of the failed creates, and any would do.
+    events.extend((0..30).map(|nth| unlink(10 + 2 * nth..11 + 2 * nth, names[nth as usize % 3])));
+    events.extend([lookup(100..101, "a", Some(1)), rename(102..103, "a", "b"), rename(104..105, "b", "c")]);
+    assert_eq!(verdict(events.clone()), None);
+    events.push(lookup(106..107, "c", None));
+    assert_eq!(verdict(events), Some(Kind::Names));
+}
+
+#[test]
 fn a_violation_names_the_byte_its_origin_and_what_was_expected() {
     let history =
         [write(1..2, 0..40, 1), write(3..4, 20..30, 2), read(5..6, &[(1, 40)])].into_iter().collect();

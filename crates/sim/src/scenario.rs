@@ -26,9 +26,6 @@ pub enum Failure {
     /// Likewise, but after two losses at once, one of them an old disk. The design allows that.
     #[error("beyond the promises (an old disk while a seat changed hands): {0}")]
     Unpromised(Violation),
-    /// The bytes were right, but so many calls on names failed that the checker gave up on those.
-    #[error(transparent)]
-    Unjudged(Violation),
     /// A call failed or was slow, and no fault excuses it; or a lock did not exclude.
     #[error("{0}")]
     Error(String),
@@ -93,12 +90,14 @@ async fn run(
         never = cluster.supervise() => match never {},
     };
     // A wrong answer matters more than whatever else went wrong, and often explains it.
-    let judged = checker::check(&workload.history()).map_err(|violation| match violation.kind {
-        Kind::Undecided => Failure::Unjudged(violation),
-        _ if an_old_disk_explains(&cluster, &violation) => Failure::Unpromised(violation),
-        _ => Failure::Broken(violation),
+    let judged = checker::check(&workload.history()).map_err(|violation| {
+        if an_old_disk_explains(&cluster, &violation) {
+            Failure::Unpromised(violation)
+        } else {
+            Failure::Broken(violation)
+        }
     });
-    if matches!(judged, Ok(_) | Err(Failure::Unjudged(_))) {
+    if judged.is_ok() {
         workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
     }
     judged
@@ -106,7 +105,7 @@ async fn run(
 
 /// An old disk can make a cluster forget, but neither invent bytes nor spoil a call that had returned.
 fn an_old_disk_explains(cluster: &Cluster, violation: &Violation) -> bool {
-    let forgot = !matches!(violation.kind, Kind::Names | Kind::Garbage | Kind::Malformed);
+    let forgot = !matches!(violation.kind, Kind::Names | Kind::Undecided | Kind::Garbage | Kind::Malformed);
     let ended = Duration::from_nanos(violation.event.end);
     forgot && cluster.beyond_promises_since().is_some_and(|since| ended >= since)
 }

@@ -27,8 +27,6 @@ pub struct Totals {
     pub failures: BTreeMap<u64, String>,
     /// Seeds that gave a wrong answer where the design promises none.
     unpromised: u64,
-    /// Seeds whose names the checker could not judge.
-    unjudged: u64,
     pub rare: RarePaths,
     calls: usize,
     simulated: Duration,
@@ -66,7 +64,6 @@ impl Totals {
         match report.outcome {
             Ok(summary) => self.calls += summary.calls,
             Err(Failure::Unpromised(_)) => self.unpromised += 1,
-            Err(Failure::Unjudged(_)) => self.unjudged += 1,
             Err(failure) => drop(self.failures.insert(seed, failure.to_string().lines().take(1).collect())),
         }
     }
@@ -74,12 +71,9 @@ impl Totals {
 
 impl fmt::Display for Totals {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seeds, unpromised, unjudged, calls, real, .. } = self;
+        let Self { seeds, unpromised, calls, real, .. } = self;
         let (failed, hours) = (self.failures.len(), self.simulated.as_secs_f64() / 3600.0);
-        write!(
-            out,
-            "{seeds} seeds, {failed} failed, {unpromised} wrong beyond the promises, {unjudged} with names unjudged; "
-        )?;
+        write!(out, "{seeds} seeds, {failed} failed, {unpromised} wrong beyond the promises; ")?;
         write!(out, "{calls} calls judged; {hours:.1} simulated hours in {real:.0?}")
     }
 }
