@@ -10,7 +10,7 @@
 //! If only a bare majority answers, it settles for that after a long wait. That is safe unless its disk did go
 //! back and the silent voters alone knew better.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -30,6 +30,8 @@ use crate::types::{LogId, Membership, Vote, VoterId};
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 /// The least and the greatest pause between rounds.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
+/// More than there are ever voters and learners.
+const MAX_CALLERS: usize = 16;
 
 /// What one voter's disk says.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,17 +96,21 @@ pub(crate) struct Inquiry {
     network: Network,
     /// From when a bare majority will do.
     lenient_from: Instant,
-    /// The last voter to call this one. It may be the only lead to voters that this disk has never heard of.
-    caller: Mutex<Option<(VoterId, String)>>,
+    /// The last few to call this voter, for any purpose. They may be the only leads to voters that this disk has
+    /// never heard of, and there may be no leader among them until this one votes.
+    callers: Mutex<VecDeque<(VoterId, String)>>,
 }
 
 impl Inquiry {
     pub fn new(id: VoterId, network: Network, bare_majority_wait: Duration) -> Self {
-        Self { id, network, lenient_from: Instant::now() + bare_majority_wait, caller: Mutex::default() }
+        Self { id, network, lenient_from: Instant::now() + bare_majority_wait, callers: Mutex::default() }
     }
 
     pub fn called_by(&self, id: VoterId, address: String) {
-        *self.caller.lock() = Some((id, address));
+        let mut callers = self.callers.lock();
+        callers.retain(|(earlier, _)| *earlier != id);
+        callers.push_front((id, address));
+        callers.truncate(MAX_CALLERS);
     }
 
     /// Asks the others until enough have answered in one round.
@@ -126,7 +132,7 @@ impl Inquiry {
 
     async fn round(&self, own: Testimony) -> Findings {
         let mut findings = Findings(BTreeMap::new());
-        let mut leads: Vec<_> = self.caller.lock().clone().into_iter().collect();
+        let mut leads: Vec<_> = self.callers.lock().iter().cloned().collect();
         let mut asked = vec![self.id];
         let mut calls = FuturesUnordered::new();
         let mut answer = Some((self.id, Ok(own)));

@@ -190,9 +190,9 @@ impl Seat {
         }
         if let Body::Append(_) = letter.body {
             *self.contact.lock() = Instant::now();
-            if let Some(inquiry) = &self.inquiry {
-                inquiry.called_by(letter.from, letter.address);
-            }
+        }
+        if let Some(inquiry) = &self.inquiry {
+            inquiry.called_by(letter.from, letter.address);
         }
         let raft = self.raft().ok_or(Silence::InDoubt);
         match letter.body {

@@ -8,7 +8,7 @@ use host::Task;
 use protocol::meta::{RequestId, Voter};
 use protocol::wire;
 use simhost::{Node, Tracing, World};
-use stripeline_consensus::{Config, Deposed, FIRST_FREE_TABLE, Replica, Tenure, Tuning};
+use stripeline_consensus::{Config, Deposed, FIRST_FREE_TABLE, Replica, Tenure, Tuning, VoterId};
 use tokio::time::{sleep, timeout};
 use transport::{ClusterKey, Service};
 use vault::{Table, Tables};
@@ -82,6 +82,16 @@ impl Cluster {
         }
         tenure.appoint(ids).await.expect("the leader stays");
         self.await_catch_up().await;
+    }
+
+    /// Starts one more machine, and has the leader send it the log.
+    pub async fn add_learner(&mut self) -> VoterId {
+        let number = self.machines.len();
+        self.machines.push(self.world.node(&format!("v{number}")));
+        self.processes.push(boot(&self.machines[number]).await);
+        let id = self.processes[number].replica.enlist().await;
+        self.leader().await.1.admit(id, self.node(number)).await.expect("the leader stays");
+        id
     }
 
     pub async fn await_catch_up(&self) {

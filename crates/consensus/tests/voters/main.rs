@@ -177,6 +177,23 @@ fn a_wiped_voter_is_a_stranger_until_it_is_enlisted_under_a_new_id() {
 }
 
 #[test]
+fn a_voter_that_slept_through_a_change_of_voters_finds_the_new_ones_with_no_leader_to_call_it() {
+    scenario(3, async |cluster| {
+        let stayers =
+            [cluster.processes[0].replica.enlist().await, cluster.processes[1].replica.enlist().await];
+        cluster.machines[1].power_off();
+        let voters = stayers.into_iter().chain([cluster.add_learner().await]).collect();
+        cluster.leader().await.1.appoint(voters).await.expect("the leader stays");
+        cluster.append_all(0..10).await;
+        // The only voters that 1 has heard of are gone, so the newcomer's canvassing is its only lead.
+        cluster.machines[0].power_off();
+        cluster.machines[2].power_off();
+        cluster.restart(1).await;
+        assert_eq!(timeout(seconds(60), cluster.list()).await, Ok(numbers(10)));
+    });
+}
+
+#[test]
 fn a_snapshot_is_installed_whole_however_often_the_power_fails() {
     scenario(3, async |cluster| {
         cluster.machines[1].power_off();
