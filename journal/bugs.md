@@ -200,3 +200,25 @@ ends by `pthread_exit`. They cannot call `exit` for it, as its buffers would be 
 search told them apart, so it tried every subset. Failed calls that would do the same are interchangeable once they have begun,
 so it now spends the earliest and counts them. That loses no order, and the worse seed takes 23,421 steps where 2,000,000 had not
 been enough. A seed that cannot be judged now fails: `hundreds_of_failed_creates_do_not_keep_the_checker_from_a_verdict`.
+
+## A voter that had slept through a change of voters never found the new ones
+
+*Seed 1063255.* The voters went from {1, 2, 3} by way of five to {2, 3, 4}, while 2 was down. Then 3 was wiped by rot, and 1
+retired. When 2 restarted, it had nobody to ask, for only a leader's call counted as a lead to other voters, and there could be
+no leader without its vote. Now any letter's sender is a lead:
+`a_voter_that_slept_through_a_change_of_voters_finds_the_new_ones_with_no_leader_to_call_it`.
+
+## Formers were let go on a word that was not on disk
+
+*Seed 1083200.* A replacement reported that its fence was lifted, its former was let go, and it was killed before its slow disk
+had that. It came back fenced, with no former to lift the fence and, at 2+1 with one server lost, too few members. Healed
+fragments could have been lost in the same way. Making every heartbeat wait for the disk would have a slow server taken for a
+dead one. So only a successor that is ready waits, for half a second, and failing that says that it still leans on its formers:
+`a_replacement_that_loses_power_as_its_former_is_let_go_is_not_fenced_for_ever`.
+
+## A group was born with a blank member
+
+*Seed 1086870.* A new server was paused just as it registered, was put in a new group, and lost power. Its disk had no note of
+the registration, so it came back blank, as if wiped. Another member of that 1+2 group was lost, and two blanks make no witness
+set. Groups are now made only once every server has sent a heartbeat, which follows that note. Seats were already moved only then:
+`no_group_is_born_on_a_server_that_could_still_forget_that_it_registered`.

@@ -273,6 +273,47 @@ fn a_former_that_never_heard_of_its_seat_passes_its_successor_on() {
 }
 
 #[test]
+fn a_replacement_that_loses_power_as_its_former_is_let_go_is_not_fenced_for_ever() {
+    passes(
+        4,
+        |dice| Plan::quiet(dice, "2+1", 3),
+        async |cluster, _| {
+            let (world, old) = (&cluster.world, cluster.with_role(Role::Store));
+            cluster.add(Role::Store);
+            let newcomer = servers(cluster).pop().expect("there are four");
+            world.next_rare("move").await;
+            newcomer.set_disk_latency(Latency { usual: 2000, ..Latency::QUICK });
+            world.next_rare("formers released").await;
+            newcomer.power_off();
+            cluster.scrap(&old[world.dice().range(0..3)]);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn no_group_is_born_on_a_server_that_could_still_forget_that_it_registered() {
+    passes(
+        6,
+        |dice| Plan::quiet(dice, "1+2", 3),
+        async |cluster, _| {
+            let old = cluster.with_role(Role::Store);
+            cluster.add(Role::Store);
+            let newcomer = servers(cluster).pop().expect("there are four");
+            cluster.world.next_rare("registration").await;
+            newcomer.pause();
+            sleep(SECOND * 2).await;
+            cluster.scrap(&old[0]);
+            sleep(SECOND * 2).await;
+            old[1..].iter().for_each(|server| server.node.kill());
+            newcomer.power_off();
+            newcomer.resume();
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn a_move_that_begins_as_another_member_is_lost_leaves_the_group_available() {
     for code in ["1+2", "2+1"] {
         passes(

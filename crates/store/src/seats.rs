@@ -161,6 +161,10 @@ impl Member {
         }
     }
 
+    pub(crate) fn has_formers(&self) -> bool {
+        !self.group.member(self.tenure.seat).formers.is_empty()
+    }
+
     pub(crate) fn trust(&self) -> Trust {
         Trust { blank: self.standing == Standing::Blank, fenced: self.fenced, heir: self.heir }
     }

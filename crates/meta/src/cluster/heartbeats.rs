@@ -82,7 +82,7 @@ impl Attendance {
 impl Service {
     pub(super) async fn register(&self, id: RequestId, request: Register) -> Result<Vec<Group>, Deposed> {
         let Register { server, boot, space, .. } = request;
-        tracing::info!(%server, address = request.address, "a storage server registers");
+        tracing::info!(rare = "registration", %server, address = request.address, "a storage server registers");
         {
             let mut attendance = self.attendance.lock();
             let report = Arc::new(Heartbeat { server, boot, space, ..Heartbeat::default() });

@@ -112,7 +112,7 @@ impl Service {
             if survey.roster.charter.is_some() {
                 return Ok(Ok(()));
             }
-            if survey.serving().count() < servers {
+            if survey.serving().count() < servers || survey.awaits_a_first_report() {
                 sleep(REST / 5).await;
                 continue;
             }

@@ -216,7 +216,7 @@ fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
 fn growth(survey: &Survey) -> Option<Command> {
     let charter = survey.roster.charter?;
     let missing = survey.serving().count().saturating_sub(survey.roster.groups.len());
-    if missing == 0 || !all_members_up(survey) {
+    if missing == 0 || survey.awaits_a_first_report() || !all_members_up(survey) {
         return None;
     }
     let groups = placement::grow(&survey.sites(), &survey.seatings(), missing, charter.code.n())?;

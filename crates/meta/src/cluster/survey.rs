@@ -90,6 +90,12 @@ impl Survey {
         self.roster.servers.values().filter(|server| server.duty == Duty::Serve && self.is_up(server.id))
     }
 
+    /// Whether a serving server has yet to report. Until then its disk may not know that it has registered, and
+    /// after a crash it would come back blank. In a new group, that would be as bad as a loss.
+    pub fn awaits_a_first_report(&self) -> bool {
+        self.serving().any(|server| self.pulses.get(&server.id).is_some_and(|pulse| pulse.starting))
+    }
+
     /// A member's word on its seat, from any epoch since it joined.
     pub fn report(&self, group: &Group, seat: Seat) -> Option<&SeatReport> {
         let member = group.member(seat);

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cluster::{Heartbeat, Orders, Register, SeatReport};
-use tokio::time::sleep;
-use vault::Tables;
+use tokio::time::{sleep, timeout};
+use vault::{Lsn, Tables};
 
 use crate::book::{self, Result};
 use crate::seats::Member;
 use crate::server::Server;
 
 const RETRY: Duration = Duration::from_secs(1);
+/// How long a heartbeat may wait for the disk. Much longer, and a slow server would be taken for a dead one.
+const DISK_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(server: Arc<Server>) {
     // A failure of the disk ends this. The server is then closed, and opened again.
@@ -38,7 +40,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
 /// wants another report, so it sets the pace.
 async fn report(server: &Arc<Server>) -> Result<()> {
     loop {
-        let heartbeat = heartbeat(server)?;
+        let heartbeat = vouch(server).await?;
         tracing::trace!(seats = ?heartbeat.seats);
         match server.config.meta.call(heartbeat).await {
             Ok(Some(orders)) => obey(server, orders).await?,
@@ -62,11 +64,26 @@ async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
     Ok(())
 }
 
-fn heartbeat(server: &Server) -> Result<Heartbeat> {
+/// The service lets formers go on a heartbeat's word, so a successor leans on them until that word is on disk.
+async fn vouch(server: &Server) -> Result<Heartbeat> {
+    let (mut heartbeat, lsn) = heartbeat(server)?;
+    let mut ready: Vec<_> = {
+        let mut seats = server.seats.lock();
+        let mut succeeds = |group| seats.member(group).is_some_and(|member| member.has_formers());
+        heartbeat.seats.iter_mut().filter(|seat| seat.lacks_nothing() && succeeds(seat.at.group)).collect()
+    };
+    if !ready.is_empty() && !matches!(timeout(DISK_PATIENCE, server.vault.durable(lsn)).await, Ok(Ok(()))) {
+        ready.iter_mut().for_each(|seat| seat.leans_on_formers = true);
+    }
+    Ok(heartbeat)
+}
+
+/// What the server has to report, and how far its disk must have got for that to be true after a crash.
+fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
     let (space, traffic) = (server.space(), *server.traffic.lock());
     let seats = server.seats.lock();
     let tables = server.vault.lock();
-    Ok(Heartbeat {
+    let heartbeat = Heartbeat {
         server: server.config.server,
         boot: server.boot,
         space,
@@ -76,7 +93,8 @@ fn heartbeat(server: &Server) -> Result<Heartbeat> {
         freeing: book::has_garbage(&tables),
         traffic,
         clients: server.clients.lock().take(),
-    })
+    };
+    Ok((heartbeat, tables.lsn()))
 }
 
 fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
@@ -89,7 +107,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         wanted: ledger.wanted,
         wanted_bytes: ledger.wanted_bytes,
         undecided: member.undecided,
-        leans_on_formers: !member.group.member(member.tenure.seat).formers.is_empty()
+        leans_on_formers: member.has_formers()
             && book::inherited(tables, member.tenure)?.iter().any(|entry| entry.blank),
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })
