@@ -150,11 +150,15 @@ erased. D passed over E as blank, read C's book, and stopped being blank, though
 one more blank member that made a witness set, and a read gave a hole. A page now says whether its sender has lost anything
 of its own, and no former before such a one can vouch for the seat. Only the model has a test of this.
 
-## Not fixed: a settler can fill in a record under a compaction
+## A settler could fill in a record under a compaction
 
 *Found by the model,* once it checked that a compaction changes nothing. A failed write that only a former, an old disk or
-a wiped member holds escapes the check beneath the floor. At 1+2 one holder is enough to fill it in, so it can be read and
-then undone. See `known-late-fill` in [model/](../model/README.md).
+a wiped member holds escapes the check beneath the floor. At 1+2 one holder is enough to fill it in, so it could be read and
+then undone. [compaction.md](compaction.md) has the mend. Pinned by
+`a_failed_write_that_a_settler_could_fill_in_is_not_read_and_then_undone_by_a_compaction`, and the tests of `store/src/book`.
+
+That test passed at first with the bug in place. The checker gave a dead client's calls the same end as the start of the
+next call, so the read counted as racing with the write and proved nothing. They now end strictly before it.
 
 ## A dead settler was never replaced
 

@@ -143,10 +143,10 @@ impl History {
 
     /// Notes that a client is dead, which fails its pending calls.
     pub fn abandon(&mut self, client: u32, now: u64) {
+        let end = self.tick(now);
         for event in &mut self.events {
             if event.client == client && event.outcome == Outcome::Pending {
-                (event.end, event.outcome) =
-                    (now.max(self.latest), Outcome::Failed("its client died".into()));
+                (event.end, event.outcome) = (end, Outcome::Failed("its client died".into()));
             }
         }
     }

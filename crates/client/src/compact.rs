@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use layout::{Piece, Stripe};
-use protocol::resolve::resolve;
+use protocol::resolve::marked_by_all;
 use protocol::store::Lookup;
 use protocol::{FileId, Group, Header, Seats, Version};
 
@@ -21,8 +21,8 @@ impl Servers {
         matches!(attempt.await, Ok(Ok(())))
     }
 
-    /// Sets the floor on every member, and checks that all below it is complete. From then on the bytes below
-    /// the floor cannot change, so it does not matter when a reader first uses the new record.
+    /// Sets the floor on every member, and checks that they have all marked all that lies below it. Whatever is
+    /// later found unmarked under the new record was therefore not complete.
     async fn lay_floor(
         &self,
         group: &Group,
@@ -42,10 +42,8 @@ impl Servers {
             };
             let asked = group.code.seats().map(|seat| self.ask(group, seat, lookup.clone(), Bytes::new()));
             let answers = try_join_all(asked).await.map_err(|_| Stop::Again)?;
-            let answers: Vec<_> = group.code.seats().zip(answers.iter().map(|(found, _)| found)).collect();
-            let plan = resolve(group.code, chunk, range.clone(), &answers).ok();
-            range.start =
-                plan.filter(|plan| !plan.passed_over && plan.end > range.start).ok_or(Stop::Again)?.end;
+            let answers: Vec<_> = answers.into_iter().map(|(found, _)| found).collect();
+            range.start = marked_by_all(range.clone(), &answers).ok_or(Stop::Again)?;
         }
         Ok(())
     }

@@ -20,6 +20,14 @@ pub enum Standing {
     CaughtUp,
 }
 
+impl Standing {
+    /// Whether the member takes unmarked records. A blank one has forgotten its floors and compactions, so it
+    /// takes none if the code would let blank members alone make a record complete.
+    pub fn takes_records(self, code: Code) -> bool {
+        self > Self::Blank || code.m() <= code.k()
+    }
+}
+
 /// Counts members by their standing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
@@ -45,7 +53,12 @@ impl Tally {
 
     /// Whether they include a witness set. Every complete record is known to a member of every witness set.
     pub fn has_witness_set(&self, code: Code) -> bool {
-        self.caught_up >= code.m() || self.caught_up + self.joining + self.blank.min(1) > code.m()
+        self.has_witnesses(code.m())
+    }
+
+    /// Whether one of them must know of a record that all but `m` - 1 members have held.
+    fn has_witnesses(&self, m: usize) -> bool {
+        self.caught_up >= m || self.caught_up + self.joining + self.blank.min(1) > m
     }
 
     /// Whether their acknowledgements let a write return.
@@ -122,6 +135,11 @@ impl Evidence {
         }
     }
 
+    /// How many members have at least its header.
+    pub fn knowers(&self) -> usize {
+        self.holders.len() + self.inherited.len() + self.inherited_blank.len()
+    }
+
     /// Judges the record. `heard` has every member that answered, whether or not it knows the record.
     ///
     /// A member that has reclaimed the record is no evidence of absence. It reports the marks that cover
@@ -137,7 +155,8 @@ impl Evidence {
         }
         let lacking: Tally =
             heard.iter().filter_map(|&(seat, standing)| self.lacks(seat, standing)).collect();
-        if lacking.has_witness_set(code) { Verdict::Absent } else { Verdict::Undecided }
+        let m = if header.compacted { 1 } else { code.m() };
+        if lacking.has_witnesses(m) { Verdict::Absent } else { Verdict::Undecided }
     }
 
     /// What a member counts as, if it lacks the record. One that inherited it counts as what it was then.
@@ -200,6 +219,15 @@ mod tests {
             evidence.verdict(&header(true), &heard)
         };
         assert_eq!([3, 5, 6].map(verdict), [Verdict::Absent, Verdict::Undecided, Verdict::Complete]);
+    }
+
+    #[test]
+    fn one_member_that_has_lost_nothing_shows_that_a_compacted_record_is_absent() {
+        let verdict = |lackers: &[Standing]| {
+            Evidence::default().verdict(&header(true), &Vec::from_iter(code().seats().zip(lackers.to_vec())))
+        };
+        assert_eq!([verdict(&[CaughtUp]), verdict(&[Joining, Blank])], [Verdict::Absent; 2]);
+        assert_eq!([verdict(&[Joining]), verdict(&[Blank, Blank])], [Verdict::Undecided; 2]);
     }
 
     #[test]

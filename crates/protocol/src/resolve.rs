@@ -1,6 +1,7 @@
 //! The read rule: which record each byte comes from.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use layout::{Code, Seat};
@@ -18,8 +19,6 @@ pub struct Plan {
     pub generation: Generation,
     /// The records that supply bytes. What they leave is covered by no record.
     pub sources: Vec<Source>,
-    /// Whether a writer's record was passed over as absent. It could yet become complete.
-    pub passed_over: bool,
 }
 
 /// A complete record, and the bytes for which it is the highest.
@@ -48,7 +47,7 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
         answers.iter().flat_map(|(seat, found)| found.records.iter().map(|record| (*seat, record)));
 
     let mut left = Ranges::new(range.start..end);
-    let (mut sources, mut passed_over) = (Vec::new(), false);
+    let mut sources = Vec::new();
     for (header, evidence) in weigh(sightings).into_values().rev() {
         while let Some(cut) = cuts.next_if(|cut| cut.version() > header.version) {
             left.take(&cut.range_in(chunk));
@@ -61,12 +60,23 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
                 let spans = left.take(&header.range());
                 sources.push(Source { header: header.clone(), spans, holders: evidence.holders });
             }
-            Verdict::Absent => passed_over |= !header.compacted,
+            Verdict::Absent => {}
             Verdict::Undecided if header.compacted => {}
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
     }
-    Ok(Plan { end, generation, sources, passed_over })
+    Ok(Plan { end, generation, sources })
+}
+
+/// How far the answers reach into `range`, if up to there they all have the same records and have marked them.
+pub fn marked_by_all(range: Range<u32>, answers: &[Found]) -> Option<u32> {
+    let end = answers.iter().map(|found| found.end).fold(range.end, u32::min);
+    let marks = |found: &Found| -> Option<BTreeSet<_>> {
+        let within = found.records.iter().filter(|record| record.header.range().start < end);
+        within.map(|record| record.marked.then_some(record.header.version)).collect()
+    };
+    let first = marks(answers.first()?)?;
+    (end > range.start && answers.iter().all(|found| marks(found).as_ref() == Some(&first))).then_some(end)
 }
 
 #[cfg(test)]
@@ -132,6 +142,16 @@ mod tests {
         assert_eq!(with(vec![cut(1, CHUNK + 30)]), Ok(vec![(9, 0..30), (1, 60..70)]));
         assert_eq!(with(vec![cut(1, 0), cut(2, CHUNK + 65)]), Ok(vec![(1, 60..65)]));
         assert_eq!(with(vec![cut(1, 1 << 40)]), Ok(vec![(9, 0..60), (1, 60..70), (9, 70..100)]));
+    }
+
+    #[test]
+    fn a_range_is_marked_by_all_only_if_nobody_lacks_a_record_or_its_mark() {
+        let (near, far) = (header(0, 1, 0..50), header(0, 2, 60..100));
+        let with = |other| marked_by_all(0..100, &[found(&[marked(&near), marked(&far)]), other]);
+        assert_eq!(with(found(&[marked(&near), marked(&far)])), Some(100));
+        assert_eq!(with(found(&[marked(&near), held(&far)])), None);
+        assert_eq!(with(found(&[marked(&near)])), None);
+        assert_eq!(with(Found { end: 60, ..found(&[marked(&near)]) }), Some(60));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{join, join_all};
 use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
@@ -134,6 +135,55 @@ fn a_failed_write_that_was_read_is_not_undone_by_a_compaction() {
         workload.worker(cluster).await;
         worker.read(0, 40).await.expect("all is well");
         world.mend(&compactor, &unreached);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_failed_write_that_a_settler_could_fill_in_is_not_read_and_then_undone_by_a_compaction() {
+    let plan = |dice: &Dice| Plan {
+        compact_after: SECOND,
+        compact_slack: 0,
+        page: 1024,
+        ..Plan::quiet(dice, "1+2", 4)
+    };
+    passes(6, plan, async |cluster, workload| {
+        let (world, servers, mut worker) = (&cluster.world, servers(cluster), workload.worker(cluster).await);
+        let (writer, mut late) = (world.node("admin"), workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        late.create("a", false).await.expect("all is well");
+        let images: Vec<_> = servers.iter().map(Node::snapshot).collect();
+        for offset in 0..40 {
+            worker.write(offset * 2, 1).await.expect("all is well");
+        }
+        // The compactor comes back with a disk that has no floor, and alone takes a write from a slow clock.
+        let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+        let (own, others): (Vec<_>, Vec<_>) = servers.iter().zip(images).partition(|it| *it.0 == compactor);
+        let others: Vec<_> = others.into_iter().map(|(server, _)| server).collect();
+        others.iter().for_each(|other| world.cut(other, &compactor));
+        others.iter().for_each(|other| world.cut(&writer, other));
+        sleep(SECOND / 10).await;
+        own.into_iter().for_each(|(server, image)| server.restore(image));
+        writer.set_clock_error(-HOUR_MILLIS * 2);
+        assert!(
+            timeout(world.dice().millis(1000..=2000), late.write(0, 40)).await.is_err(),
+            "it reaches one member"
+        );
+        writer.reset_connections(1.0);
+        others.iter().for_each(|other| world.mend(&writer, other));
+        others.iter().for_each(|other| world.mend(other, &compactor));
+        // With a member silent and no spare, the write is not absent and the compaction is not complete.
+        world.next_rare("inherited a header").await;
+        sleep(SECOND / 4).await;
+        let silent = &others[..2];
+        silent.iter().for_each(|server| server.pause());
+        // A new client on the same machine tells the checker that the write has failed.
+        workload.worker(cluster).await;
+        join(
+            worker.read(0, 40),
+            sleep(SECOND * 20).map(|()| silent.iter().for_each(|server| server.resume())),
+        )
+        .await;
         Ok(())
     });
 }

@@ -8,6 +8,8 @@ mod garbage;
 mod log;
 mod records;
 mod schema;
+#[cfg(test)]
+mod tests;
 mod view;
 mod waste;
 

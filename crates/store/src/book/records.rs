@@ -2,12 +2,16 @@
 //!
 //! A record is in `UNMARKED` until it is marked, and in the log from then on. A marked record is in
 //! `WANTED` while its fragment is missing. No record is kept that marks and cuts cover entirely.
+//!
+//! A member that knows a compaction's record takes no unmarked record beneath it, and one that has taken such a
+//! record from a settler refuses the compactor. A compaction needs every member, so at most one of the two becomes
+//! complete: a failed write is never read and then hidden.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use protocol::store::News;
-use protocol::{Header, Ranges, Sabotage, Seats, Version, overlap, sabotaged};
+use protocol::{Fact, Header, Ranges, Sabotage, Seats, Version, overlap, sabotaged};
 use vault::Blob;
 
 use super::schema::{
@@ -25,21 +29,43 @@ struct Surroundings {
     covered: bool,
 }
 
+impl Surroundings {
+    /// The compactions that would hide some of the record.
+    fn compactions(&self, header: &Header) -> impl Iterator<Item = &Entry> {
+        self.overlapping.iter().filter(|it| it.header.compacted && it.header.version > header.version)
+    }
+}
+
 impl Book<'_, '_> {
     /// Stores a writer's fragment, unless it is below its chunk's floor: the compaction would hide it after
     /// readers had seen it. Returns the highest version that overlaps the record, and the floor.
     pub(crate) fn write(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
         let around = self.surroundings(header)?;
-        let floor = if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { around.floor };
+        let floor = around.compactions(header).map(|it| it.header.version).fold(around.floor, Version::max);
+        let floor = if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { floor };
         if !around.covered && header.version >= floor {
             self.keep(header, fragment)?;
         }
         Ok((around.highest, floor))
     }
 
-    /// Stores a settler's fragment.
+    /// Stores a settler's fragment, unless a compaction's record has come first. One that is still on its way
+    /// loses instead: the floor is raised above it.
     pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
-        if self.is_covered(header)? { Ok(()) } else { self.keep(header, fragment) }
+        let around = self.surroundings(header)?;
+        if around.compactions(header).next().is_some() {
+            tracing::debug!(rare = "fill refused under a compaction", ?header);
+            return Ok(());
+        }
+        if around.covered {
+            return Ok(());
+        }
+        if header.version < around.floor {
+            tracing::debug!(rare = "filled in under a floor", ?header);
+            let version = Version { counter: around.floor.counter.saturating_add(1), ..around.floor };
+            self.note(header.file, Fact::Floor { chunk: header.chunk(), version })?;
+        }
+        self.keep(header, fragment)
     }
 
     fn keep(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
@@ -47,11 +73,23 @@ impl Book<'_, '_> {
         if known.as_ref().is_some_and(|entry| entry.fragment.is_some()) {
             return Ok(());
         }
+        self.sweep_under(header)?;
         let fragment = Some(self.tables.append_blob(fragment)?);
         self.replace(
             known.as_ref(),
             Some(&Entry { fragment, ..known.clone().unwrap_or_else(|| bare(header)) }),
         )
+    }
+
+    /// Drops the unmarked records that a compaction overlaps. Those that it was made from were marked on every member.
+    fn sweep_under(&mut self, header: &Header) -> Result<()> {
+        if !header.compacted {
+            return Ok(());
+        }
+        let overlapping = self.surroundings(header)?.overlapping;
+        let mut beneath =
+            overlapping.iter().filter(|it| !it.is_marked() && it.header.version < header.version);
+        beneath.try_for_each(|entry| self.replace(Some(entry), None))
     }
 
     /// Stores the fragment of a marked record, if it is still wanted.
@@ -66,7 +104,7 @@ impl Book<'_, '_> {
     pub(crate) fn inherit(&mut self, header: &Header, blank: bool) -> Result<()> {
         let known = self.entry(header)?;
         let is_news = known.as_ref().is_none_or(|entry| blank && !entry.blank && entry.fragment.is_none());
-        if is_news && !self.is_covered(header)? {
+        if is_news && !self.is_moot(header)? {
             tracing::debug!(rare = "inherited a header", ?header, blank);
             self.replace(
                 known.as_ref(),
@@ -74,6 +112,12 @@ impl Book<'_, '_> {
             )?;
         }
         Ok(())
+    }
+
+    /// Whether an unmarked record is covered, or overlapped by a compaction that has finished without it.
+    fn is_moot(&self, header: &Header) -> Result<bool> {
+        let around = self.surroundings(header)?;
+        Ok(around.covered || around.compactions(header).any(Entry::is_marked))
     }
 
     /// Notes that a record is complete, and reclaims what it finishes covering.
@@ -96,7 +140,8 @@ impl Book<'_, '_> {
         entry.logged = Some(self.log(News::Marked(header.clone()), holders)?);
         self.replace(known.as_ref(), Some(&entry))?;
         let mut lower = around.overlapping.iter().filter(|other| other.header.version < header.version);
-        lower.try_for_each(|other| self.reclaim(other))
+        lower.try_for_each(|other| self.reclaim(other))?;
+        self.sweep_under(header)
     }
 
     /// Drops a record that the settler found absent.
@@ -290,37 +335,4 @@ impl Book<'_, '_> {
 
 fn bare(header: &Header) -> Entry {
     Entry { header: header.clone(), fragment: None, blank: false, logged: None }
-}
-
-#[cfg(test)]
-mod tests {
-    use layout::{Chunk, Code, Stripe};
-    use protocol::cluster::{Grave, GraveCursor, Orders};
-    use protocol::{Epoch, FileId, GroupId, Seat};
-    use vault::Vault;
-
-    use super::super::{Tenure, bury};
-    use super::*;
-
-    #[test]
-    fn a_mark_that_outlives_its_file_brings_back_no_record() {
-        let run = simhost::run(0, simhost::Tracing::Off, async |world| {
-            let (tuning, file) = (crate::Tuning::default(), FileId(5));
-            let vault =
-                Vault::open(&world.node("a").boot(), "d".as_ref(), vault::Options::tiny()).await.unwrap();
-            let (tables, tenure) =
-                (&mut vault.lock(), Tenure { group: GroupId(0), since: Epoch::FIRST, seat: Seat(0) });
-            let graves = vec![Grave { first: file, last: file }];
-            bury(tables, &[tenure], &Orders { graves, cursor: GraveCursor(1), ..Orders::default() }).unwrap();
-
-            let chunk = Chunk { start: 0, unit: 1, rotation: 0 };
-            let stripe = Stripe { code: Code::COPIES, chunk, range: 0..4, salt: 0 };
-            let (version, epoch, time) = Default::default();
-            let header = Header { file, version, epoch, time, stripe, compacted: false };
-            let mut book = Book::new(tables, tenure, Epoch::FIRST, &tuning);
-            book.mark(&header, Seats::default()).unwrap();
-            book.entry(&header).unwrap().is_none()
-        });
-        assert!(run.outcome.unwrap());
-    }
 }

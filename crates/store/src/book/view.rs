@@ -35,12 +35,14 @@ impl Book<'_, '_> {
             self.note(file, Fact::Floor { chunk, version })?;
         }
         let key = (object_key(self.tenure, file), chunk);
+        let summary = self.summary(key)?;
         let (mut entries, end) =
-            self.overlapping(key, &self.summary(key)?, lookup.range.clone(), self.tuning.lookup_limit)?;
+            self.overlapping(key, &summary, lookup.range.clone(), self.tuning.lookup_limit)?;
         let generation = self.object(file)?.outline.generation;
         if let Some(floor) = floor {
-            // What lay below the floor may have been reclaimed under such a mark or cut.
-            if generation > floor.generation
+            // A higher floor refuses its record. Under such a mark or cut, what it wants may have been reclaimed.
+            if summary.floor.is_some_and(|(own, _)| own > floor)
+                || generation > floor.generation
                 || entries.iter().any(|it| it.is_marked() && it.header.version >= floor)
             {
                 return Ok(None);

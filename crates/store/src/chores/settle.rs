@@ -84,7 +84,13 @@ impl Server {
     pub(crate) async fn fill(&self, Fill { at, header }: Fill, fragment: Bytes) -> Answer<()> {
         self.check_fragment(at, &header, &fragment)?;
         self.vault.room().await;
-        self.answer(self.on_file(at, header.file, |_, book| book.fill(&header, fragment).map(Ok))).await
+        let filled = self.on_file(at, header.file, |member, book| {
+            if !member.standing.takes_records(member.group.code) {
+                return Ok(Err(Refusal::NotReady));
+            }
+            book.fill(&header, fragment).map(Ok)
+        });
+        self.answer(filled).await
     }
 
     /// The other side: drops records for the settler.
@@ -107,6 +113,8 @@ fn decide(post: &Post, Finding { header, evidence, verdict }: &Finding) -> Answe
     let fitting = match verdict {
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
+        // A member that does not know it may yet take a record beneath it.
+        Some(_) if header.compacted && evidence.knowers() < post.group.code.n() => None,
         Some(_) => (sources >= post.group.code.k()).then_some(Decision::Fill),
     };
     post.step(|member, _| {

@@ -1,0 +1,25 @@
+# A compaction and a failed write beneath it
+
+**The problem.** A compaction reads what lies below its floor and writes it again at the floor. If a failed write below the
+floor becomes complete after that read, readers see it, and then the compaction hides it. Members refuse such a write from its
+writer, but a settler could still fill it in from a holder that the compaction never asked. The model showed this in 12 steps.
+
+**What does not work.** These were reasoned through, and not built.
+
+- *Refuse every fill below a floor.* A compaction that gives up leaves its floor, and a write that had returned may need a fill under it.
+- *Fill below a floor only after hearing everyone.* One restart turns a lacker into an inheritor, and the write is filled in anyway.
+- *Seal the floor in a second phase.* A seal that reaches some members and a fill that reaches others need a judge. The
+  compaction's record already is such a seal, and the settler its judge.
+
+**What was built.** The compaction's record needs all n members, so it is enough that no member counts toward both. Each
+rule has a switch in [the model](../model/README.md). Three came from counter-examples to my first version.
+
+1. Dropping the unmarked records under a compaction lost a write that had returned, if only its holders had its mark. So a
+   compaction goes on only if every member has every mark.
+2. With two blank members at 1+2, the settler filled in both rivals in one epoch. So a compaction is filled in only once all n know it.
+3. Two blank members at 1+2 complete a write by themselves, having forgotten the floor. So where m > k they take none. No write needs
+   them: a witness set that counts a blank member also lets the others catch up.
+
+S5 used to forbid any late record once the compaction had *read*. The late record may now win, so S5 forbids that both be complete.
+
+**The cost.** 600 simulator seeds made 2,721 compactions, against 2,746 before. Eight of them filled in a record under a floor.
