@@ -8,6 +8,7 @@ use fuser::{Errno, FileHandle, INodeNo, SetAttr, TimeOrNow};
 use parking_lot::Mutex;
 use protocol::FileId;
 
+use crate::calls::Call;
 use crate::files::OpenFile;
 use crate::lanes::file_of;
 use crate::trails::{Caller, Step};
@@ -46,8 +47,10 @@ impl Volume {
     /// The kernel follows each lookup by asking for what it was just told. That needs no second trip to the
     /// cluster, unless the node is open, for then this might be an `fstat`.
     fn just_found(&self, caller: &Caller, node: INodeNo) -> Option<Attributes> {
-        let (Step::Found(attributes), at) = caller.previous? else { return None };
-        let is_echo = attributes.id == file_of(node) && at.elapsed() < SAME_CALL && !self.lanes.is_open(node);
+        let (Step::Found(attributes, call), at) = caller.previous? else { return None };
+        let is_echo = attributes.id == file_of(node)
+            && at.elapsed() < SAME_CALL
+            && Call::at_a_glance(caller.thread?) == Some(call);
         is_echo.then_some(attributes)
     }
 

@@ -5,15 +5,17 @@
 //!
 //! A request comes in through `requests`, and `door` hands it to a task and goes back for the next. The task
 //! calls a method of `volume::Volume`, in `names`, `attributes`, `files`, `data`, `locks`, `xattrs` or
-//! `guests`, and `replies` turns the result into the kernel's terms. Four modules make up for what FUSE lacks:
+//! `guests`, and `replies` turns the result into the kernel's terms. These modules make up for what FUSE lacks:
 //!
 //! - `lanes` lets the ranks on one node grow a file side by side;
 //! - `sizes` tells the kernel when another node has grown a file;
-//! - `trails` tells what a request is for from the one before it;
+//! - `splices` keeps `sendfile` out of the page cache;
+//! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
 //! - `signals` lets a waiting caller be killed.
 
 mod attributes;
 mod budget;
+mod calls;
 mod data;
 mod door;
 mod files;
@@ -28,6 +30,7 @@ mod replies;
 mod requests;
 mod signals;
 mod sizes;
+mod splices;
 pub mod striping;
 mod trails;
 mod volume;

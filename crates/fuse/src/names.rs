@@ -3,6 +3,7 @@
 use client::namespace::{Attributes, Kind, Permissions, RenameMode};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
+use crate::calls::Call;
 use crate::lanes::{file_of, first_lane};
 use crate::trails::{Caller, Step};
 use crate::volume::{Result, Volume};
@@ -26,7 +27,9 @@ impl Volume {
         if let Some(node) = lane {
             return Ok(Found { node, attributes });
         }
-        self.trails.leave(caller, Step::Found(attributes));
+        if let Some(call) = caller.thread.and_then(Call::at_a_glance) {
+            self.trails.leave(caller, Step::Found(attributes, call));
+        }
         Ok(self.found(attributes))
     }
 

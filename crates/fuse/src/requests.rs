@@ -39,8 +39,10 @@ impl Filesystem for Door {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let lacks = |what| io::Error::other(format!("this kernel's FUSE lacks {what:?}"));
         config.add_capabilities(NEEDED).map_err(lacks)?;
-        // With this, an `fstat` that finds a new mtime empties the page cache, which `sendfile` reads through.
+        // With this, an `fstat` that finds a new mtime empties the page cache of what mappings left there.
         config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA).map_err(lacks)?;
+        // Without this, whoever sets off read-ahead waits for it, so `splices` can see who that is.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
         if self.volume.options.shared_maps {
             config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(lacks)?;
         }
@@ -212,13 +214,13 @@ impl Filesystem for Door {
         &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        self.answer(request, reply, async move |volume, _| {
-            let read = volume.read(file, offset, length as usize).await?;
-            // Only reads for the page cache have no owner.
-            if owner.is_none() {
-                volume.padding.note(node, offset + read.bytes.len() as u64..offset + u64::from(length));
-            }
-            Ok(read)
+        let length = length as usize;
+        // Only reads for the page cache have no owner.
+        if owner.is_some() {
+            return self.answer(request, reply, async move |volume, _| volume.read(file, offset, length).await);
+        }
+        self.answer(request, reply, async move |volume, caller| {
+            volume.read_pages(&caller, (node, file), offset, length).await
         });
     }
 

@@ -48,9 +48,10 @@ impl Volume {
             self.store(file.node(), zeros.start, bytes).await;
             self.padding.shrink(file.node(), &zeros, left);
         }
-        if last == 0 {
-            // The kernel takes a store of the whole file for a whole page, and pads it.
-            self.padding.note(file.node(), 1..rustix::param::page_size() as u64);
+        let page = rustix::param::page_size() as u64;
+        if last.is_multiple_of(page) {
+            // The kernel takes a store of all that the last page holds for the whole page, and pads it.
+            self.padding.note(file.node(), last + 1..last + page);
         }
         self.store(file.node(), last, byte).await;
         Ok(())

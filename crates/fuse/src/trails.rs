@@ -10,6 +10,8 @@ use client::namespace::Attributes;
 use fuser::Request;
 use parking_lot::Mutex;
 
+use crate::calls::Call;
+
 /// Steps of threads that never came back are swept out at this many.
 const SWEEP_AT: usize = 65_536;
 
@@ -24,7 +26,7 @@ pub(crate) struct Thread(pub u32);
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
     /// A lookup found this. The kernel will ask for it again, to check permissions or to fill in a `stat`.
-    Found(Attributes),
+    Found(Attributes, Call),
     /// The kernel asked for a file's capabilities, as it does before any truncate that a program wants.
     Probed,
 }

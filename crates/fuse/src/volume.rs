@@ -11,6 +11,7 @@ use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::lanes::Lanes;
 use crate::sizes::Padding;
+use crate::splices::Device;
 use crate::trails::Trails;
 
 /// Encoded bytes of the writes that have not been answered.
@@ -24,6 +25,8 @@ pub(crate) struct Volume {
     pub options: Options,
     /// Set before the first request.
     pub kernel: OnceLock<Notifier>,
+    /// Set before the mount is reported as made.
+    pub device: OnceLock<Device>,
     pub files: OpenFiles,
     pub lanes: Lanes,
     pub padding: Padding,
@@ -39,6 +42,7 @@ impl Volume {
             client,
             options,
             kernel: OnceLock::new(),
+            device: OnceLock::new(),
             files: OpenFiles::default(),
             lanes: Lanes::default(),
             padding: Padding::default(),

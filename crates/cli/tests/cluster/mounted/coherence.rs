@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -66,6 +66,17 @@ fn names_and_modes_change_at_once_on_every_mount() {
     assert_eq!(fs::metadata(there.join("a")).unwrap().mode() & 0o777, 0o604);
     fs::remove_file(here.join("a")).unwrap();
     assert_eq!(errno(File::open(there.join("a"))), Some(libc::ENOENT));
+}
+
+#[test]
+fn an_fstat_just_after_a_lookup_sees_what_another_mount_did_in_between() {
+    let [here, there] = on_both(&HEALTHY, "path-only");
+    let writer = open(&here);
+    for size in 1..=200 {
+        let path_only = File::options().read(true).custom_flags(libc::O_PATH).open(&there).unwrap();
+        writer.write_all_at(b"x", size - 1).unwrap();
+        assert_eq!(path_only.metadata().unwrap().len(), size);
+    }
 }
 
 #[test]

@@ -76,3 +76,17 @@ fn sendfile_sees_overwritten_bytes_after_an_fstat() {
         assert_eq!(syscalls::read_by_sendfile(&there).unwrap(), bytes);
     }
 }
+
+#[test]
+fn a_mapping_gives_no_padding_after_a_seek_has_found_a_new_end() {
+    let [here, there] = files("mapped-padding");
+    let bytes = noise(10_000);
+    let grow = |mapped: &mut [u8]| {
+        for (old, new) in [(0, 1), (1, 10), (10, 20), (20, 4097), (4097, 4100), (4100, 10_000)] {
+            here.write_all_at(&bytes[old..new], old as u64).unwrap();
+            assert_eq!((&there).seek(SeekFrom::End(0)).unwrap(), new as u64);
+            assert!(mapped[..new] == bytes[..new], "wrong bytes at size {new}");
+        }
+    };
+    syscalls::with_map(&there, bytes.len(), libc::MAP_PRIVATE, grow).unwrap();
+}

@@ -5,6 +5,7 @@ mod coherence;
 mod growth;
 mod locks;
 mod posix;
+mod splices;
 mod syscalls;
 mod tools;
 mod trouble;

@@ -85,6 +85,25 @@ pub fn read_by_sendfile(file: &File) -> io::Result<Vec<u8>> {
     exit.read_exact(&mut bytes).map(|()| bytes)
 }
 
+/// Likewise, by `splice`.
+pub fn read_by_splice(file: &File) -> io::Result<Vec<u8>> {
+    let (mut exit, entrance) = io::pipe()?;
+    let (source, target) = (file.as_raw_fd(), entrance.as_raw_fd());
+    // SAFETY: the one pointer is to an offset that outlives the call.
+    let length = unsafe { libc::splice(source, &mut 0, target, ptr::null_mut(), 1 << 15, 0) };
+    check(length as i64)?;
+    let mut bytes = vec![0; length as usize];
+    exit.read_exact(&mut bytes).map(|()| bytes)
+}
+
+/// Sends a small file into a pipe, from an offset that only the kernel touches. Returns how much was sent.
+pub fn send_from(file: &File, offset: &mut [u8]) -> io::Result<isize> {
+    let ((_exit, entrance), offset) = (io::pipe()?, offset[..8].as_mut_ptr().cast());
+    // SAFETY: the offset has room for an `off_t`.
+    let length = unsafe { libc::sendfile(entrance.as_raw_fd(), file.as_raw_fd(), offset, 1 << 15) };
+    check(length as i64).map(|()| length)
+}
+
 /// Calls `copy_file_range` until it reports the end.
 pub fn copy_to_end(source: &File, target: &File) -> io::Result<()> {
     while rustix::fs::copy_file_range(source, None, target, None, 1 << 30)? > 0 {}
