@@ -14,7 +14,7 @@ use crate::lanes::file_of;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
-/// A request for attributes that comes this soon after their lookup is part of the same system call.
+/// A request for attributes that comes later than this after their lookup is answered afresh.
 const SAME_CALL: Duration = Duration::from_millis(10);
 
 /// The most files that are remembered as having set-id bits.
@@ -45,11 +45,13 @@ impl Volume {
     }
 
     /// The kernel follows each lookup by asking for what it was just told. That needs no second trip to the
-    /// cluster, unless the node is open, for then this might be an `fstat`.
+    /// cluster, so long as the thread is still in the same system call. Nor must the node be open, for the old
+    /// size would replace one that a write or a seek has since given the kernel.
     fn just_found(&self, caller: &Caller, node: INodeNo) -> Option<Attributes> {
         let (Step::Found(attributes, call), at) = caller.previous? else { return None };
         let is_echo = attributes.id == file_of(node)
             && at.elapsed() < SAME_CALL
+            && !self.lanes.is_open(node)
             && Call::at_a_glance(caller.thread?) == Some(call);
         is_echo.then_some(attributes)
     }

@@ -220,7 +220,7 @@ impl Filesystem for Door {
             return self.answer(request, reply, async move |volume, _| volume.read(file, offset, length).await);
         }
         self.answer(request, reply, async move |volume, caller| {
-            volume.read_pages(&caller, (node, file), offset, length).await
+            volume.read_pages(&caller, (node, file), offset..offset + length as u64).await
         });
     }
 

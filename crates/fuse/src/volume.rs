@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 
 use client::Client;
 use fuser::{Errno, Notifier};
+use rustix::fs::Dev;
 
 use crate::Options;
 use crate::attributes::SetIdFiles;
@@ -11,7 +12,6 @@ use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::lanes::Lanes;
 use crate::sizes::Padding;
-use crate::splices::Device;
 use crate::trails::Trails;
 
 /// Encoded bytes of the writes that have not been answered.
@@ -26,7 +26,7 @@ pub(crate) struct Volume {
     /// Set before the first request.
     pub kernel: OnceLock<Notifier>,
     /// Set before the mount is reported as made.
-    pub device: OnceLock<Device>,
+    pub device: OnceLock<Dev>,
     pub files: OpenFiles,
     pub lanes: Lanes,
     pub padding: Padding,

@@ -35,6 +35,18 @@ fn a_first_sendfile_goes_on_to_the_end_that_another_mount_has_made() {
 }
 
 #[test]
+fn a_first_sendfile_stops_where_another_mount_has_cut_the_file() {
+    let ([here, there], bytes) = (on_both(&HEALTHY, "sent-short"), noise(30_000));
+    let writer = open(&here);
+    for _ in 0..100 {
+        writer.write_all_at(&bytes, 0).unwrap();
+        let reader = File::open(&there).unwrap();
+        writer.set_len(10_000).unwrap();
+        assert_eq!(syscalls::read_by_sendfile(&reader).unwrap().len(), 10_000);
+    }
+}
+
+#[test]
 fn a_copy_from_one_mount_to_another_sees_overwritten_bytes() {
     let ([here, there], [target, _]) = (files("crossing"), files("crossed"));
     there.write_all_at(b"old", 0).unwrap();
