@@ -111,10 +111,26 @@ writing it itself. With two other voters lost its vote was needed, and it withhe
 the directory was open again; redb reads as it closes. A vault that has stopped now reads nothing. 1 in 39,000, and no test
 of its own.
 
-**Not fixed: an old disk while a seat changes hands.** A replacement is blank, so a move, or the replacement of a
-server that is only down, is a loss as far as witness sets go. If a disk goes back unnoticed at the same time, a write
-that had only k + 1 holders can be dropped. The design does not promise that case, but it is easier to reach than its
-wording suggests. The simulator counts these seeds apart.
+**An old disk while a seat changed hands lost an acknowledged write.** 43 in 100,000, and long excused. A replacement counted
+as blank, and so as the group's one loss, though its former was alive. See [handovers.md](handovers.md). Pinned by the two
+`an_old_disk_loses_no_write_while_*` tests in `crates/sim/src/handovers.rs`.
+
+**The service freed the book of a live former** to reuse it as a spare, when its successor had been out of reach for seconds.
+One real loss then counted as two. `a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach`.
+
+**A former that was the only spare was never let go.** It was kept for records that its successor had yet to be given. The
+successor went through its unmarked records a page at a time, from the first in each epoch; the first pages could not be decided
+without a third member, and stalled writes brought a new epoch every ten seconds. Such records now skip the queue.
+`a_former_can_follow_a_lost_member_though_pages_of_records_await_a_third`.
+
+**A successor read its former's book again and again,** and so inherited anew what the settler had just dropped. It now reads
+each once in a run, unless it is fenced. This has no test of its own.
+
+## A former vouched for a fragment that had rotted on its successor
+
+Found by reading. One flag meant both "inherited while blank" and "rotted here", so taking over cleared either, and a member that
+had acknowledged a record could count as one that had not. They are now told apart:
+`no_former_can_vouch_for_a_fragment_that_rotted_on_its_successor`.
 
 ## One server behind two addresses counted twice, and a read went stale
 

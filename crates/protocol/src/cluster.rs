@@ -106,7 +106,7 @@ impl SeatReport {
 
     /// Whether it has every fragment that it, or any former of its seat, knows of.
     pub fn lacks_nothing(&self) -> bool {
-        self.standing != Standing::Blank && !self.fenced && self.wanted == 0 && !self.leans_on_formers
+        self.standing >= Standing::Joining && !self.fenced && self.wanted == 0 && !self.leans_on_formers
     }
 }
 

@@ -3,15 +3,22 @@
 //! Each counts only answers given in one and the same epoch; the caller sees to that. `model/` checks them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use layout::{Code, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::{Header, Holding, Sabotage, Seats, Sighting, Version, sabotaged};
 
+/// A server that has left its seat, or is to leave it, counts as a loss only once it has been silent for this long.
+/// Until then it may hold the last word on a write that an old disk has forgotten.
+pub const LOST_AFTER: Duration = Duration::from_secs(60);
+
 /// How far a member's word can be trusted, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
+    /// It is new in its seat, and what the seat held is not lost: a former has it. It is no witness.
+    Waiting,
     /// It is known to have lost what it held, and has not caught up since.
     Blank,
     /// It has started, perhaps with an old disk, and has not caught up since.
@@ -31,6 +38,7 @@ impl Standing {
 /// Counts members by their standing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
+    waiting: usize,
     blank: usize,
     joining: usize,
     caught_up: usize,
@@ -40,6 +48,7 @@ impl Tally {
     /// Counts one more.
     pub fn add(&mut self, standing: Standing) {
         match standing {
+            Standing::Waiting => self.waiting += 1,
             Standing::Blank => self.blank += 1,
             Standing::Joining => self.joining += 1,
             Standing::CaughtUp => self.caught_up += 1,
@@ -48,10 +57,13 @@ impl Tally {
 
     /// How many were counted.
     pub fn size(&self) -> usize {
-        self.blank + self.joining + self.caught_up
+        self.waiting + self.blank + self.joining + self.caught_up
     }
 
     /// Whether they include a witness set. Every complete record is known to a member of every witness set.
+    ///
+    /// Any m + 1 members include two of its holders, and one loss spares one of those. A blank member knows nothing:
+    /// it counts only because it is that one loss, so that no other disk is old.
     pub fn has_witness_set(&self, code: Code) -> bool {
         self.has_witnesses(code.m())
     }
@@ -121,6 +133,7 @@ pub struct Evidence {
     pub holders: Seats,
     inherited: Seats,
     inherited_blank: Seats,
+    inherited_waiting: Seats,
     marked: bool,
 }
 
@@ -130,14 +143,15 @@ impl Evidence {
         self.marked |= marked;
         match holding {
             Holding::Fragment => self.holders.insert(seat),
-            Holding::Inherited { blank: false } => self.inherited.insert(seat),
-            Holding::Inherited { blank: true } => self.inherited_blank.insert(seat),
+            Holding::Inherited(Standing::Waiting) => self.inherited_waiting.insert(seat),
+            Holding::Inherited(Standing::Blank) => self.inherited_blank.insert(seat),
+            Holding::Inherited(_) => self.inherited.insert(seat),
         }
     }
 
     /// How many members have at least its header.
     pub fn knowers(&self) -> usize {
-        self.holders.len() + self.inherited.len() + self.inherited_blank.len()
+        self.holders.len() + self.inherited.len() + self.inherited_blank.len() + self.inherited_waiting.len()
     }
 
     /// Judges the record. `heard` has every member that answered, whether or not it knows the record.
@@ -149,12 +163,12 @@ impl Evidence {
         if self.marked || header.is_complete_on(holders) || sabotaged(Sabotage::TrustAnyRecord) {
             return Verdict::Complete;
         }
-        // Had all n ever held it, k would hold it still.
-        if header.compacted && heard.len() == code.n() && holders < code.k() {
-            return Verdict::Absent;
-        }
         let lacking: Tally =
             heard.iter().filter_map(|&(seat, standing)| self.lacks(seat, standing)).collect();
+        // Had all n ever held it, k would hold it still, they or their formers.
+        if header.compacted && heard.len() == code.n() && holders + lacking.waiting < code.k() {
+            return Verdict::Absent;
+        }
         let m = if header.compacted { 1 } else { code.m() };
         if lacking.has_witnesses(m) { Verdict::Absent } else { Verdict::Undecided }
     }
@@ -163,6 +177,8 @@ impl Evidence {
     fn lacks(&self, seat: Seat, standing: Standing) -> Option<Standing> {
         if self.holders.contains(seat) {
             None
+        } else if self.inherited_waiting.contains(seat) {
+            Some(Standing::Waiting)
         } else if self.inherited_blank.contains(seat) {
             Some(Standing::Blank)
         } else if self.inherited.contains(seat) {
@@ -196,7 +212,7 @@ pub enum Doubt {
 
 #[cfg(test)]
 mod tests {
-    use super::Standing::{Blank, CaughtUp, Joining};
+    use super::Standing::{Blank, CaughtUp, Joining, Waiting};
     use super::*;
 
     fn code() -> Code {
@@ -236,6 +252,7 @@ mod tests {
         assert!(witness(&[CaughtUp, CaughtUp]));
         assert!(witness(&[Joining, Joining, Blank]));
         assert!(!witness(&[CaughtUp, Joining]));
+        assert!(!witness(&[CaughtUp, Joining, Waiting]));
         assert!(!witness(&[CaughtUp, Blank, Blank, Blank]));
     }
 
@@ -245,7 +262,7 @@ mod tests {
         let mut evidence = Evidence::default();
         (0..4).for_each(|seat| evidence.add(Seat(seat), Holding::Fragment, false));
         assert_eq!(evidence.verdict(&header(false), &heard), Verdict::Absent);
-        evidence.add(Seat(4), Holding::Inherited { blank: false }, false);
+        evidence.add(Seat(4), Holding::Inherited(Joining), false);
         assert_eq!(evidence.verdict(&header(false), &heard), Verdict::Undecided);
         evidence.add(Seat(5), Holding::Fragment, false);
         assert_eq!(evidence.verdict(&header(false), &heard), Verdict::Complete);

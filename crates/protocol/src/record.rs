@@ -6,6 +6,7 @@ use layout::{GroupId, Stripe};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::guest::Receipt;
+use crate::quorum::Standing;
 use crate::{Epoch, FileId, Generation, Seats, Timestamp, WriterId};
 
 /// Orders records: each byte of a file is the byte of the highest complete record that covers it.
@@ -125,11 +126,8 @@ pub struct Mark {
 pub enum Holding {
     /// It has its fragment.
     Fragment,
-    /// It has only the header, and may once have had more.
-    Inherited {
-        /// Whether it was blank when it inherited the header.
-        blank: bool,
-    },
+    /// It has only the header, and may once have had more. For this record it has the standing given here.
+    Inherited(Standing),
 }
 
 /// One member's word on one record.

@@ -49,19 +49,13 @@ pub(crate) struct Cluster {
     daemons: RefCell<Vec<Rc<Daemon>>>,
     /// How many machines there have ever been.
     made: Cell<usize>,
-    /// While a storage server's old disk is unhealed: how many seats had finished changing hands before.
-    seats_settled: Cell<Option<u64>>,
-    /// When [`Self::watch_seats`] was last called.
-    watched_at: Cell<Duration>,
-    /// When the first old disk came back that met a change of hands.
-    overstepped_at: Cell<Option<Duration>>,
 }
 
 impl Cluster {
     pub(crate) fn start(world: &World, plan: &Plan) -> Self {
         world.set_latency(plan.latency);
         let console = world.node("admin").boot();
-        let (daemons, made, seats_settled, watched_at, overstepped_at) = Default::default();
+        let (daemons, made) = Default::default();
         let cluster = Self {
             world: world.clone(),
             plan: plan.clone(),
@@ -69,9 +63,6 @@ impl Cluster {
             console,
             daemons,
             made,
-            seats_settled,
-            watched_at,
-            overstepped_at,
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
         (0..plan.servers).for_each(|_| cluster.add(Role::Store));
@@ -131,22 +122,6 @@ impl Cluster {
         sleep(time).await;
         daemon.holds.update(|holds| holds - 1);
         self.restart_if_stopped(daemon);
-    }
-
-    /// Begins or ends a time in which no seat may change hands. See [`Self::beyond_promises_since`].
-    pub(crate) fn watch_seats(&self, watch: bool) {
-        self.overstepped_at.set(self.beyond_promises_since());
-        self.watched_at.set(self.world.elapsed());
-        self.seats_settled.set(watch.then(|| self.world.count_rare("formers released")));
-    }
-
-    /// When an old disk first came back that was unhealed while a seat changed hands. A replacement is blank, so
-    /// that is a second loss, and the design promises nothing. The service decides on those, so no plan can
-    /// avoid them. This is wider than the design's exception, for the seat may be in any group.
-    pub(crate) fn beyond_promises_since(&self) -> Option<Duration> {
-        let begun = self.world.count_rare("move") + self.world.count_rare("replace");
-        let changing = self.seats_settled.get().is_some_and(|settled| begun > settled);
-        self.overstepped_at.get().or(changing.then(|| self.watched_at.get()))
     }
 
     pub(crate) async fn supervise(&self) -> std::convert::Infallible {

@@ -144,7 +144,6 @@ impl<'a> Faults<'a> {
             sleep(NOTICE).await;
             inspection::await_health(self.cluster).await?;
             tracing::debug!("the loss has healed");
-            self.cluster.watch_seats(false);
             self.loss_unhealed.set(false);
         }
         Ok(())
@@ -361,7 +360,6 @@ impl<'a> Faults<'a> {
 
     async fn restore(&self, daemon: &Daemon, image: Image, time: Duration) {
         announce(Fault::OldDisk, &daemon.node).restore(image);
-        self.cluster.watch_seats(daemon.role == Role::Store);
         self.cluster.hold_down(daemon, time).await;
     }
 

@@ -11,6 +11,8 @@
 
 mod cluster;
 mod faults;
+#[cfg(test)]
+mod handovers;
 mod inspection;
 mod plan;
 #[cfg(test)]

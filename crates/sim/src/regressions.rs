@@ -32,7 +32,7 @@ pub(crate) fn passes(
 }
 
 /// Has the clients write something, and gives it time to reach the index.
-async fn fill(workload: &Workload) {
+pub(crate) async fn fill(workload: &Workload) {
     for _ in 0..4 {
         sleep(SECOND).await;
         workload.burst();

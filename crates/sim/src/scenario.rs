@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use checker::{Kind, Summary, Violation};
+use checker::{Summary, Violation};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use simhost::{Abort, Dice, Tracing, World};
@@ -23,9 +23,6 @@ pub enum Failure {
     /// Clients saw what the promises rule out.
     #[error(transparent)]
     Broken(Violation),
-    /// Likewise, but after two losses at once, one of them an old disk. The design allows that.
-    #[error("beyond the promises (an old disk while a seat changed hands): {0}")]
-    Unpromised(Violation),
     /// A call failed or was slow, and no fault excuses it; or a lock did not exclude.
     #[error("{0}")]
     Error(String),
@@ -90,24 +87,9 @@ async fn run(
         never = cluster.supervise() => match never {},
     };
     // A wrong answer matters more than whatever else went wrong, and often explains it.
-    let judged = checker::check(&workload.history()).map_err(|violation| {
-        if an_old_disk_explains(&cluster, &violation) {
-            Failure::Unpromised(violation)
-        } else {
-            Failure::Broken(violation)
-        }
-    });
-    if judged.is_ok() {
-        workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
-    }
-    judged
-}
-
-/// An old disk can make a cluster forget, but neither invent bytes nor spoil a call that had returned.
-fn an_old_disk_explains(cluster: &Cluster, violation: &Violation) -> bool {
-    let forgot = !matches!(violation.kind, Kind::Names | Kind::Undecided | Kind::Garbage | Kind::Malformed);
-    let ended = Duration::from_nanos(violation.event.end);
-    forgot && cluster.beyond_promises_since().is_some_and(|since| ended >= since)
+    let summary = checker::check(&workload.history()).map_err(Failure::Broken)?;
+    workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
+    Ok(summary)
 }
 
 async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
@@ -187,7 +169,11 @@ async fn use_up(cluster: &Cluster, worker: &mut Worker, name: &str) -> Result<()
     demand(cluster, "the last changes", change).await?.ok_or_else(failed)
 }
 
-async fn demand<T>(cluster: &Cluster, what: &str, work: impl Future<Output = T>) -> Result<T, Failure> {
+pub(crate) async fn demand<T>(
+    cluster: &Cluster,
+    what: &str,
+    work: impl Future<Output = T>,
+) -> Result<T, Failure> {
     match timeout(PATIENCE, work).await {
         Ok(value) => Ok(value),
         Err(_) => Err(Failure::Stalled(format!(

@@ -25,8 +25,6 @@ pub struct Totals {
     pub seeds: u64,
     /// The first line of each failure, by seed.
     pub failures: BTreeMap<u64, String>,
-    /// Seeds that gave a wrong answer where the design promises none.
-    unpromised: u64,
     pub rare: RarePaths,
     calls: usize,
     simulated: Duration,
@@ -63,7 +61,6 @@ impl Totals {
         self.rare.add(report.rare);
         match report.outcome {
             Ok(summary) => self.calls += summary.calls,
-            Err(Failure::Unpromised(_)) => self.unpromised += 1,
             Err(failure) => drop(self.failures.insert(seed, failure.to_string().lines().take(1).collect())),
         }
     }
@@ -71,9 +68,9 @@ impl Totals {
 
 impl fmt::Display for Totals {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seeds, unpromised, calls, real, .. } = self;
+        let Self { seeds, calls, real, .. } = self;
         let (failed, hours) = (self.failures.len(), self.simulated.as_secs_f64() / 3600.0);
-        write!(out, "{seeds} seeds, {failed} failed, {unpromised} wrong beyond the promises; ")?;
+        write!(out, "{seeds} seeds, {failed} failed; ")?;
         write!(out, "{calls} calls judged; {hours:.1} simulated hours in {real:.0?}")
     }
 }

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use host::Task;
-use protocol::quorum::Standing;
+use protocol::quorum::{LOST_AFTER, Standing};
 use protocol::store::{Answer, Cursor, Refusal};
 use protocol::{At, Epoch, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 use vault::Tables;
 
 use crate::book::{self, Effects, Result, Tenure, Trust};
@@ -36,11 +37,16 @@ enum Phase {
 pub(crate) struct Member {
     pub(crate) tenure: Tenure,
     pub(crate) group: Arc<Group>,
+    /// Never `Waiting`. Others are told [`Self::word`].
     pub(crate) standing: Standing,
     /// A replacement acknowledges no write while the server that it replaced could still serve a read.
     pub(crate) fenced: bool,
     /// See [`Trust::heir`].
     pub(crate) heir: bool,
+    /// How many of its formers, the latest first, this run has no more to learn from.
+    pub(crate) formers_read: usize,
+    /// When one of the others last answered it, or else when this run took up the seat.
+    pub(crate) formers_heard: Instant,
     /// The first epoch of this run, and where the log then ended. No peer can have read anything between.
     pub(crate) started: (Epoch, Cursor),
     /// Unmarked records that were inherited or abandoned, at the last count.
@@ -163,6 +169,22 @@ impl Member {
 
     pub(crate) fn has_formers(&self) -> bool {
         !self.group.member(self.tenure.seat).formers.is_empty()
+    }
+
+    /// The standing that its answers carry.
+    pub(crate) fn word(&self) -> Standing {
+        if self.standing == Standing::Blank && self.awaits_formers() {
+            Standing::Waiting
+        } else {
+            self.standing
+        }
+    }
+
+    /// Whether nothing that the seat held is known to be lost. A former whose address was taken is gone for good.
+    pub(crate) fn awaits_formers(&self) -> bool {
+        let formers = &self.group.member(self.tenure.seat).formers;
+        let may_answer = !formers.is_empty() && formers.iter().all(|former| !former.address.is_empty());
+        self.heir && may_answer && self.formers_heard.elapsed() < LOST_AFTER
     }
 
     pub(crate) fn trust(&self) -> Trust {
@@ -294,6 +316,8 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         standing,
         fenced: trust.fenced,
         heir: trust.heir,
+        formers_read: 0,
+        formers_heard: Instant::now(),
         started,
         undecided: 0,
         term,

@@ -108,7 +108,7 @@ impl Server {
                 return Ok(Err(Refusal::NotReady));
             }
             let (highest, floor) = book.write(&write.header, fragment)?;
-            let mut ack = Ack { standing: member.standing, highest, floor, receipt: Receipt::default() };
+            let mut ack = Ack { standing: member.word(), highest, floor, receipt: Receipt::default() };
             if caller.claim.is_some() && ack.holds(&write.header) {
                 ack.receipt = self.receipt(at.group, &write.header, member.tenure.seat);
             }
@@ -139,7 +139,7 @@ impl Server {
         let began = Instant::now();
         let seen = self.on_file(lookup.at, lookup.file, |member, book| {
             Ok(book
-                .look_up(&lookup, member.standing)?
+                .look_up(&lookup, member.word())?
                 .map(|found| (member.tenure, found))
                 .ok_or(Refusal::Overtaken))
         });
@@ -182,7 +182,7 @@ impl Server {
     }
 
     async fn measure(&self, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
-        let extent = |at| self.on_file(at, file, |member, book| book.extent(file, member.standing).map(Ok));
+        let extent = |at| self.on_file(at, file, |member, book| book.extent(file, member.word()).map(Ok));
         join_all(groups.into_iter().map(|at| self.answer(extent(at)))).await
     }
 
@@ -193,7 +193,7 @@ impl Server {
                 if member.fenced {
                     return Ok(Err(Refusal::NotReady));
                 }
-                book.hear(&protocol::store::News::Fact(file, fact), false).map(|()| Ok(member.standing))
+                book.hear(&protocol::store::News::Fact(file, fact), false).map(|()| Ok(member.word()))
             })
         };
         join_all(facts.into_iter().map(|fact| self.answer(note(fact)))).await
@@ -205,14 +205,14 @@ impl Server {
                 return Ok(Err(refusal));
             }
             let votes = headers.iter().map(|header| book.vote(header)).collect::<book::Result<_>>()?;
-            Ok(Ok(Polled { standing: member.standing, votes }))
+            Ok(Ok(Polled { standing: member.word(), votes }))
         });
         self.answer(polled).await
     }
 
     /// Nothing rests on the answer, so it need not wait for the disk.
     fn list_chunks(&self, ListChunks { group, from }: ListChunks) -> Answer<Chunks> {
-        self.in_group(group, |member, book| book.chunks(from, member.standing)).map(|seen| seen.value)
+        self.in_group(group, |member, book| book.chunks(from, member.word())).map(|seen| seen.value)
     }
 
     /// A step on a file that has not been deleted.

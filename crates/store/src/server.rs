@@ -97,6 +97,7 @@ impl Server {
     ) -> Answer<Seen<T>> {
         let mut tables = self.vault.lock();
         let mut book = Book::new(&mut tables, member.tenure, member.group.epoch, &self.config.tuning);
+        book.awaits_formers = member.awaits_formers();
         let value = act(member, &mut book);
         let effects = book.effects;
         member.wake(&effects);

@@ -4,13 +4,13 @@
 //! - A seat changes hands only while the members that stay can unfence the newcomer and tell it of every
 //!   complete record. With more servers down than that, waiting is the only thing that can help.
 //! - A Move starts only when all the group's other seats are whole.
-//! - A former is let go only when its successor has all that it had, or else every other seat lacks nothing.
+//! - A former is let go only when its successor has all that it had, or is lost and no other seat lacks anything.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use layout::{GroupId, Seat};
-use protocol::quorum::{Standing, Tally, fence_quorum};
+use protocol::quorum::{LOST_AFTER, Standing, Tally, fence_quorum};
 use protocol::{Group, Seats, ServerId};
 use tokio::time::Instant;
 
@@ -207,7 +207,11 @@ fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
         survey.report(group, seat).is_some_and(|report| report.at == group.at() && report.lacks_nothing())
     };
     let others_sound = group.code.seats().all(|seat| seat == lost || lacks_nothing(seat));
-    let is_spare = |seat| if seat == lost { others_sound } else { lacks_nothing(seat) };
+    // Those of the lost seat may hold what an old disk has forgotten, so they are kept if it is only out of reach.
+    let server = group.member(lost).server;
+    let is_loss =
+        survey.is_gone(server) || survey.is_failing(server) || survey.is_overdue(server, LOST_AFTER);
+    let is_spare = |seat| if seat == lost { is_loss && others_sound } else { lacks_nothing(seat) };
     let released: Seats = group.code.seats().filter(|&seat| is_barred(seat) && is_spare(seat)).collect();
     (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
 }

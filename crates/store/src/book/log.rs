@@ -11,7 +11,7 @@ use protocol::store::{Cursor, News};
 use protocol::{Epoch, Header, Seat, Seats, Version};
 use vault::{Table, Tables};
 
-use super::schema::{CURSORS, LEDGERS, LOG, Logged, RECORDS, RecordKey, UNMARKED, WANTED, log_key};
+use super::schema::{CURSORS, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, UNMARKED, WANTED, log_key};
 use super::{Book, Entry, Result, Tenure, is_buried, ledger};
 
 /// The unmarked records of which a book has only the header.
@@ -19,6 +19,11 @@ pub(crate) fn inherited(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
     let unmarked = tables.range(UNMARKED, RecordKey::of_files(tenure, 0..=u64::MAX));
     let entries = unmarked.filter_map(|row| row.and_then(|(key, ())| tables.get(RECORDS, &key)).transpose());
     entries.filter(|entry| !matches!(entry, Ok(it) if it.fragment.is_some())).collect()
+}
+
+/// Those of them that it inherited while it was blank, and that no former has since disowned.
+pub(crate) fn inherited_blank(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
+    Ok(inherited(tables, tenure)?.into_iter().filter(|entry| entry.lack == Lack::InheritedBlank).collect())
 }
 
 impl Book<'_, '_> {
@@ -68,21 +73,14 @@ impl Book<'_, '_> {
         page.len() == self.tuning.page_limit
     }
 
-    /// Whether there are unmarked records for which this member counts as blank.
-    pub(crate) fn has_blank_headers(&self) -> Result<bool> {
-        Ok(!self.blank_headers()?.is_empty())
-    }
-
-    /// The seat is known never to have acknowledged any of them but those in `known`.
+    /// Of the records that it inherited while blank, its formers acknowledged none but those in `known`.
     pub(crate) fn clear_blanks_but(&mut self, known: &BTreeSet<Version>) -> Result<()> {
-        let mut strangers =
-            self.blank_headers()?.into_iter().filter(|it| !known.contains(&it.header.version));
-        strangers
-            .try_for_each(|entry| self.replace(Some(&entry), Some(&Entry { blank: false, ..entry.clone() })))
-    }
-
-    fn blank_headers(&self) -> Result<Vec<Entry>> {
-        Ok(inherited(self.tables, self.tenure)?.into_iter().filter(|entry| entry.blank).collect())
+        let mut strangers = inherited_blank(self.tables, self.tenure)?
+            .into_iter()
+            .filter(|it| !known.contains(&it.header.version));
+        strangers.try_for_each(|entry| {
+            self.replace(Some(&entry), Some(&Entry { lack: Lack::Inherited, ..entry.clone() }))
+        })
     }
 
     pub(crate) fn head(&self) -> Result<Cursor> {

@@ -18,7 +18,7 @@ use protocol::{Epoch, Seats};
 use vault::Tables;
 
 pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
-pub(crate) use log::inherited;
+pub(crate) use log::{inherited, inherited_blank};
 pub(crate) use schema::{ChunkKey, Entry, Tenure, Trust, entry, next_to_scrub, note_scrubbed};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
 pub(crate) use view::Blocks;
@@ -34,6 +34,8 @@ pub(crate) struct Book<'a, 'v> {
     tenure: Tenure,
     epoch: Epoch,
     tuning: &'a Tuning,
+    /// Whether what the member inherited while it was blank may yet turn up on a former.
+    pub(crate) awaits_formers: bool,
     pub(crate) effects: Effects,
 }
 
@@ -53,7 +55,7 @@ pub(crate) struct Effects {
 
 impl<'a, 'v> Book<'a, 'v> {
     pub(crate) fn new(tables: &'a mut Tables<'v>, tenure: Tenure, epoch: Epoch, tuning: &'a Tuning) -> Self {
-        Self { tables, tenure, epoch, tuning, effects: Effects::default() }
+        Self { tables, tenure, epoch, tuning, awaits_formers: false, effects: Effects::default() }
     }
 
     pub(crate) fn set_trust(&mut self, trust: Trust) {

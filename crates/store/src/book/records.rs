@@ -15,7 +15,7 @@ use protocol::{Fact, Header, Ranges, Sabotage, Seats, Version, overlap, sabotage
 use vault::Blob;
 
 use super::schema::{
-    CHUNKS, ChunkKey, Entry, LEDGERS, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, WANTED,
+    CHUNKS, ChunkKey, Entry, LEDGERS, Lack, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, WANTED,
 };
 use super::{Book, Result, is_buried, ledger};
 
@@ -103,12 +103,14 @@ impl Book<'_, '_> {
     /// Remembers an unmarked record that a peer reported during a join.
     pub(crate) fn inherit(&mut self, header: &Header, blank: bool) -> Result<()> {
         let known = self.entry(header)?;
-        let is_news = known.as_ref().is_none_or(|entry| blank && !entry.blank && entry.fragment.is_none());
+        let lack = if blank { Lack::InheritedBlank } else { Lack::Inherited };
+        let is_news =
+            known.as_ref().is_none_or(|it| blank && it.lack == Lack::Inherited && it.fragment.is_none());
         if is_news && !self.is_moot(header)? {
             tracing::debug!(rare = "inherited a header", ?header, blank);
             self.replace(
                 known.as_ref(),
-                Some(&Entry { blank, ..known.clone().unwrap_or_else(|| bare(header)) }),
+                Some(&Entry { lack, ..known.clone().unwrap_or_else(|| bare(header)) }),
             )?;
         }
         Ok(())
@@ -156,7 +158,7 @@ impl Book<'_, '_> {
         let Some(known) = self.entry(header)?.filter(|entry| entry.fragment == Some(fragment)) else {
             return Ok(false);
         };
-        self.replace(Some(&known), Some(&Entry { fragment: None, blank: true, ..known.clone() }))
+        self.replace(Some(&known), Some(&Entry { fragment: None, lack: Lack::Rotted, ..known.clone() }))
             .map(|()| true)
     }
 
@@ -334,5 +336,5 @@ impl Book<'_, '_> {
 }
 
 fn bare(header: &Header) -> Entry {
-    Entry { header: header.clone(), fragment: None, blank: false, logged: None }
+    Entry { header: header.clone(), fragment: None, lack: Lack::Inherited, logged: None }
 }

@@ -6,9 +6,7 @@ use layout::{Chunk, Code};
 use protocol::cluster::GraveCursor;
 use protocol::size::Outline;
 use protocol::store::{Cursor, News};
-use protocol::{
-    Cut, Epoch, FileId, Generation, GroupId, Header, Holding, Seat, Seats, Sighting, Version, WriterId,
-};
+use protocol::{Cut, Epoch, FileId, Generation, GroupId, Header, Seat, Seats, Version, WriterId};
 use serde::{Deserialize, Serialize};
 use vault::{Blob, Key, Table, Tables};
 
@@ -202,23 +200,26 @@ pub(super) struct Cost {
 pub(crate) struct Entry {
     pub(crate) header: Header,
     pub(crate) fragment: Option<Blob>,
-    /// With no fragment: whether the member was blank when it inherited the header.
-    pub(crate) blank: bool,
+    /// Means nothing while it has the fragment.
+    pub(crate) lack: Lack,
     /// Its place in the log, which it gets when it is marked.
     pub(super) logged: Option<Cursor>,
+}
+
+/// Why a member has only a record's header.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lack {
+    /// It heard of the record from a peer.
+    Inherited,
+    /// Likewise, but it was blank then, so its seat may have acknowledged the record.
+    InheritedBlank,
+    /// Its fragment failed its checksum.
+    Rotted,
 }
 
 impl Entry {
     pub(super) fn is_marked(&self) -> bool {
         self.logged.is_some()
-    }
-
-    pub(crate) fn holding(&self) -> Holding {
-        if self.fragment.is_some() { Holding::Fragment } else { Holding::Inherited { blank: self.blank } }
-    }
-
-    pub(super) fn sighting(&self) -> Sighting {
-        Sighting { header: self.header.clone(), holding: self.holding(), marked: self.is_marked() }
     }
 }
 

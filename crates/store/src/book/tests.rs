@@ -3,7 +3,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use layout::{Chunk, Code, Stripe};
 use protocol::cluster::{Grave, GraveCursor, Orders};
-use protocol::{Epoch, Fact, FileId, GroupId, Header, Seat, Seats, Version};
+use protocol::quorum::Standing;
+use protocol::{Epoch, Fact, FileId, GroupId, Header, Holding, Seat, Seats, Version};
 use vault::Vault;
 
 use super::{Book, Tenure, bury};
@@ -89,5 +90,16 @@ fn a_compaction_that_is_marked_ends_a_failed_write_that_it_only_partly_covers() 
         book.inherit(&failed, true).unwrap();
         book.fill(&failed, FRAGMENT).unwrap();
         assert!(!knows(book, &failed));
+    });
+}
+
+#[test]
+fn no_former_can_vouch_for_a_fragment_that_rotted_on_its_successor() {
+    with_book(|book| {
+        let header = header(0, 0..4);
+        book.write(&header, FRAGMENT).unwrap();
+        book.lose(&header, book.entry(&header).unwrap().unwrap().fragment.unwrap()).unwrap();
+        book.clear_blanks_but(&Default::default()).unwrap();
+        assert_eq!(book.holding(&book.entry(&header).unwrap().unwrap()), Holding::Inherited(Standing::Blank));
     });
 }

@@ -7,10 +7,10 @@ use layout::MAX_CHUNK;
 use protocol::quorum::Standing;
 use protocol::size::Reach;
 use protocol::store::{Chunks, Extent, Found, Lookup, Vote};
-use protocol::{Fact, FileId, Header, Ranges, Seats};
+use protocol::{Fact, FileId, Header, Holding, Ranges, Seats, Sighting};
 use vault::Blob;
 
-use super::schema::{CHUNKS, RECORDS, RecordKey, UNMARKED, object_key};
+use super::schema::{CHUNKS, Lack, RECORDS, RecordKey, UNMARKED, object_key};
 use super::{Book, Entry, Result, is_buried};
 
 /// Blocks of a fragment that a reader is likely to need.
@@ -51,7 +51,7 @@ impl Book<'_, '_> {
         }
         entries.sort_by_key(|entry| Reverse(entry.header.version));
         let cuts = self.cuts(file, chunk, &(lookup.range.start..end))?;
-        let records = entries.iter().map(Entry::sighting).collect();
+        let records = entries.iter().map(|entry| self.sighting(entry)).collect();
         let found = Found { standing, end, generation, cuts, records, sent: Vec::new() };
         let blocks =
             if lookup.columns.is_empty() { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
@@ -65,7 +65,7 @@ impl Book<'_, '_> {
         for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, file.0..=file.0)) {
             let entry = self.tables.get(RECORDS, &row?.0)?;
             beyond.extend(
-                entry.filter(|it| Reach::from(&it.header) > outline.reach).as_ref().map(Entry::sighting),
+                entry.filter(|it| Reach::from(&it.header) > outline.reach).map(|it| self.sighting(&it)),
             );
         }
         Ok(Extent { standing, outline, beyond })
@@ -85,9 +85,22 @@ impl Book<'_, '_> {
     pub(crate) fn vote(&self, header: &Header) -> Result<Vote> {
         Ok(match self.entry(header)? {
             _ if is_buried(self.tables, header.file)? || self.is_covered(header)? => Vote::Covered,
-            Some(entry) => Vote::Knows { holding: entry.holding(), marked: entry.is_marked() },
+            Some(entry) => Vote::Knows { holding: self.holding(&entry), marked: entry.is_marked() },
             None => Vote::Lacks,
         })
+    }
+
+    pub(crate) fn holding(&self, entry: &Entry) -> Holding {
+        match entry.lack {
+            _ if entry.fragment.is_some() => Holding::Fragment,
+            Lack::Inherited => Holding::Inherited(Standing::Joining),
+            Lack::InheritedBlank if self.awaits_formers => Holding::Inherited(Standing::Waiting),
+            Lack::InheritedBlank | Lack::Rotted => Holding::Inherited(Standing::Blank),
+        }
+    }
+
+    fn sighting(&self, entry: &Entry) -> Sighting {
+        Sighting { header: entry.header.clone(), holding: self.holding(entry), marked: entry.is_marked() }
     }
 
     /// Leaves out what this member's own marks and cuts cover. `entries` are sorted highest first.

@@ -16,6 +16,7 @@ use protocol::{Epoch, Header, Seat, Seats, Version};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Post;
+use crate::book;
 use crate::server::Server;
 
 /// How often unmarked records are looked at, while there are any.
@@ -80,7 +81,10 @@ pub(super) async fn run(post: Post) {
 
         let left_behind =
             page.iter().filter(|header| header.epoch < post.group.epoch || watch.age(header) >= ABANDONED);
-        let due = left_behind.filter(|header| !demanded.contains(header)).chain(&demanded).cloned().collect();
+        let mut pressing = leaning(&post);
+        pressing.retain(|header| !demanded.contains(header));
+        pressing.extend(demanded.iter().cloned());
+        let due = left_behind.filter(|header| !pressing.contains(header)).chain(&pressing).cloned().collect();
         let (heard, open) = count_holders(&post, due).await;
         let undecided = open.len().max(inherited) as u64;
         post.update(|member| {
@@ -108,6 +112,18 @@ pub(super) async fn run(post: Post) {
         }
         rest(&post, is_first && page.is_empty() && undecided == 0).await;
     }
+}
+
+/// Records for whose sake the seat's formers are kept. They do not wait for their page's turn: those before them
+/// may be undecidable until a lost member is replaced, and a former may be the only spare.
+fn leaning(post: &Post) -> Vec<Header> {
+    if post.group.member(post.seat).formers.is_empty() {
+        return Vec::new();
+    }
+    let entries =
+        post.step(|member, book| book::inherited_blank(book.tables, member.tenure)).unwrap_or_default();
+    let headers = entries.into_iter().map(|entry| entry.header);
+    headers.filter(|header| header.epoch < post.group.epoch).take(MAX_DEMANDS).collect()
 }
 
 /// Waits for a period, or if `idle` for an unmarked record first. A reader's demand cuts either short.

@@ -124,7 +124,7 @@ impl Member {
 
     /// Its own disk counts among the witnesses, for what it is worth.
     fn try_catch_up(&mut self, book: &mut Book) -> Result<()> {
-        let witnesses: Tally = self.term.witnesses.values().copied().chain([self.standing]).collect();
+        let witnesses: Tally = self.term.witnesses.values().copied().chain([self.word()]).collect();
         if self.standing == Standing::CaughtUp || !witnesses.has_witness_set(self.group.code) {
             return Ok(());
         }
@@ -148,12 +148,12 @@ impl Server {
         }
         let page = self.in_epoch(at, |member, book| match &from {
             Start::News(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
-                page_of(book, seat, &Start::Log(book.head()?), member.standing, member.trust())
+                page_of(book, seat, &Start::Log(book.head()?), member.word(), member.trust())
             }
             Start::Unmarked(Some(after)) if member.check(after).is_err() => {
-                page_of(book, seat, &Start::Unmarked(None), member.standing, member.trust())
+                page_of(book, seat, &Start::Unmarked(None), member.word(), member.trust())
             }
-            _ => page_of(book, seat, &from, member.standing, member.trust()),
+            _ => page_of(book, seat, &from, member.word(), member.trust()),
         });
         self.durable(page?).await
     }
@@ -174,7 +174,7 @@ pub(super) fn page_of(
             (
                 unmarked
                     .into_iter()
-                    .map(|entry| News::Unmarked(entry.header.clone(), entry.holding()))
+                    .map(|entry| News::Unmarked(entry.header.clone(), book.holding(&entry)))
                     .collect(),
                 Cursor::default(),
                 last,

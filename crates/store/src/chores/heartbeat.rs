@@ -102,13 +102,12 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
     let peers = member.group.code.seats().filter(|&seat| seat != member.tenure.seat);
     Ok(SeatReport {
         at: member.group.at(),
-        standing: member.standing,
+        standing: member.word(),
         fenced: member.fenced,
         wanted: ledger.wanted,
         wanted_bytes: ledger.wanted_bytes,
         undecided: member.undecided,
-        leans_on_formers: member.has_formers()
-            && book::inherited(tables, member.tenure)?.iter().any(|entry| entry.blank),
+        leans_on_formers: member.has_formers() && !book::inherited_blank(tables, member.tenure)?.is_empty(),
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })
 }

@@ -4,6 +4,9 @@
 //! is no longer blank, but like a member that has restarted; and the former, being of the old list, counts
 //! toward its fence. Without this, a move or a needless replacement that met one real loss would leave a group
 //! with two blank members and no witness set, for good.
+//!
+//! Until then it is *waiting*, and no witness: a move is no loss, so another member's disk may be old. It counts as
+//! blank only once its formers have told it nothing for [`protocol::quorum::LOST_AFTER`].
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,11 +15,12 @@ use bytes::Bytes;
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Follow, News, Page, Start};
 use protocol::{Former, Header, Holding};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Post;
 use super::follow::{await_graves, page_of};
-use crate::book::{self, Book, Trust};
+use crate::book::{self, Book, Result, Trust};
+use crate::seats::Member;
 use crate::server::{Server, refusal};
 
 /// The members usually suffice, so they get this long first.
@@ -24,15 +28,9 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(post: &Post) {
     let formers = &post.group.member(post.seat).formers;
-    while !formers.is_empty() {
+    if !formers.is_empty() {
         sleep(PAUSE).await;
-        let in_need = post.step(|member, book| {
-            Ok(member.fenced
-                || member.heir && (member.standing != Standing::CaughtUp || book.has_blank_headers()?))
-        });
-        if in_need != Ok(true) || take_over(post, formers).await.is_some() {
-            return;
-        }
+        take_over(post, formers).await;
     }
 }
 
@@ -41,13 +39,15 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
     let mut held = BTreeSet::new();
     // What a former has lost of its own, those before it never knew. They can then vouch for nothing.
     let mut unbroken = true;
-    for former in formers.iter().rev() {
-        let (Page { standing, fenced, heir, .. }, unmarked) = read_book(post, former).await?;
+    for (nth, former) in formers.iter().rev().enumerate() {
+        let (Page { standing, fenced, heir, .. }, unmarked) = await_book(post, nth, former).await?;
         let those = |holding| unmarked.iter().filter(move |it| it.1 == holding).map(|it| it.0.version);
-        held.extend(those(Holding::Fragment));
+        held.extend(those(Holding::Fragment).chain(those(Holding::Inherited(Standing::Blank))));
         // An earlier former may have held these.
-        let doubtful: BTreeSet<_> = those(Holding::Inherited { blank: true }).collect();
+        let doubtful: BTreeSet<_> = those(Holding::Inherited(Standing::Waiting)).collect();
+        let is_last = standing != Standing::Blank && !fenced && doubtful.is_empty();
         let step = post.step(|member, book| {
+            member.formers_read = member.formers_read.max(if is_last { formers.len() } else { nth + 1 });
             if !fenced {
                 member.note_unfenced(post.seat, book);
             }
@@ -61,7 +61,7 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
         });
         step.ok()?;
         unbroken &= heir;
-        if standing != Standing::Blank && !fenced && doubtful.is_empty() {
+        if is_last {
             return Some(());
         }
     }
@@ -73,13 +73,25 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
     .ok()
 }
 
+/// Tries to read a former's book for as long as this member needs it.
+async fn await_book(post: &Post, nth: usize, former: &Former) -> Option<(Page, Vec<(Header, Holding)>)> {
+    while post.step(|member, book| member.needs_formers(book)).ok()? {
+        if let Some(book) = read_book(post, nth, former).await {
+            return Some(book);
+        }
+        sleep(PAUSE).await;
+    }
+    None
+}
+
 /// Inherits all that a former knows. Returns the last page, and what it has of each unmarked record.
-async fn read_book(post: &Post, former: &Former) -> Option<(Page, Vec<(Header, Holding)>)> {
+async fn read_book(post: &Post, nth: usize, former: &Former) -> Option<(Page, Vec<(Header, Holding)>)> {
     let (mut from, mut unmarked) = (Start::Unmarked(None), Vec::new());
     loop {
         let follow = Follow { at: post.group.at(), seat: post.seat, from: from.clone() };
         let asked = post.server.peers.ask_at(&post.group, &former.address, follow, Bytes::new());
         let (page, _) = asked.await.ok().filter(|(page, _)| page.fits(post.group.code))?;
+        post.update(|member| member.hear_former(nth));
         post.server.vault.room().await;
         // The former may have acknowledged these, so for them its successor counts as blank.
         post.step(|_, book| page.news.iter().try_for_each(|news| book.hear(news, true))).ok()?;
@@ -93,6 +105,22 @@ async fn read_book(post: &Post, former: &Former) -> Option<(Page, Vec<(Header, H
             _ if page.last => return await_graves(post, page.graves).await.map(|()| (page, unmarked)),
             _ => Start::Log(page.next),
         };
+    }
+}
+
+impl Member {
+    fn hear_former(&mut self, nth: usize) {
+        if nth >= self.formers_read {
+            self.formers_heard = Instant::now();
+        }
+    }
+
+    /// To read a book again would bring back the headers that the settler has dropped since.
+    fn needs_formers(&self, book: &Book) -> Result<bool> {
+        let is_unsure = self.standing != Standing::CaughtUp
+            || !book::inherited_blank(book.tables, self.tenure)?.is_empty();
+        let has_unread = self.formers_read < self.group.member(self.tenure.seat).formers.len();
+        Ok(self.fenced || self.heir && is_unsure && has_unread)
     }
 }
 
@@ -110,7 +138,8 @@ impl Server {
                 heir: true,
             });
             let standing = if trust.blank { Standing::Blank } else { Standing::Joining };
-            let book = Book::new(&mut tables, tenure, at.epoch, &self.config.tuning);
+            let mut book = Book::new(&mut tables, tenure, at.epoch, &self.config.tuning);
+            book.awaits_formers = trust.heir;
             (page_of(&book, seat, &from, standing, trust), tables.lsn())
         };
         self.vault.durable(lsn).await.and(page).map_err(refusal)

@@ -163,6 +163,24 @@ async fn a_former_gets_the_seat_back_when_its_replacement_is_lost_and_nobody_els
 }
 
 #[tokio::test]
+async fn a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach() {
+    let mut cluster = Cluster::formatted(4).await;
+    let group = cluster.roster().groups[0].clone();
+    let first = group.member(Seat(0)).server.0;
+    let spare = (0..4).find(|&server| group.seat_of(ServerId(server)).is_none()).unwrap();
+    cluster.lagging.insert(spare);
+    cluster.stop([first]);
+    cluster.pass(70);
+    cluster.stop([spare]);
+    cluster.start(first);
+    for _ in 0..50 {
+        cluster.steward.note_blocked(group.id, cluster.now);
+        cluster.pass(1);
+        assert!(cluster.roster().groups[0].has_former(ServerId(first)));
+    }
+}
+
+#[tokio::test]
 async fn doubling_the_servers_doubles_the_groups_and_moves_one_seat_of_each_at_a_time() {
     let mut cluster = Cluster::formatted(12).await;
     (12..24).for_each(|server| cluster.start(server));

@@ -1,0 +1,29 @@
+# A seat that changes hands is no loss
+
+**The problem.** 43 of 100,000 seeds gave a wrong answer, each after a disk went back in time while another seat of its group
+changed hands. The model, once it let the two overlap, showed it in six steps (`without-waiting`). A write is on A and C. C is
+replaced by D, and A goes back. B, A and the blank D are a witness set, and none of them knows the write.
+
+**The cause** is in the definition. A blank member knows nothing, so "m + 1, at most one blank" really says "m, given that the one
+loss is accounted for, so that no disk is old". That is right for a wiped disk. A replacement whose former lives accounts for nothing.
+
+**The rule.** A replacement's blank word, on its standing or on one record, counts for nothing while its formers may yet answer.
+It need not wait for them if the others suffice: m caught up, or m + 1 in any state. So one dead server costs nothing when the
+rest are caught up, nor, with k of 2 or more, when they have all restarted, but for records that were being written.
+
+| Option | Why not |
+|---|---|
+| No short grace while the survivors are only joining | A drain has no grace, and a disk can go back after the seat has changed hands. |
+| Always read the former's book before catching up | A dead former would hold up every rebuild. |
+| Read it whenever the former returns | The stale read has been served by then. |
+| Never count a replacement as blank | At 1+2, one dead server and one restart would stop the group for good. |
+| The service writes a former off, in the group's description | It works, but takes a new field and an epoch, and misses a former that is up with a rotten fragment. |
+
+**Why a timer.** At 1+2, "C is dead and A has restarted" looks exactly like "C is out of reach and A's disk is old". The first must
+end unaided and the second must wait, so only time can tell them apart. It is a minute, the default grace, and does not shrink
+with the grace. The successor keeps it, from the last page that a former gave it. A restart starts it again.
+
+**The price.** Where a dead server meets a restart, calls that need the replacement's word wait a minute longer than they did.
+
+**A wrong guess.** Seed 1184 looked like a fault in the rule for letting a former go. That rule was right; the successor never got
+round to the records that it was kept for (see [bugs.md](bugs.md)).
