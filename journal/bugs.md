@@ -205,6 +205,9 @@ Each was first shown by its test.
 - **A failed preloaded `write` moved a shared position back** onto the range that another thread had claimed since, so the
   next write overwrote that one: `a_failed_write_never_moves_the_position_back_over_anothers_bytes`. The kernel
   has no compare-and-swap for a position, so two calls that both come between three `lseek`s could still collide.
+- **A client with 76,800 locks lost them all at a failover**, and was never told: its claims no longer fitted the one
+  request that declares them, so every renewal was refused. There is now a limit on a client's locks, and unlocks that split
+  obey it too: `a_client_is_refused_more_locks_than_it_could_declare_to_a_new_leader`.
 - **A connection that was reset before it was accepted failed the accept**, and a daemon then accepted nothing for 200 ms.
   Five a second, from anyone, would shut a port: `a_caller_that_resets_before_it_is_accepted_is_no_failure_of_the_port`.
 - **`fsck` exited with 0 whenever its report could not be written**, whatever it had found, and so did `status`:

@@ -70,6 +70,12 @@ impl Holdings {
         self.held.push((lock, descriptor));
     }
 
+    /// Whether releasing a range would make two locks of one.
+    pub fn would_split(&self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> bool {
+        let mut own = self.held.iter().filter(|(held, _)| (held.family, held.owner) == (family, owner));
+        own.any(|(held, _)| held.range.start() < range.start() && range.end() < held.range.end())
+    }
+
     /// Cuts a range out of an owner's locks. Returns whether it had any of it.
     pub fn release(&mut self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> bool {
         let is_cut =

@@ -46,8 +46,7 @@ impl Handle {
         range: RangeInclusive<u64>,
     ) -> Result<()> {
         let watch = &self.0.watch;
-        let released = watch.holdings(&mut watch.session.state.lock())?.release(family, owner, &range);
-        if released { watch.declare().await } else { Ok(()) }
+        if watch.release(family, owner, &range)? { watch.declare().await } else { Ok(()) }
     }
 
     /// Writes at the end of the file, and returns where that was. Appends never overlap, on any client.
@@ -82,6 +81,22 @@ impl Watch {
         Ok(&mut state.files.get_mut(&self.id).ok_or(Refusal::NotFound)?.holdings)
     }
 
+    /// Refuses one more lock, if the file or the client is at its limit.
+    fn check_room(&self, state: &mut State) -> Result<()> {
+        let in_all: usize = state.files.values().map(|open| open.holdings.len()).sum();
+        let has_room = in_all < Claim::MAX_LOCKS_IN_ALL && self.holdings(state)?.len() < Claim::MAX_LOCKS;
+        if has_room { Ok(()) } else { Err(Refusal::TooManyLocks.into()) }
+    }
+
+    /// Returns whether the owner had any of the range.
+    fn release(&self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> Result<bool> {
+        let state = &mut *self.session.state.lock();
+        if self.holdings(state)?.would_split(family, owner, range) {
+            self.check_room(state)?;
+        }
+        Ok(self.holdings(state)?.release(family, owner, range))
+    }
+
     async fn ask(&self, lock: Lock, patience: Patience) -> Result<Verdict> {
         let asking = self.wish(lock, patience)?;
         let link = if patience == Patience::Wait { &self.session.patient } else { &self.session.meta };
@@ -112,13 +127,11 @@ impl Watch {
     fn wish(&self, lock: Lock, patience: Patience) -> Result<Asking<'_>> {
         let state = &mut *self.session.state.lock();
         let wish = Wish { ticket: Ticket(state.next()), lock, patience };
+        self.check_room(state)?;
         let holdings = self.holdings(state)?;
         let Lock { family, owner, mode, ref range, .. } = wish.lock;
         if range.is_empty() {
             return Err(Refusal::Invalid.into());
-        }
-        if holdings.len() >= Claim::MAX_LOCKS {
-            return Err(Refusal::TooManyLocks.into());
         }
         // As on Linux, flock lets go before it upgrades, or two upgraders would wait for each other.
         let upgrades = mode == LockMode::Exclusive && holdings.has(&wish.lock, LockMode::Shared);

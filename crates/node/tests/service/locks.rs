@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use client::namespace::LockMode::{self, Exclusive, Shared};
-use client::namespace::{LEASE_TIME, Lock, LockFamily, LockOwner, OpenOptions, Refusal};
+use client::namespace::{Claim, LEASE_TIME, Lock, LockFamily, LockOwner, OpenOptions, Refusal};
 use client::{Error, Handle};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -163,5 +163,43 @@ fn appends_from_many_clients_never_overlap_while_leaders_change() {
         let bytes = handles[0].read(0, 10_000).await.unwrap();
         assert_eq!(bytes.len(), appends.len() * 7);
         assert!(appends.iter().all(|&(offset, writer)| bytes[offset..][..7] == [writer; 7]));
+    });
+}
+
+#[test]
+fn a_client_is_refused_more_locks_than_it_could_declare_to_a_new_leader() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (hoarder, other) = (site.client("a").await, site.client("b").await);
+        let widest = |owner: u64| Lock { owner: LockOwner(!owner), pid: u32::MAX, ..lock(Shared, !1..=!0) };
+        let mut handles = Vec::new();
+        'hoarding: for name in 0..600 {
+            handles.push(hoarder.create_path(&name.to_string(), OpenOptions::default()).await.unwrap());
+            for owner in 0..128 {
+                match handles[name].try_lock(widest(owner)).await {
+                    Err(Error::Refused(Refusal::TooManyLocks)) => break 'hoarding,
+                    taken => taken.unwrap(),
+                }
+            }
+        }
+        site.power_off("m0");
+        sleep(3 * LEASE_TIME).await;
+        let rival = other.open_path("0").await.unwrap();
+        assert!(rival.test_lock(everything()).await.unwrap().is_some(), "the locks were lost");
+        hoarder.create_path("later", OpenOptions::default()).await.unwrap();
+    });
+}
+
+#[test]
+fn unlocks_cannot_split_a_lock_into_more_than_the_limit() {
+    scenario(async |site| {
+        let [a, ..] = shared_file(site).await;
+        a.lock(everything()).await.unwrap();
+        let unlock_byte = |nth: usize| a.unlock(LockFamily::Range, OWNER, 2 * nth as u64..=2 * nth as u64);
+        for nth in 1..Claim::MAX_LOCKS {
+            unlock_byte(nth).await.unwrap();
+        }
+        assert!(matches!(unlock_byte(Claim::MAX_LOCKS).await, Err(Error::Refused(Refusal::TooManyLocks))));
+        unlock(&a).await;
     });
 }

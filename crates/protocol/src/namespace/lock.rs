@@ -117,6 +117,8 @@ pub struct Claim {
 impl Claim {
     /// The most locks and wishes that one client may have on one file.
     pub const MAX_LOCKS: usize = 4096;
+    /// The most that it may have on all its files. A new leader is told of them all in one request.
+    pub const MAX_LOCKS_IN_ALL: usize = 16_384;
 }
 
 /// Replaces a client's claim on a file that it has open.

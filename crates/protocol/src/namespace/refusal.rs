@@ -41,7 +41,7 @@ pub enum Refusal {
     TooManyXattrs,
     #[error("someone else holds a conflicting lock")]
     WouldBlock,
-    #[error("this client has too many locks on the file")]
+    #[error("this client has too many locks")]
     TooManyLocks,
     #[error("this client was silent for too long, and lost its lease and its locks")]
     Lapsed,
