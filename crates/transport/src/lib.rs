@@ -4,7 +4,6 @@
 //! metadata and data never queue behind one another. Each end of a connection is one task, however many
 //! calls are in flight, and an idle connection has no timer, no traffic and, without TLS, no buffers.
 
-mod budget;
 mod error;
 mod frame;
 mod handshake;
@@ -13,20 +12,18 @@ mod key;
 mod link;
 mod outbox;
 mod server;
-mod session;
+mod silence;
 mod tls;
-mod watch;
 
 use std::fmt;
 
 use bytes::Bytes;
 
-pub use budget::Reservation;
 pub use error::Error;
 pub use frame::{MAX_BULK, MAX_HEAD};
 pub use key::{BadKey, ClusterKey, Credential, MAX_CLAIM};
 pub use link::{Link, Pending};
-pub use server::{Caller, Handler, serve};
+pub use server::{Caller, Handler, Reservation, serve};
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

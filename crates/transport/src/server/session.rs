@@ -11,25 +11,20 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use futures::StreamExt;
 use futures::future::{self, BoxFuture, Join, Ready};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use host::Stream;
 
-use crate::budget::{Budget, Charge};
-use crate::frame::{CallId, Prefix, malformed};
+use super::Offer;
+use super::budget::Budget;
+use super::ledger::{Ledger, Ticket};
+use crate::frame::{CallId, malformed};
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
-use crate::server::Offer;
-use crate::watch::{PATIENCE, Silence, Ticker};
+use crate::silence::{PATIENCE, Silence, Ticker};
 use crate::{Caller, Message};
 
-/// What a connection may hold without the service's budget, so that small requests pass however busy it is.
-const ALLOWANCE: usize = 32 << 10;
-/// What a connection may hold in all, unless it is a single request.
-const REQUESTS_PER_CONNECTION: usize = 16 << 20;
-/// A guess at the size of a handler's future, which also bounds their number.
-const OVERHEAD: usize = 1024;
 /// With this much unsent, no more requests are admitted. It is above what handlers can reserve, so that
 /// reads alone do not hold up writes.
 const MAX_UNSENT: usize = 5 << 20;
@@ -52,7 +47,7 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) fn new(stream: Stream, offer: Offer, caller: Caller) -> Self {
         Self {
-            ledger: Ledger { budget: offer.requests.clone(), held: 0, allowed: 0, waiting: None },
+            ledger: Ledger::new(offer.requests.clone()),
             offer,
             caller: Arc::new(caller),
             inbox: Inbox::new(stream.reader),
@@ -92,18 +87,15 @@ impl Session {
         loop {
             if let Some(prefix) = self.inbox.offered()? {
                 // A place in the budget's line is never left unattended, for others stand behind it.
-                if self.outbox.len() > MAX_UNSENT && self.ledger.waiting.is_none() {
+                if self.outbox.len() > MAX_UNSENT && !self.ledger.is_waiting() {
                     return Ok(());
                 }
                 let Poll::Ready(ticket) = self.ledger.poll_admit(context, prefix) else { return Ok(()) };
                 self.admitted = Some(ticket);
                 self.inbox.accept(prefix);
             }
-            let Some(((_, request), ticket)) =
-                self.inbox.take()?.and_then(|frame| Some((frame, self.admitted.take()?)))
-            else {
-                return Ok(());
-            };
+            let Some((_, request)) = self.inbox.take()? else { return Ok(()) };
+            let ticket = self.admitted.take().expect("only an admitted request is let in");
             let reply = self.offer.handler.clone().handle(&self.caller, request);
             self.running.push(future::join(reply, future::ready(ticket)));
         }
@@ -140,7 +132,7 @@ impl Session {
     }
 
     fn is_receiving(&self) -> bool {
-        self.admitted.is_some() || self.ledger.waiting.is_some()
+        self.admitted.is_some() || self.ledger.is_waiting()
     }
 
     fn tick(&mut self) -> io::Result<()> {
@@ -159,57 +151,5 @@ impl Session {
             self.outbox.push(CallId::ALIVE, Message::default());
         }
         Ok(())
-    }
-}
-
-/// What one connection's requests hold.
-struct Ledger {
-    budget: Budget,
-    held: usize,
-    /// The part of `held` that is under the allowance.
-    allowed: usize,
-    waiting: Option<BoxFuture<'static, Charge>>,
-}
-
-/// An admitted request.
-struct Ticket {
-    call: CallId,
-    bytes: usize,
-    /// `None` if it is under the allowance.
-    charge: Option<Charge>,
-}
-
-impl Ledger {
-    /// If the connection is over its own limit no wake-up is arranged: a handler's end brings one.
-    fn poll_admit(&mut self, context: &mut Context<'_>, prefix: Prefix) -> Poll<Ticket> {
-        let bytes = prefix.body() + OVERHEAD;
-        if self.held > 0 && self.held + bytes > REQUESTS_PER_CONNECTION {
-            return Poll::Pending;
-        }
-        let charge = if self.allowed + bytes <= ALLOWANCE {
-            self.allowed += bytes;
-            None
-        } else {
-            Some(ready!(self.poll_charge(context, bytes)))
-        };
-        self.waiting = None;
-        self.held += bytes;
-        Poll::Ready(Ticket { call: prefix.call, bytes, charge })
-    }
-
-    fn poll_charge(&mut self, context: &mut Context<'_>, bytes: usize) -> Poll<Charge> {
-        if self.waiting.is_none()
-            && let Some(charge) = self.budget.try_charge(bytes)
-        {
-            return Poll::Ready(charge);
-        }
-        self.waiting.get_or_insert_with(|| self.budget.clone().charge(bytes).boxed()).poll_unpin(context)
-    }
-
-    fn release(&mut self, ticket: Ticket) {
-        self.held -= ticket.bytes;
-        if ticket.charge.is_none() {
-            self.allowed -= ticket.bytes;
-        }
     }
 }

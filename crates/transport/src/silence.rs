@@ -4,6 +4,7 @@
 //! A ping from the caller would not do: it would wait behind the caller's own queue. Silence is counted in
 //! ticks, not read off the clock, so that a process which was itself paused blames nobody.
 
+use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -13,6 +14,10 @@ use tokio::time::{Sleep, sleep};
 pub(crate) const TICK: Duration = Duration::from_secs(1);
 /// How many ticks of silence end a connection, or an attempt at one.
 pub(crate) const PATIENCE: u32 = 10;
+
+pub(crate) fn no_answer() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("no answer for {:?}", TICK * PATIENCE))
+}
 
 /// A timer that runs only while there is something to watch.
 #[derive(Default)]

@@ -3,6 +3,10 @@
 //! Until it has authenticated, a connection holds one handshake's worth of memory for ten seconds at most.
 //! When too many are at that stage the oldest gives way, so strangers who linger lock nobody out.
 
+mod budget;
+mod ledger;
+mod session;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -16,12 +20,13 @@ use host::{Host, Listener, Stream, Task};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::budget::{Budget, Reservation};
 use crate::handshake::{self, Refusal};
-use crate::session::Session;
+use crate::silence::{PATIENCE, TICK};
 use crate::tls::Acceptor;
-use crate::watch::{PATIENCE, TICK};
 use crate::{ClusterKey, Message, Service};
+use budget::Budget;
+pub use budget::Reservation;
+use session::Session;
 
 const MAX_STRANGERS: usize = 1024;
 const MAX_CONNECTIONS: usize = 16_384;

@@ -1,0 +1,88 @@
+//! The caller's end of one connection: sends what is queued, and pairs each reply with its call.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::task::{Context, Poll, ready};
+
+use host::Stream;
+use parking_lot::Mutex;
+
+use super::{Answer, Queue, fail, lost};
+use crate::Error;
+use crate::frame::CallId;
+use crate::inbox::Inbox;
+use crate::outbox::Outbox;
+use crate::silence::{PATIENCE, Silence, Ticker, no_answer};
+
+/// Requests are taken from the queue until this much is unsent.
+const BATCH: usize = 256 << 10;
+
+pub(super) struct Connection<'a> {
+    queue: &'a Mutex<Queue>,
+    inbox: Inbox,
+    outbox: Outbox,
+    /// Calls stay here until they are answered even if nobody waits, so that silence is still noticed.
+    sent: BTreeMap<CallId, Answer>,
+    ticker: Ticker,
+    unheard: Silence,
+}
+
+impl<'a> Connection<'a> {
+    pub(super) fn new(stream: Stream, queue: &'a Mutex<Queue>) -> Self {
+        Self {
+            queue,
+            inbox: Inbox::new(stream.reader),
+            outbox: Outbox::new(stream.writer),
+            sent: BTreeMap::new(),
+            ticker: Ticker::default(),
+            unheard: Silence::default(),
+        }
+    }
+
+    /// Returns why it ended, which the calls that it had sent have been told.
+    pub(super) async fn run(mut self, address: &str) -> Error {
+        let Err(reason) = poll_fn(|context| self.poll(context)).await;
+        let error = lost(address, reason);
+        fail(self.sent.into_values(), &error);
+        error
+    }
+
+    /// Replies are read even while requests cannot be written, or the two ends could wait for each other.
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Infallible>> {
+        loop {
+            self.take_requests(context);
+            let wrote = self.outbox.poll_write(context)?.is_ready();
+            if self.inbox.poll_read(context)?.is_ready() {
+                self.unheard.reset();
+                self.deliver_replies()?;
+            } else if !wrote {
+                ready!(self.ticker.poll(context, !self.sent.is_empty()));
+                if self.unheard.tick(!self.sent.is_empty()) > PATIENCE {
+                    return Poll::Ready(Err(no_answer()));
+                }
+            }
+        }
+    }
+
+    fn take_requests(&mut self, context: &mut Context<'_>) {
+        while self.outbox.len() < BATCH {
+            let Some((call, (request, answer))) = self.queue.lock().poll_next(context) else { return };
+            self.outbox.push(call, request);
+            self.sent.insert(call, answer);
+        }
+    }
+
+    fn deliver_replies(&mut self) -> io::Result<()> {
+        loop {
+            if let Some(prefix) = self.inbox.offered()? {
+                self.inbox.accept(prefix);
+            }
+            let Some((call, reply)) = self.inbox.take()? else { return Ok(()) };
+            if let Some(answer) = self.sent.remove(&call) {
+                drop(answer.send(Ok(reply)));
+            }
+        }
+    }
+}
