@@ -15,8 +15,9 @@ use crc_fast::{CrcAlgorithm, Digest};
 use host::BLOCK;
 use serde::{Deserialize, Serialize};
 
+use crate::aligned::AlignedBuffer;
 use crate::key::Key;
-use crate::segments::{AlignedBuffer, Position, SegmentId};
+use crate::segments::{Position, SegmentId};
 
 pub(crate) const HEADER_BYTES: u64 = 65;
 
@@ -148,16 +149,6 @@ impl Header {
         let mut fields = body;
         let belongs = Key::decode(&mut fields) == Some((identity.0, position));
         (belongs && checksum(body) == u32::from_be_bytes(*sum)).then_some(fields)
-    }
-}
-
-impl Key for Position {
-    fn encode(&self, out: &mut Vec<u8>) {
-        (self.segment.0, self.offset).encode(out);
-    }
-
-    fn decode(input: &mut &[u8]) -> Option<Self> {
-        Key::decode(input).map(|(segment, offset)| SegmentId(segment).at(offset))
     }
 }
 

@@ -1,4 +1,4 @@
-//! The task that moves the overlay into the index, and the index's other upkeep.
+//! The task that moves the overlay into the index, and copies an index that has shrunk.
 //!
 //! Only changes that are durable in the log go into the index. The tables stay unlocked meanwhile: readers
 //! see the frozen overlay over the old snapshot until both give way to the new one, in one step.
@@ -10,13 +10,11 @@ use crate::batch::Boundary;
 use crate::error::{Error, Result};
 use crate::index::{self, Snapshot};
 use crate::overlay::Overlay;
-use crate::scan::Span;
 use crate::state::Shared;
 use crate::sweep::Litter;
 
 /// The index is copied afresh once its rows have shrunk to this fraction of their peak.
 const SHRINKAGE: u64 = 4;
-const ROWS_PER_SCRUB_JOB: usize = 10_000;
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     if let Err(reason) = keep_checkpointing(&shared).await {
@@ -91,31 +89,4 @@ fn shrink(shared: &Shared, snapshot: &Snapshot) -> Result<()> {
     shared.directory.sync()?;
     shared.state.lock().index = Arc::new(copy);
     Ok(())
-}
-
-/// Reads every row of the latest checkpoint from the file, while later checkpoints go on.
-pub(crate) async fn scrub(shared: &Arc<Shared>) -> Result<()> {
-    let job = shared.clone();
-    let open = move || {
-        let _indexing = job.indexing.lock();
-        job.directory.check()?;
-        crate::format::mend(&job.directory, job.identity)?;
-        let pinned = job.state.lock().index.clone();
-        Ok(Arc::new((pinned.uncached()?, pinned)))
-    };
-    let snapshots = shared.host.unblock(open).await.map_err(|error| shared.stop(error))?;
-    let mut next = Some(Vec::new());
-    while let Some(start) = next {
-        // The job may outlive this future, so it holds the pin too.
-        let snapshots = snapshots.clone();
-        next = shared.host.unblock(move || scrub_from(&snapshots.0, start)).await?;
-    }
-    Ok(())
-}
-
-/// Returns the key to go on from.
-fn scrub_from(snapshot: &Snapshot, start: Vec<u8>) -> Result<Option<Vec<u8>>> {
-    let mut rows = snapshot.view().scan(Span { start, end: vec![u8::MAX] });
-    rows.by_ref().take(ROWS_PER_SCRUB_JOB).try_for_each(|row| row.map(drop))?;
-    Ok(rows.next().transpose()?.map(|(key, _)| key.to_vec()))
 }

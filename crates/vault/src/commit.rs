@@ -10,9 +10,9 @@ use std::time::Duration;
 use host::DiskFile;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::aligned::AlignedBuffer;
 use crate::batch::Batch;
 use crate::error::{Error, Result};
-use crate::segments::AlignedBuffer;
 use crate::signal::Urgency;
 use crate::state::Shared;
 

@@ -30,10 +30,14 @@ pub(crate) fn establish(directory: &Arc<Directory>, fresh: Identity) -> Result<I
         return Ok(fresh);
     }
     let missing = |name| Error::Corrupt(format!("the file `{name}` is missing"));
-    let identity = if has(FORMAT) { read(directory)? } else { return Err(missing(FORMAT)) };
+    if !has(FORMAT) {
+        return Err(missing(FORMAT));
+    }
+    let identity = read(directory)?;
     if has(index::FILE) { Ok(identity) } else { Err(missing(index::FILE)) }
 }
 
+/// The version in the file `format`, if it is later than ours.
 pub(crate) fn newer(directory: &Directory) -> Option<u32> {
     let exists = directory.list().ok()?.iter().any(|name| name == FORMAT);
     match exists.then(|| read(directory))? {
@@ -44,7 +48,7 @@ pub(crate) fn newer(directory: &Directory) -> Option<u32> {
 
 pub(crate) fn wipe(directory: &Directory) -> Result<()> {
     erase(directory)?;
-    finish(directory)
+    lift_void(directory)
 }
 
 fn is_ours(name: &str) -> bool {
@@ -58,7 +62,7 @@ fn erase(directory: &Directory) -> Result<()> {
     directory.sync()
 }
 
-fn finish(directory: &Directory) -> Result<()> {
+fn lift_void(directory: &Directory) -> Result<()> {
     directory.sync()?;
     directory.remove(VOID)?;
     directory.sync()
@@ -69,7 +73,7 @@ fn create(directory: &Arc<Directory>, identity: Identity) -> Result<()> {
     Index::create(directory, identity)?;
     directory.file(&SegmentId::default().name(), Access::Direct)?;
     write(directory, identity)?;
-    finish(directory)
+    lift_void(directory)
 }
 
 /// Writes the file `format` again if it has rotted. It is read only at opening, which may be months away.

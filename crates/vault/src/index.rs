@@ -13,7 +13,7 @@ use crate::batch::{Boundary, Identity};
 use crate::directory::Directory;
 use crate::error::{Error, Result};
 use crate::overlay::Overlay;
-use crate::pages::Pages;
+use crate::pages::{Pages, cut_short};
 use crate::scan::{Cursor, Direction, Slice, Span, View};
 use crate::sweep::Litter;
 
@@ -59,7 +59,7 @@ impl Index {
         let file = directory.file(FILE, Access::Cached)?;
         // Given an empty file, redb would start afresh.
         if file.length()? < 2 * host::BLOCK as u64 {
-            return Err(Error::Corrupt("the index is cut short".into()));
+            return Err(cut_short());
         }
         file.sync().map_err(Error::failed_sync)?;
         directory.remove(DRAFT)?;

@@ -10,6 +10,7 @@
 //!
 //! After a crash the vault holds the changes of a prefix of the guards, which includes every durable one.
 
+mod aligned;
 mod batch;
 mod checkpoint;
 mod commit;
@@ -24,6 +25,7 @@ mod pages;
 mod raw;
 mod recover;
 mod scan;
+mod scrub;
 mod segments;
 mod signal;
 mod state;
@@ -45,8 +47,8 @@ pub use raw::Frozen;
 pub use state::Usage;
 pub use tables::{Table, Tables};
 
+use aligned::AlignedBuffer;
 use directory::Directory;
-use segments::AlignedBuffer;
 use state::Shared;
 
 /// A handle on an open vault. Dropping the last one without [`Vault::close`] is like a crash.
@@ -138,7 +140,7 @@ impl Vault {
 
     /// Reads the whole index from its file and checks it. Damage also resolves [`Vault::failed`].
     pub async fn scrub(&self) -> Result<(), Error> {
-        checkpoint::scrub(&self.shared).await
+        scrub::run(&self.shared).await
     }
 
     /// Commits everything, stops, and releases the directory, even if the vault has failed.

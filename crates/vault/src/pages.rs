@@ -70,7 +70,7 @@ impl Pages {
         let mut header = [0; HEADER];
         self.0.read_header(&mut header)?;
         let is_whole = u64::decode(&mut &header[LENGTH_AT..]) <= Some(self.0.file.length()?);
-        if is_whole { Ok(()) } else { Err(Error::Corrupt("the index is cut short".into())) }
+        if is_whole { Ok(()) } else { Err(cut_short()) }
     }
 
     /// Makes both copies of the header the same, durably.
@@ -109,7 +109,7 @@ impl PageFile {
         self.directory.check()?;
         let mut slots = vec![0; length];
         if self.file.read_at(first * SLOT as u64, &mut slots)? < length {
-            return Err(Error::Corrupt("the index is cut short".into()));
+            return Err(cut_short());
         }
         Ok(slots)
     }
@@ -188,6 +188,10 @@ impl PageFile {
         self.directory.check()?;
         self.directory.with_room(write)
     }
+}
+
+pub(crate) fn cut_short() -> Error {
+    Error::Corrupt("the index is cut short".into())
 }
 
 fn first_page(offset: u64, length: usize) -> Result<u64> {

@@ -124,8 +124,10 @@ impl<'a> Log<'a> {
         let read = |range, sum| -> Result<_> {
             Ok(self.segments.read(outline.segment(), range)?.filter(|bytes| checksum(bytes) == sum))
         };
-        if outline.end_offset() > file_length || is_last && read(outline.blobs(), header.blob_sum)?.is_none()
-        {
+        if outline.end_offset() > file_length {
+            return Ok(None);
+        }
+        if is_last && read(outline.blobs(), header.blob_sum)?.is_none() {
             return Ok(None);
         }
         read(outline.changes(), header.change_sum)

@@ -11,8 +11,10 @@ use host::{Access, BLOCK, DiskFile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::aligned::AlignedBuffer;
 use crate::directory::Directory;
 use crate::error::{Error, Result};
+use crate::key::Key;
 
 const OPEN_FILES: usize = 64;
 
@@ -48,6 +50,16 @@ impl SegmentId {
 pub(crate) struct Position {
     pub segment: SegmentId,
     pub offset: u64,
+}
+
+impl Key for Position {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.segment.0, self.offset).encode(out);
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        Key::decode(input).map(|(segment, offset)| SegmentId(segment).at(offset))
+    }
 }
 
 pub(crate) struct Segments {
@@ -126,34 +138,5 @@ impl Segments {
         let (skip, end) = ((range.start - start) as usize, (range.end - start) as usize);
         let read = self.reader(id)?.read_at(start, buffer.get(end.next_multiple_of(BLOCK)))?;
         Ok((read >= end).then(|| buffer.into_bytes().slice(skip..end)))
-    }
-}
-
-/// Memory that is fit for direct I/O.
-#[derive(Default)]
-pub(crate) struct AlignedBuffer(Vec<u8>);
-
-impl AlignedBuffer {
-    /// With room to read `length` bytes from any offset.
-    pub(crate) fn for_reading(length: usize) -> Self {
-        Self(vec![0; length.next_multiple_of(BLOCK) + 2 * BLOCK])
-    }
-
-    /// `length` bytes that hold anything.
-    pub(crate) fn get(&mut self, length: usize) -> &mut [u8] {
-        if self.0.len() < length + BLOCK {
-            self.0 = vec![0; (length + BLOCK).max(2 * self.0.len())];
-        }
-        let start = self.start();
-        &mut self.0[start..start + length]
-    }
-
-    fn start(&self) -> usize {
-        self.0.as_ptr().addr().wrapping_neg() % BLOCK
-    }
-
-    fn into_bytes(self) -> Bytes {
-        let start = self.start();
-        Bytes::from(self.0).slice(start..)
     }
 }

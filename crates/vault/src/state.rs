@@ -13,6 +13,7 @@ use bytes::Bytes;
 use host::{BLOCK, Host};
 use parking_lot::Mutex;
 
+use crate::aligned::AlignedBuffer;
 use crate::batch::{Batch, Blob, Boundary, Identity, Lsn};
 use crate::directory::Directory;
 use crate::error::{Error, Result};
@@ -20,7 +21,7 @@ use crate::index::Snapshot;
 use crate::options::Options;
 use crate::overlay::Overlay;
 use crate::scan::View;
-use crate::segments::{AlignedBuffer, Segments};
+use crate::segments::Segments;
 use crate::signal::{Signal, Urgency};
 use crate::sweep::Litter;
 

@@ -123,9 +123,8 @@ fn sweep(shared: &Shared, index: Arc<Snapshot>, segment: SegmentId, zones: &Zone
     if holes.is_empty() {
         return Ok(());
     }
-    if let Err(error) =
-        holes.into_iter().try_for_each(|hole| shared.directory.with_room(|| file.punch(hole.clone())))
-    {
+    let punch = |hole: &Range<u64>| shared.directory.with_room(|| file.punch(hole.clone()));
+    if let Err(error) = holes.iter().try_for_each(punch) {
         // Not every file system can. The space then comes back when the whole segment does.
         tracing::debug!(%error, "could not punch a hole in the log");
     }
