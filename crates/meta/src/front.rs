@@ -132,9 +132,10 @@ impl Front {
     /// Begins a format here, if this is the node to do it and the time has come.
     async fn found(&self, format: Format) -> Option<FormatProgress> {
         let node = &self.context.node;
-        let review = Some(self.lobby.lock())
-            .filter(|lobby| lobby.founder().as_ref() == Some(&node.address))?
-            .review(&format);
+        let review = {
+            let lobby = self.lobby.lock();
+            (lobby.founder()? == node.address).then(|| lobby.review(&format))?
+        };
         if review != Ok(None) {
             return Some(review);
         }

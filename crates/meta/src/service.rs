@@ -24,6 +24,8 @@ use crate::{Deposed, Leader, cluster, command, format};
 
 /// How often a metadata node tells the leader that it is up, and fit to lead.
 const VOLUNTEER_EVERY: Duration = Duration::from_secs(1);
+/// How often a leader that has no charter yet looks for one.
+const CHARTER_POLL: Duration = Duration::from_secs(1);
 /// How long a voter that was left out hears from no leader before its vault is wiped.
 const RETIREMENT: Duration = Duration::from_secs(30);
 
@@ -134,7 +136,7 @@ async fn hold_office(
     let charter = loop {
         match tenure.peek(format::charter)? {
             Some(charter) => break charter,
-            None => drop(tokio::time::timeout(VOLUNTEER_EVERY, front.chartered.notified()).await),
+            None => drop(tokio::time::timeout(CHARTER_POLL, front.chartered.notified()).await),
         }
     };
     let leader = Leader::new(tenure.clone(), front.context.clone(), charter.format.cluster);

@@ -6,15 +6,15 @@ use protocol::FileId;
 use protocol::namespace::{Cookie, Entry, Inode, Kind, List, MAX_PAGE, Place, Refusal};
 use vault::Tables;
 
-use super::Stop;
-use super::schema::{self, Detail, LISTINGS, Node};
+use super::schema::{Detail, LISTINGS, Node};
+use super::{Stop, entries};
 
 pub fn find(tables: &Tables, place: &Place) -> Result<Inode, Stop> {
     let directory = || Ok::<_, Stop>(Node::load(tables, place.parent)?.directory()?);
     let id = match place.name.as_slice() {
         b"." => directory().map(|_| place.parent)?,
         b".." => directory()?.parent,
-        _ => schema::child(tables, place)?.ok_or(Refusal::NotFound)?.id,
+        _ => entries::child(tables, place)?.ok_or(Refusal::NotFound)?.id,
     };
     describe(tables, id)
 }

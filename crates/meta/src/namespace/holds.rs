@@ -1,6 +1,7 @@
 //! The committed half of leases: which exist, and which files they hold open.
 //!
-//! A hold always belongs to a lease that exists, and names a file that has not been buried.
+//! A hold always belongs to a lease that exists, and names a file that has not been buried. It is in both
+//! `HOLDS` and `HOLDERS`.
 
 use protocol::namespace::{
     BeginLease, Changes, Close, Hold, HoldId, Inode, LeaseId, Open, Refusal, SetAttributes,

@@ -52,7 +52,7 @@ impl Leases {
     pub fn new(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Self, Deposed> {
         let mut memory = Memory::default();
         for (file, lease) in leader.peek(holds::all)? {
-            memory.files.entry(file).or_default().expect(lease);
+            memory.files.entry(file).or_default().await_claim(lease);
         }
         Ok(Self { leader, cluster, ticks: watch::Sender::new(0), memory: Mutex::new(memory) })
     }

@@ -19,14 +19,14 @@ pub type Decision = watch::Receiver<Option<Verdict>>;
 #[derive(Default)]
 pub struct FileLocks {
     /// An empty claim stays, for its serial refuses older ones that are still on their way.
-    claims: BTreeMap<LeaseId, Standing>,
+    claims: BTreeMap<LeaseId, Declared>,
     /// Every wish that the claims list, decided or not, in order of arrival.
     queue: Vec<Queued>,
     /// Clients that may hold locks from an earlier leader.
     unheard: BTreeSet<LeaseId>,
 }
 
-struct Standing {
+struct Declared {
     serial: u64,
     held: Vec<Lock>,
 }
@@ -40,21 +40,25 @@ struct Queued {
 
 /// A lock, and the client that its owner is on.
 #[derive(Clone)]
-struct Owned(LeaseId, Lock);
+struct Owned {
+    lease: LeaseId,
+    lock: Lock,
+}
 
 impl Owned {
     fn has_same_owner(&self, other: &Self) -> bool {
-        self.0 == other.0 && self.1.owner == other.1.owner && self.1.family == other.1.family
+        self.lease == other.lease
+            && (self.lock.owner, self.lock.family) == (other.lock.owner, other.lock.family)
     }
 
     fn conflicts(&self, other: &Self) -> bool {
-        self.1.excludes(&other.1) && !self.has_same_owner(other)
+        self.lock.excludes(&other.lock) && !self.has_same_owner(other)
     }
 }
 
 impl Queued {
     fn owned(&self) -> Owned {
-        Owned(self.lease, self.wish.lock.clone())
+        Owned { lease: self.lease, lock: self.wish.lock.clone() }
     }
 
     fn is_undecided(&self) -> bool {
@@ -68,11 +72,11 @@ impl Queued {
 
 impl FileLocks {
     /// Holds up all wishes until this client has declared its claim, or is forgotten.
-    pub fn expect(&mut self, lease: LeaseId) {
+    pub fn await_claim(&mut self, lease: LeaseId) {
         self.unheard.insert(lease);
     }
 
-    /// Stops expecting a client that has declared all its claims, with none on this file.
+    /// Stops waiting for a client that has declared all its claims, with none on this file.
     pub fn excuse(&mut self, lease: LeaseId) {
         if self.unheard.remove(&lease) {
             self.decide();
@@ -82,11 +86,11 @@ impl FileLocks {
     /// Replaces a client's claim, unless it has made a later one.
     pub fn declare(&mut self, lease: LeaseId, claim: Claim) {
         let Claim { serial, held, mut wishes, .. } = claim;
-        if self.claims.get(&lease).is_some_and(|standing| standing.serial >= serial) {
+        if self.claims.get(&lease).is_some_and(|declared| declared.serial >= serial) {
             return;
         }
         self.unheard.remove(&lease);
-        self.claims.insert(lease, Standing { serial, held });
+        self.claims.insert(lease, Declared { serial, held });
 
         let mut new: BTreeSet<Ticket> = wishes.iter().map(|wish| wish.ticket).collect();
         self.queue.retain(|queued| queued.lease != lease || new.remove(&queued.wish.ticket));
@@ -104,7 +108,7 @@ impl FileLocks {
 
     /// Whether a client might believe that it holds a lock.
     pub fn may_be_held_by(&self, lease: LeaseId) -> bool {
-        self.unheard.contains(&lease) || self.held().any(|held| held.0 == lease)
+        self.unheard.contains(&lease) || self.held().any(|held| held.lease == lease)
     }
 
     /// Withdraws a client's undecided wishes, and leaves it what it holds.
@@ -132,10 +136,9 @@ impl FileLocks {
     }
 
     fn held(&self) -> impl Iterator<Item = Owned> {
-        let declared = self
-            .claims
-            .iter()
-            .flat_map(|(&lease, standing)| standing.held.iter().map(move |lock| Owned(lease, lock.clone())));
+        let declared = self.claims.iter().flat_map(|(&lease, declared)| {
+            declared.held.iter().map(move |lock| Owned { lease, lock: lock.clone() })
+        });
         declared.chain(self.queue.iter().filter(|queued| queued.is_held()).map(Queued::owned))
     }
 
@@ -160,7 +163,7 @@ fn judge(queued: &Queued, held: &[Owned], ahead: &[Owned]) -> Option<Verdict> {
     let wanted = queued.owned();
     let waits = queued.wish.patience == Patience::Wait;
     if let Some(obstacle) = held.iter().find(|held| held.conflicts(&wanted)) {
-        return (!waits).then(|| Verdict::Blocked(obstacle.1.clone()));
+        return (!waits).then(|| Verdict::Blocked(obstacle.lock.clone()));
     }
     let stands_back = waits
         && queued.ticks < COURTESY
@@ -289,7 +292,7 @@ mod tests {
     #[test]
     fn a_new_leader_grants_nothing_until_it_has_heard_from_every_opener() {
         let locks = &mut FileLocks::default();
-        [A, B, C].into_iter().for_each(|lease| locks.expect(lease));
+        [A, B, C].into_iter().for_each(|lease| locks.await_claim(lease));
         let waiter = wait(locks, B, lock(Exclusive, 0..=9));
         locks.excuse(C);
         assert!(!granted(&waiter) && locks.may_be_held_by(A) && !locks.may_be_held_by(C));

@@ -10,7 +10,7 @@ use vault::Tables;
 
 use super::attributes::MODE_BITS;
 use super::schema::{self, COUNTS, Detail, Directory, INODES, Node};
-use super::{Edit, Stop, holds, require};
+use super::{Edit, Stop, entries, holds, require};
 use crate::cluster;
 
 const SETGID: u16 = 0o2000;
@@ -30,7 +30,7 @@ pub fn root(edit: &mut Edit) -> Result<(), Stop> {
 
 pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
     let Make { place, permissions, blueprint } = call;
-    require(schema::child(edit.tables, &place)?.is_none(), Refusal::Exists)?;
+    require(entries::child(edit.tables, &place)?.is_none(), Refusal::Exists)?;
     let parent = Node::load(edit.tables, place.parent)?;
     let (kind, device, detail) = build(edit, &parent, blueprint)?;
     let node = add_inode(edit, kind, device, inherit(permissions, kind, &parent.attributes), detail)?;
@@ -42,12 +42,11 @@ pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
 pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
     let Create { place, permissions, options, hold } = call;
     holds::check(edit.tables, hold)?;
-    let found = schema::child(edit.tables, &place)?;
+    let found = entries::child(edit.tables, &place)?;
     let id = match found {
         None => {
-            make(edit, Make { place, permissions, blueprint: Blueprint::File(options.striping) })?
-                .attributes
-                .id
+            let blueprint = Blueprint::File(options.striping);
+            make(edit, Make { place, permissions, blueprint })?.attributes.id
         }
         Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => child.id,
         Some(_) => return Err(Refusal::Exists.into()),
@@ -60,7 +59,7 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
 pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
     let mut node = Node::load(edit.tables, call.id)?;
     let Attributes { kind, links, .. } = node.attributes;
-    require(schema::child(edit.tables, &call.place)?.is_none(), Refusal::Exists)?;
+    require(entries::child(edit.tables, &call.place)?.is_none(), Refusal::Exists)?;
     require(kind != Kind::Directory, Refusal::LinkToDirectory)?;
     require(links > 0, Refusal::NotFound)?;
     require(links < MAX_LINKS, Refusal::TooManyLinks)?;

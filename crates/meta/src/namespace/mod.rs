@@ -6,6 +6,7 @@
 //! An inode lives while it has a name, a hold or a place in `limbo`. The command that takes the last buries it.
 
 mod attributes;
+mod entries;
 mod find;
 mod holds;
 mod leases;

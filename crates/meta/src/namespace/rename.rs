@@ -4,13 +4,13 @@ use protocol::FileId;
 use protocol::namespace::{Cookie, Place, ROOT, Refusal, Rename, RenameMode};
 use vault::Tables;
 
-use super::schema::{self, Child, Detail, Node};
-use super::{Edit, Stop, remove, require};
+use super::schema::{Child, Detail, Node};
+use super::{Edit, Stop, entries, remove, require};
 
 pub fn rename(edit: &mut Edit, call: Rename) -> Result<(), Stop> {
     let Rename { from, to, mode } = &call;
-    let source = schema::child(edit.tables, from)?.ok_or(Refusal::NotFound)?;
-    let target = schema::child(edit.tables, to)?;
+    let source = entries::child(edit.tables, from)?.ok_or(Refusal::NotFound)?;
+    let target = entries::child(edit.tables, to)?;
     match (mode, target) {
         (RenameMode::NoReplace, Some(_)) => Err(Refusal::Exists.into()),
         (RenameMode::Exchange, None) => Err(Refusal::NotFound.into()),

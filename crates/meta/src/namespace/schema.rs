@@ -1,16 +1,12 @@
 //! The namespace's tables, and the rows of inodes and directory entries.
-//!
-//! Every entry is in both `ENTRIES` and `LISTINGS`, and every hold in both `HOLDS` and `HOLDERS`.
 
 use layout::Layout;
-use protocol::namespace::{
-    Attributes, Body, Contents, Cookie, Entry, Inode, Kind, MAX_NAME, Place, Refusal, Striping,
-};
+use protocol::namespace::{Attributes, Body, Contents, Cookie, Entry, Inode, Kind, Refusal, Striping};
 use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 use vault::{Table, Tables};
 
-use super::{Edit, Stop, require};
+use super::{Edit, Stop};
 use crate::cluster;
 
 pub const COUNTS: Table<(), Counts> = Table::new(48);
@@ -125,58 +121,5 @@ pub struct Child {
 impl Child {
     pub fn is_directory(&self) -> bool {
         self.kind == Kind::Directory
-    }
-}
-
-/// Whatever is at a place. Refuses a place at which nothing could be.
-pub fn child(tables: &Tables, place: &Place) -> Result<Option<Child>, Stop> {
-    let name = place.name.as_slice();
-    require(name.len() <= MAX_NAME, Refusal::NameTooLong)?;
-    require(!matches!(name, b"" | b"." | b".."), Refusal::Invalid)?;
-    require(!name.contains(&b'/') && !name.contains(&0), Refusal::Invalid)?;
-    let child = tables.get(ENTRIES, &(place.parent.0, place.name.clone()))?;
-    if child.is_none() {
-        Node::load(tables, place.parent)?.directory()?;
-    }
-    Ok(child)
-}
-
-impl Edit<'_, '_> {
-    /// Puts an inode at a free place. It is listed last, unless it takes over a cookie that has been freed.
-    pub fn attach(
-        &mut self,
-        place: &Place,
-        id: FileId,
-        kind: Kind,
-        freed: Option<Cookie>,
-    ) -> Result<(), Stop> {
-        let mut parent = Node::load(self.tables, place.parent)?;
-        let mut directory = parent.directory()?;
-        directory.last_cookie.0 += 1;
-        let cookie = freed.unwrap_or(directory.last_cookie);
-        parent.detail = Detail::Directory(directory);
-        parent.attributes.links += u32::from(kind == Kind::Directory);
-        self.save_modified(parent);
-
-        let name = place.name.clone();
-        self.tables.put(ENTRIES, &(place.parent.0, name.clone()), &Child { id, kind, cookie });
-        self.tables.put(LISTINGS, &(place.parent.0, cookie.0), &Entry { name, id, kind, cookie });
-        Ok(())
-    }
-
-    /// Frees a place. The child's own link count is the caller's business.
-    pub fn detach(&mut self, place: &Place, child: Child) -> Result<(), Stop> {
-        let mut parent = Node::load(self.tables, place.parent)?;
-        parent.attributes.links -= u32::from(child.is_directory());
-        self.save_modified(parent);
-
-        self.tables.delete(ENTRIES, &(place.parent.0, place.name.clone()));
-        self.tables.delete(LISTINGS, &(place.parent.0, child.cookie.0));
-        Ok(())
-    }
-
-    fn save_modified(&mut self, mut directory: Node) {
-        directory.attributes.mtime = self.now.into();
-        directory.save_changed(self);
     }
 }
