@@ -75,11 +75,8 @@ impl Client {
             let _alone = self.0.fetching.lock().await;
             let wanted: Vec<_> = unknown().collect();
             if !wanted.is_empty() {
-                self.meta()
-                    .call(FetchGroups(wanted))
-                    .await?
-                    .into_iter()
-                    .for_each(|group| servers.learn(group));
+                let groups = self.meta().call(FetchGroups(wanted)).await?;
+                groups.into_iter().for_each(|group| servers.learn(group));
             }
         }
         Ok(File::new(servers, id, layout.clone(), *generation, *mtime_order))

@@ -3,7 +3,7 @@
 //! A path starts at the root, with or without a leading `/`. Symbolic links are not followed.
 
 use protocol::FileId;
-use protocol::namespace::{OpenOptions, Permissions, ROOT, Refusal, RenameMode};
+use protocol::namespace::{OpenOptions, Permissions, ROOT, Refusal};
 
 use super::Client;
 use crate::{Error, Handle, Result};
@@ -55,12 +55,6 @@ impl Client {
             Err(Error::Refused(Refusal::IsDirectory)) => self.rmdir(parent, name).await,
             unlinked => unlinked,
         }
-    }
-
-    /// Moves a name, in place of whatever is at the new path.
-    pub async fn rename_path(&self, from: &str, to: &str) -> Result<()> {
-        let (from, to) = futures::try_join!(self.resolve_parent(from), self.resolve_parent(to))?;
-        self.rename(from.0, from.1, to.0, to.1, RenameMode::Replace).await
     }
 }
 

@@ -39,9 +39,7 @@ impl Holdings {
 
     /// Whether the owner of `lock` has any of its bytes in this mode.
     pub fn has(&self, lock: &Lock, mode: LockMode) -> bool {
-        let mut own =
-            self.held.iter().filter(|(held, _)| (held.family, held.owner) == (lock.family, lock.owner));
-        own.any(|(held, _)| held.mode == mode && held.overlaps(&lock.range))
+        self.of_owner(lock.family, lock.owner).any(|held| held.mode == mode && held.overlaps(&lock.range))
     }
 
     pub fn wish(&mut self, wish: Wish) {
@@ -72,8 +70,8 @@ impl Holdings {
 
     /// Whether releasing a range would make two locks of one.
     pub fn would_split(&self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> bool {
-        let mut own = self.held.iter().filter(|(held, _)| (held.family, held.owner) == (family, owner));
-        own.any(|(held, _)| held.range.start() < range.start() && range.end() < held.range.end())
+        self.of_owner(family, owner)
+            .any(|held| held.range.start() < range.start() && range.end() < held.range.end())
     }
 
     /// Cuts a range out of an owner's locks. Returns whether it had any of it.
@@ -100,6 +98,13 @@ impl Holdings {
     /// The lease has lapsed, so others may have been given these locks.
     pub fn lose(&mut self) {
         self.lost.extend(mem::take(&mut self.held).into_iter().map(|(_, descriptor)| descriptor));
+    }
+
+    fn of_owner(&self, family: LockFamily, owner: LockOwner) -> impl Iterator<Item = &Lock> {
+        self.held
+            .iter()
+            .map(|(held, _)| held)
+            .filter(move |held| (held.family, held.owner) == (family, owner))
     }
 }
 

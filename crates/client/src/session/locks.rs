@@ -1,4 +1,4 @@
-//! Locks across nodes, and appends, which take one.
+//! Locks across nodes.
 //!
 //! A lock enters this client's holdings only after it is granted, and leaves them before the service is told.
 //! So the service never thinks that a client holds less than the client does.
@@ -12,7 +12,6 @@ use protocol::namespace::{
 use super::handle::Watch;
 use super::holdings::Holdings;
 use super::{Handle, State};
-use crate::file::Guard;
 use crate::{Error, Result};
 
 impl Handle {
@@ -47,32 +46,6 @@ impl Handle {
     ) -> Result<()> {
         let watch = &self.0.watch;
         if watch.release(family, owner, &range)? { watch.declare().await } else { Ok(()) }
-    }
-
-    /// Writes at the end of the file, and returns where that was. Appends never overlap, on any client.
-    pub async fn append(&self, bytes: &[u8]) -> Result<u64> {
-        self.0.watch.admit().await?;
-        // With a descriptor of its own, a lapse in the middle fails this append and no other.
-        let turn = Handle::reopen(&self.0.client, self.id()).ok_or(Refusal::NotFound)?;
-        let owner = LockOwner(turn.0.watch.descriptor.0);
-        let lock = Lock {
-            family: LockFamily::Append,
-            owner,
-            mode: LockMode::Exclusive,
-            range: Lock::EVERYTHING,
-            pid: 0,
-        };
-        self.0.watch.session.in_time(turn.lock(lock)).await??;
-
-        // The lock must outlast the write, even if the caller stops waiting.
-        let (bytes, (done, result)) = (bytes.to_vec(), tokio::sync::oneshot::channel());
-        self.0.client.host().detach(async move { drop(done.send(turn.write_at_end(&bytes).await)) });
-        result.await.unwrap_or(Err(Refusal::Lapsed.into()))
-    }
-
-    async fn write_at_end(self, bytes: &[u8]) -> Result<u64> {
-        let end = self.measure().await?.size;
-        self.write_all(end, bytes).await.map(|()| end)
     }
 }
 

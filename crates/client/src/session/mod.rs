@@ -3,6 +3,7 @@
 //! However many descriptors a client has on a file, it has one hold and one [`File`] for it. So only the first
 //! open asks the service, and all descriptors share their measures. Closing never waits.
 
+mod append;
 mod handle;
 mod holdings;
 mod keeper;

@@ -1,0 +1,35 @@
+//! Appends. Each takes a lock of a family of its own, measures the file, and writes there.
+
+use protocol::namespace::{Lock, LockFamily, LockMode, LockOwner, Refusal};
+
+use super::Handle;
+use crate::Result;
+use crate::file::Guard;
+
+impl Handle {
+    /// Writes at the end of the file, and returns where that was. Appends never overlap, on any client.
+    pub async fn append(&self, bytes: &[u8]) -> Result<u64> {
+        self.0.watch.admit().await?;
+        // With a descriptor of its own, a lapse in the middle fails this append and no other.
+        let turn = Handle::reopen(&self.0.client, self.id()).ok_or(Refusal::NotFound)?;
+        let owner = LockOwner(turn.0.watch.descriptor.0);
+        let lock = Lock {
+            family: LockFamily::Append,
+            owner,
+            mode: LockMode::Exclusive,
+            range: Lock::EVERYTHING,
+            pid: 0,
+        };
+        self.0.watch.session.in_time(turn.lock(lock)).await??;
+
+        // The lock must outlast the write, even if the caller stops waiting.
+        let (bytes, (done, result)) = (bytes.to_vec(), tokio::sync::oneshot::channel());
+        self.0.client.host().detach(async move { drop(done.send(turn.write_at_end(&bytes).await)) });
+        result.await.unwrap_or(Err(Refusal::Lapsed.into()))
+    }
+
+    async fn write_at_end(self, bytes: &[u8]) -> Result<u64> {
+        let end = self.measure().await?.size;
+        self.write_all(end, bytes).await.map(|()| end)
+    }
+}
