@@ -4,28 +4,31 @@
 //! the mount afresh (`descriptor`) which file it is, and for a capability. So `dup`, `close`, `fork` and `exec`
 //! need no watching, and whatever the mount will not allow is left to the kernel.
 //!
-//! `process` keeps the connections and layouts that outlast a call. A `transfer` cuts a call into batches,
-//! and runs a `window` of them at a time in the `annex`: threads whose descriptors the program cannot reach.
+//! A `process` has a `stay` with each mount, for the connections and layouts that outlast a call. A `transfer` cuts
+//! a call into batches, and runs a `window` of them at a time in the `annex`: threads whose descriptors the program
+//! cannot reach.
 
 #![allow(unsafe_code, reason = "this is the edge between a C program and the client")]
 
 mod annex;
 mod descriptor;
 mod process;
+mod stay;
 mod transfer;
 mod window;
 
 use std::ffi::c_int;
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use descriptor::Descriptor;
 pub use descriptor::layout_of;
-use process::{Process, Visit};
+use process::Process;
 pub use protocol::guest::Right;
 use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::process::{Resource, getrlimit};
+use stay::Visit;
 pub use transfer::Extent;
 
 /// A smaller call gains nothing, for asking the mount costs as much as handing it the bytes.
@@ -85,6 +88,15 @@ pub fn uncancelled<T>(work: impl FnOnce() -> T) -> T {
 
 /// An append takes a lock, and only the kernel enforces a limit on the size of files.
 fn is_write_special(fd: BorrowedFd) -> bool {
-    !fcntl_getfl(fd).is_ok_and(|flags| !flags.contains(OFlags::APPEND))
-        || getrlimit(Resource::Fsize).current.is_some()
+    let may_append = fcntl_getfl(fd).ok().is_none_or(|flags| flags.contains(OFlags::APPEND));
+    may_append || getrlimit(Resource::Fsize).current.is_some()
+}
+
+fn warn(trouble: &str) {
+    let line = format!("stripeline: {trouble}; reads and writes go through the mount instead\n");
+    let _ = rustix::io::write(rustix::stdio::stderr(), line.as_bytes());
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

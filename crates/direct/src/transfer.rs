@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::annex::Errand;
-use crate::process::Visit;
+use crate::stay::Visit;
 
 /// About the most bytes in a batch.
 const BATCH: u64 = 2 << 20;

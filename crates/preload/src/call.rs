@@ -1,6 +1,4 @@
 //! One read or write, in C's terms: checks its arguments, moves the file position, and sets `errno`.
-//!
-//! The position stays in the kernel, where `dup`, `fork` and `exec` share it as they should.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -10,6 +8,8 @@ use std::{io, slice};
 
 use direct::{Extent, LEAST_CALL, Right, Shortcut, uncancelled};
 use libc::{iovec, ssize_t};
+
+use crate::position::Claim;
 
 thread_local! {
     /// Set while this thread is in the shortcut, so that a signal handler's call goes to the kernel.
@@ -90,10 +90,10 @@ unsafe fn take_shortcut(
 ) -> Option<io::Result<i64>> {
     // SAFETY: it is not -1, and any other number that is not open gives errors.
     let shortcut = Shortcut::new(unsafe { BorrowedFd::borrow_raw(fd) }, right)?;
-    let start = match at {
-        At::Offset(offset) => offset.checked_add(len).and((offset >= 0).then_some(offset))?,
-        // The range is claimed in one step, so those who share the position never get the same bytes.
-        At::Position => advance(fd, len)? - len,
+    let (start, claim) = match at {
+        At::Offset(offset) if offset >= 0 && offset.checked_add(len).is_some() => (offset, None),
+        At::Offset(_) => return None,
+        At::Position => Claim::take(fd, len).map(|claim| (claim.start, Some(claim)))?,
     };
     let extents = Vec::from_iter(parts.iter().scan(start as u64, |offset, part| {
         let extent = Extent { offset: *offset, base: part.iov_base.cast(), len: part.iov_len };
@@ -103,25 +103,10 @@ unsafe fn take_shortcut(
     // SAFETY: the caller's promise.
     let end = unsafe { shortcut.transfer(&extents) };
     let done = end.map(|end| extents.iter().map(|extent| extent.len_before(end) as i64).sum());
-    match (at, &done) {
-        (At::Position, &Ok(done)) if done < len => _ = advance(fd, done - len),
-        (At::Position, Err(_)) => retreat(fd, start, len),
-        _ => {}
+    match (claim, &done) {
+        (Some(claim), &Ok(done)) => claim.keep(done),
+        (Some(claim), Err(_)) => claim.abandon(),
+        (None, _) => {}
     }
     Some(done)
-}
-
-/// Gives back the range that a failed call claimed, unless another has claimed the next: the position would
-/// then fall on that one's bytes.
-fn retreat(fd: c_int, start: i64, len: i64) {
-    if advance(fd, 0) == Some(start + len) && advance(fd, -len).is_some_and(|position| position != start) {
-        // Another came between the look and the move.
-        advance(fd, len);
-    }
-}
-
-/// Moves the file position, and returns where it then is.
-fn advance(fd: c_int, by: i64) -> Option<i64> {
-    // SAFETY: no memory is involved.
-    Some(unsafe { libc::lseek(fd, by, libc::SEEK_CUR) }).filter(|&position| position >= 0)
 }

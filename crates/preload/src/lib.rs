@@ -6,6 +6,7 @@
 #![allow(unsafe_code, reason = "these are C functions")]
 
 mod call;
+mod position;
 
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};

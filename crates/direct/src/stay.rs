@@ -1,0 +1,142 @@
+//! A process as the guest of one mount: its links to the servers, and the files that it has visited.
+//!
+//! All of this runs on the program's threads, so whatever could wake the runtime is sent into the annex.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use client::{File, Options, Servers};
+use protocol::guest::Right;
+use protocol::{FileId, Group};
+use transport::Credential;
+
+use crate::annex::Annex;
+use crate::descriptor::{Descriptor, Pass};
+use crate::window::Window;
+use crate::{lock, warn};
+
+/// The idle files that are remembered for each mount.
+const MAX_FILES: usize = 64;
+/// How long the servers have to answer a process for the first time. It may be in a container, say.
+const FIRST_ANSWER: Duration = Duration::from_secs(5);
+/// How long it then keeps to the kernel, before it tries again.
+const RESPITE: Duration = Duration::from_secs(120);
+
+pub(crate) struct Stay {
+    annex: &'static Annex,
+    pub(crate) credential: Credential,
+    pub(crate) servers: Servers,
+    visits: Mutex<BTreeMap<FileId, Arc<Visit>>>,
+    reach: Mutex<Reach>,
+}
+
+/// Whether the servers answer this process.
+enum Reach {
+    Untried,
+    Proven,
+    Failed(Instant),
+}
+
+/// A file that this process has gone to the servers for.
+pub(crate) struct Visit {
+    pub(crate) annex: &'static Annex,
+    pub(crate) file: File,
+    pub(crate) window: Window,
+    credential: Credential,
+    servers: Servers,
+}
+
+impl Stay {
+    pub(crate) fn new(annex: &'static Annex, pass: &Pass) -> Self {
+        let options = Options { deadline: pass.deadline, ..Options::default() };
+        Self {
+            annex,
+            credential: pass.credential.clone(),
+            servers: Servers::new(&annex.host, pass.credential.clone(), options),
+            visits: Mutex::default(),
+            reach: Mutex::new(Reach::Untried),
+        }
+    }
+
+    /// The file that a pass is for, ready for a call.
+    pub(crate) fn visit(&self, descriptor: &Descriptor, pass: &Pass) -> Option<Arc<Visit>> {
+        let visit = self.find_or_begin(descriptor, pass)?;
+        visit.renew(pass);
+        self.can_reach(&visit).then_some(visit)
+    }
+
+    fn find_or_begin(&self, descriptor: &Descriptor, pass: &Pass) -> Option<Arc<Visit>> {
+        let terms = pass.capability.terms;
+        let mut visits = lock(&self.visits);
+        if let Some(visit) = visits.get(&terms.file) {
+            return Some(visit.clone());
+        }
+        if visits.len() >= MAX_FILES {
+            for (file, _) in visits.extract_if(.., |_, visit| Arc::strong_count(visit) == 1) {
+                self.servers.wallet()?.discard(file);
+            }
+        }
+        let layout = descriptor.layout()?;
+        let unknown =
+            Vec::from_iter(layout.groups.iter().copied().filter(|&group| !self.servers.knows(group)));
+        let visit = Arc::new(Visit {
+            annex: self.annex,
+            file: File::new(&self.servers, terms.file, layout, terms.generation, pass.after),
+            window: Window::new(),
+            credential: self.credential.clone(),
+            servers: self.servers.clone(),
+        });
+        visit.learn(descriptor.groups(&unknown)?);
+        // Another thread may have put another file under the descriptor's number between the questions.
+        let again = descriptor.pass(terms.right).filter(|again| visit.is_for(again));
+        again.map(|_| visits.entry(terms.file).or_insert(visit).clone())
+    }
+
+    /// A write that has begun here must end here, so this is asked before the first.
+    fn can_reach(&self, visit: &Visit) -> bool {
+        let mut reach = lock(&self.reach);
+        match *reach {
+            Reach::Proven => return true,
+            Reach::Failed(when) if when.elapsed() < RESPITE => return false,
+            Reach::Failed(_) | Reach::Untried => {}
+        }
+        let file = visit.file.clone();
+        let probe = async move { tokio::time::timeout(FIRST_ANSWER, file.measure()).await };
+        let answered = matches!(visit.annex.run(|_| probe, || {}), Ok(Ok(Ok(_) | Err(client::Error::Stale))));
+        if !answered && matches!(*reach, Reach::Untried) {
+            warn("the storage servers do not answer this process, or their clocks are far from this node's");
+        }
+        *reach = if answered { Reach::Proven } else { Reach::Failed(Instant::now()) };
+        answered
+    }
+}
+
+impl Visit {
+    /// Fetches from the mount what a long call needs: a new capability, and news of groups that have moved.
+    pub(crate) fn tend(&self, descriptor: &Descriptor, right: Right) {
+        let Some(pass) = descriptor.pass(right).filter(|pass| self.is_for(pass)) else { return };
+        self.renew(&pass);
+        let deserted = self.servers.wallet().into_iter().flat_map(|wallet| wallet.take_deserted());
+        self.learn(deserted.filter_map(|group| descriptor.deserted(group)).collect());
+    }
+
+    fn is_for(&self, pass: &Pass) -> bool {
+        pass.credential == self.credential && pass.capability.terms.file == self.file.id()
+    }
+
+    fn renew(&self, pass: &Pass) {
+        self.file.learn(pass.capability.terms.generation, pass.after);
+        if let Some(wallet) = self.servers.wallet() {
+            wallet.keep(pass.capability);
+        }
+    }
+
+    fn learn(&self, groups: Vec<Group>) {
+        if !groups.is_empty() {
+            let servers = self.servers.clone();
+            let learn = async move { groups.into_iter().for_each(|group| servers.learn(group)) };
+            let _ = self.annex.run(|_| learn, || {});
+        }
+    }
+}
