@@ -49,6 +49,6 @@ pub async fn check(client: &Client, path: &str, mut progress: impl FnMut(Progres
         progress(Progress::Chunks(done + 1, chunks.len()));
     }
     report.silent_servers = members.silent();
-    report.tidy();
+    report.put_in_order();
     Ok(report)
 }

@@ -55,7 +55,7 @@ impl Report {
     }
 
     /// Sorts the problems, and joins lost ranges that touch.
-    pub(crate) fn tidy(&mut self) {
+    pub(crate) fn put_in_order(&mut self) {
         self.problems.sort_by(|a, b| a.order().cmp(&b.order()));
         self.problems.dedup_by(|next, kept| match (next, kept) {
             (Problem::Lost { path, range }, Problem::Lost { path: same, range: before })

@@ -56,6 +56,10 @@ impl Job {
     fn clients(&self) -> Range<u32> {
         self.first_client..self.first_client + CLIENTS_PER_MOUNT
     }
+
+    fn has_ended(&mut self) -> bool {
+        !matches!(self.process.try_wait(), Ok(None))
+    }
 }
 
 /// A cluster on trial.
@@ -134,10 +138,10 @@ impl Trial {
             let mut command = self.cluster.command();
             command.args(["soak", "record", "--until-stdin-closes"]).arg(self.dir(mount));
             command.arg("--journals").arg(self.journals());
-            command
-                .args([format!("--first-client={}", self.clients), format!("--clients={CLIENTS_PER_MOUNT}")]);
-            self.jobs
-                .push(Job { process: command.stdin(Stdio::piped()).spawn()?, first_client: self.clients });
+            command.arg(format!("--first-client={}", self.clients));
+            command.arg(format!("--clients={CLIENTS_PER_MOUNT}"));
+            let process = command.stdin(Stdio::piped()).spawn()?;
+            self.jobs.push(Job { process, first_client: self.clients });
             self.clients += CLIENTS_PER_MOUNT;
         }
         self.await_progress()
@@ -161,8 +165,7 @@ impl Trial {
     /// Lets the calls in flight return, and ends the load.
     pub fn stop_load(&mut self) -> Result<()> {
         self.jobs.iter_mut().for_each(|job| drop(job.process.stdin.take()));
-        let ended = |job: &mut Job| !matches!(job.process.try_wait(), Ok(None));
-        wait_until("the load to end", || Ok(self.jobs.iter_mut().all(ended)))
+        wait_until("the load to end", || Ok(self.jobs.iter_mut().all(Job::has_ended)))
             .with_context(|| self.calls_in_flight())?;
         for mut job in self.jobs.drain(..) {
             ensure!(job.process.wait()?.success(), "the recorder failed");
@@ -173,8 +176,7 @@ impl Trial {
     /// Ends the load with SIGKILL, in the middle of its calls, and waits until it is gone.
     pub fn kill_load(&mut self) -> Result<()> {
         self.jobs.iter_mut().try_for_each(|job| job.process.kill())?;
-        let ended = |job: &mut Job| !matches!(job.process.try_wait(), Ok(None));
-        wait_until("the killed load to die", || Ok(self.jobs.iter_mut().all(ended)))?;
+        wait_until("the killed load to die", || Ok(self.jobs.iter_mut().all(Job::has_ended)))?;
         self.killed.extend(self.jobs.drain(..).flat_map(|job| job.clients()));
         Ok(())
     }
