@@ -196,8 +196,8 @@ give its lease back, with the deadline of any other call, five minutes. It now t
 
 Each was first shown by its test.
 
-- **A server whose identity files were gone erased its records.** It took a new id, was given no seats, and freed every
-  book. That would befall a whole cluster whose `records/` were on disks of their own, once the system disks were
+- **A server whose identity files were gone took a new id over its old records**, and a server frees every book that
+  it has no seat for. That would befall a whole cluster whose `records/` were on disks of their own, once the system disks were
   reinstalled. It now refuses to start: `records_that_have_lost_their_identity_are_not_given_a_new_one`.
 - **`sendfile` and mappings missed the program's own preloaded writes**, for only the kernel's writes drop cached pages.
   `posix_fadvise` after each write would spare mapped pages, and cost every checkpoint something. Instead the mount
@@ -205,6 +205,8 @@ Each was first shown by its test.
 - **A failed preloaded `write` moved a shared position back** onto the range that another thread had claimed since, so the
   next write overwrote that one: `a_failed_write_never_moves_the_position_back_over_anothers_bytes`. The kernel
   has no compare-and-swap for a position, so two calls that both come between three `lseek`s could still collide.
+- **A thread that made only large preloaded calls could never be cancelled**, so joining it hung:
+  `a_thread_can_be_cancelled_at_a_large_call`.
 - **A client with 76,800 locks lost them all at a failover**, and was never told: its claims no longer fitted the one
   request that declares them, so every renewal was refused. There is now a limit on a client's locks, and unlocks that split
   obey it too: `a_client_is_refused_more_locks_than_it_could_declare_to_a_new_leader`.

@@ -15,6 +15,10 @@ use call::{At, Memory, offer};
 use direct::Right::{Read, Write};
 use libc::{iovec, off_t, off64_t, size_t, ssize_t};
 
+unsafe extern "C-unwind" {
+    fn pthread_testcancel();
+}
+
 /// Defines functions that try `$shortcut` first, each under all of its names.
 macro_rules! interpose {
     ($([$($name:ident),+] $arguments:tt => $shortcut:expr;)*) => {
@@ -36,11 +40,13 @@ macro_rules! interpose {
         }
 
         /// # Safety
-        /// As for libc's function. A thread may be cancelled in that, which unwinds through this one.
+        /// As for libc's function. A thread may be cancelled here, which unwinds through this one.
         #[unsafe(no_mangle)]
         pub unsafe extern "C-unwind" fn $name($($argument: $type),*) -> ssize_t {
             // SAFETY: the caller answers for the memory, and the next function has this one's signature.
             unsafe {
+                // The shortcut cannot be cancelled, so a thread that made only large calls never would be.
+                pthread_testcancel();
                 if let Some(result) = $shortcut {
                     return result;
                 }

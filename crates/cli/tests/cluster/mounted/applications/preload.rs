@@ -88,6 +88,11 @@ fn sendfile_and_mappings_see_a_programs_own_writes() {
 }
 
 #[test]
+fn a_thread_can_be_cancelled_at_a_large_call() {
+    play_around_the_mount("cancellation", CHATTER);
+}
+
+#[test]
 fn bad_calls_get_the_kernels_errors() {
     play("refusals");
 }

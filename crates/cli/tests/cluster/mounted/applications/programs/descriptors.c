@@ -42,6 +42,8 @@ static void await_child(void) {
 static void every_call(void) {
     size_t large = 41 * MIB + 5, at = large + 3 * BLOCK;
     unsigned char *bytes = pattern(0, at + BLOCK), *found = calloc(1, at + BLOCK);
+    /* A small read goes through the kernel, and must not send later writes that way too. */
+    EXPECT(read(file, found, 10) == 0);
     EXPECT(write(file, bytes, large) == (ssize_t)large);
     unsigned char *next = bytes + large;
     EXPECT(writev(file, (struct iovec[]){{next, 7}, {NULL, 0}, {next + 7, BLOCK - 7}}, 3) == BLOCK);
@@ -168,6 +170,21 @@ static void cached_pages(void) {
     EXPECT(pwrite(file, zeros, BLOCK, 0) == BLOCK && memcmp(mapped, zeros, BLOCK) == 0);
 }
 
+static void *write_when_cancelled(void *unused) {
+    pthread_cancel(pthread_self());
+    write_next(file);
+    return unused;
+}
+
+static void cancellation(void) {
+    pthread_t thread;
+    void *result;
+    EXPECT(pthread_create(&thread, NULL, write_when_cancelled, NULL) == 0 && pthread_join(thread, &result) == 0);
+    EXPECT(result == PTHREAD_CANCELED);
+    write_next(file);
+    expect_pattern(BLOCK);
+}
+
 static void refusals(void) {
     unsigned char *bytes = pattern(0, BLOCK);
     write_next(file);
@@ -250,6 +267,7 @@ int main(int count, char **given) {
     SCENE(reused_numbers);
     SCENE(mixed_with_the_kernel);
     SCENE(cached_pages);
+    SCENE(cancellation);
     SCENE(refusals);
     SCENE(many_files);
     SCENE(lapsed_lock);
