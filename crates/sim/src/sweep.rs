@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use protocol::Sabotage;
 use simhost::Tracing;
-use stripeline_sim::{Failure, Report, simulate};
+use stripeline_sim::{Report, simulate};
 
 use crate::rare::RarePaths;
 
