@@ -25,5 +25,9 @@ with the grace. The successor keeps it, from the last page that a former gave it
 
 **The price.** Where a dead server meets a restart, calls that need the replacement's word wait a minute longer than they did.
 
+**A side effect, found by the model.** A compaction's record that a restarted member and a blank one lacked had been absent. With
+the blank one waiting it could be filled in instead, over a failed write that those two had completed (`without-waiting-fills-not`).
+It is now left alone until the wait ends. Readers pass over it meanwhile.
+
 **A wrong guess.** Seed 1184 looked like a fault in the rule for letting a former go. That rule was right; the successor never got
 round to the records that it was kept for (see [bugs.md](bugs.md)).

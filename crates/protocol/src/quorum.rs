@@ -149,9 +149,11 @@ impl Evidence {
         }
     }
 
-    /// How many members have at least its header.
-    pub fn knowers(&self) -> usize {
-        self.holders.len() + self.inherited.len() + self.inherited_blank.len() + self.inherited_waiting.len()
+    /// Whether no member can have taken a record beneath this compacted one. So all must know it. One that is waiting
+    /// keeps it from being absent, and so must be the only one that lacks it.
+    pub fn shields_all(&self, code: Code) -> bool {
+        let lackers = self.inherited.len() + self.inherited_blank.len() + self.inherited_waiting.len();
+        self.holders.len() + lackers == code.n() && (self.inherited_waiting.is_empty() || lackers == 1)
     }
 
     /// Judges the record. `heard` has every member that answered, whether or not it knows the record.
@@ -244,6 +246,18 @@ mod tests {
         };
         assert_eq!([verdict(&[CaughtUp]), verdict(&[Joining, Blank])], [Verdict::Absent; 2]);
         assert_eq!([verdict(&[Joining]), verdict(&[Blank, Blank])], [Verdict::Undecided; 2]);
+    }
+
+    #[test]
+    fn a_compacted_record_is_not_filled_in_while_a_waiting_member_and_another_lack_it() {
+        let shields_all = |last| {
+            let mut evidence = Evidence::default();
+            (0..4).for_each(|seat| evidence.add(Seat(seat), Holding::Fragment, false));
+            evidence.add(Seat(4), Holding::Inherited(Waiting), false);
+            evidence.add(Seat(5), last, false);
+            evidence.shields_all(code())
+        };
+        assert_eq!([Holding::Fragment, Holding::Inherited(Joining)].map(shields_all), [true, false]);
     }
 
     #[test]
