@@ -176,6 +176,20 @@ then undone. [compaction.md](compaction.md) has the mend. Pinned by
 That test passed at first with the bug in place. The checker gave a dead client's calls the same end as the start of the
 next call, so the read counted as racing with the write and proved nothing. They now end strictly before it.
 
+## A record that can be neither filled in nor dropped went unreported
+
+*Found by seed 1028751,* which had one real loss: the service let a former go, to reuse it as a spare, and its book was the only
+proof that a failed write had never been complete. Health had not been reported in between. The service now keeps such a former
+(`a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach`). With two real losses no such proof
+exists, and reads must fail. But `status` then said "catching up" for ever, and `fsck` said "Nothing is lost". Both now name it.
+Pinned by `a_write_that_two_losses_leave_in_doubt_is_reported_and_unreadable_until_it_is_overwritten`.
+
+## Dropped records came back from a former every second
+
+*Found by seed 1082913.* A replacement read its former's book, failed to reach the former before that, and started over. Each time
+it inherited again what the settler had just dropped, so it never finished. A book is now read once. Pinned by
+`a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_gone`.
+
 ## A dead settler was never replaced
 
 *Found by a named simulator test,* after a change of message sizes moved its timing. A member asks for a new epoch when the

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use layout::Stripe;
-use protocol::quorum::Doubt;
+use protocol::quorum::{Doubt, is_stranded};
 use protocol::resolve::{Plan, Source, resolve};
 use protocol::store::{Fetch, Found, Lookup, Priority};
-use protocol::{Group, Header, Seat};
+use protocol::{Group, Header, Holding, Seat, Sighting};
 
 use crate::members::Members;
 use crate::objects::Object;
@@ -75,7 +75,7 @@ async fn look(members: &Members, object: &Object<'_>) -> Report {
     report
 }
 
-/// Resolves a range as a reader would, but passes over a record that a reader would have settled.
+/// Resolves a range as a reader would, but passes over a record that a reader would have settled, or waited for in vain.
 async fn look_up(
     members: &Members,
     group: &Group,
@@ -105,13 +105,23 @@ async fn look_up(
             Ok(plan) => return Some(plan),
             Err(Doubt::TooFew) => return None,
             Err(Doubt::Undecided(header)) => {
-                report.undecided_records += 1;
+                if is_stranded(group.code, answers.len(), holders(&answers, &header)) {
+                    let range = chunk + u64::from(header.range().start)..header.end();
+                    report.problems.push(Problem::Stranded { path: object.path.to_owned(), range });
+                } else {
+                    report.undecided_records += 1;
+                }
                 answers
                     .iter_mut()
                     .for_each(|(_, found)| found.records.retain(|record| record.header != header));
             }
         }
     }
+}
+
+fn holders(answers: &[(Seat, Found)], header: &Header) -> usize {
+    let holds = |record: &&Sighting| record.header == *header && record.holding == Holding::Fragment;
+    answers.iter().flat_map(|(_, found)| &found.records).filter(holds).count()
 }
 
 async fn condition(members: &Members, group: &Group, source: &Source) -> Condition {

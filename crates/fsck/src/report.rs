@@ -34,6 +34,8 @@ pub struct Report {
 pub enum Problem {
     /// Too few sound fragments are left, on the servers that answer, to give all of this range.
     Lost { path: String, range: Range<u64> },
+    /// A write to this range may have returned, and the members have too few fragments of it.
+    Stranded { path: String, range: Range<u64> },
     /// The fragments of this range pass their checksums, yet the parity is not that of the data.
     WrongParity { path: String, range: Range<u64> },
     /// Too few members of one of the file's groups answer to tell what it has there.
@@ -72,7 +74,9 @@ impl Report {
 impl Problem {
     fn order(&self) -> (&str, Option<GroupId>, u64) {
         match self {
-            Self::Lost { path, range } | Self::WrongParity { path, range } => (path, None, range.start),
+            Self::Lost { path, range }
+            | Self::Stranded { path, range }
+            | Self::WrongParity { path, range } => (path, None, range.start),
             Self::Unchecked { path, group } | Self::Misplaced { path, group, .. } => (path, Some(*group), 0),
             Self::Dangling { path } => (path, None, 0),
         }
@@ -83,6 +87,12 @@ impl fmt::Display for Problem {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Lost { path, range } => write!(out, "{path}: bytes {range:?} are lost"),
+            Self::Stranded { path, range } => {
+                write!(
+                    out,
+                    "{path}: bytes {range:?} were being written when two servers were lost, and cannot be read"
+                )
+            }
             Self::WrongParity { path, range } => {
                 write!(out, "{path}: bytes {range:?} disagree with their parity")
             }

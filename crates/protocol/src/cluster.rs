@@ -91,6 +91,8 @@ pub struct SeatReport {
     pub wanted_bytes: u64,
     /// Unmarked records that it inherited, or that their writer seems to have abandoned.
     pub undecided: u64,
+    /// Whether one of those is beyond decoding, though all the members together cannot rule it out.
+    pub stranded: bool,
     /// Whether a former may have its fragment of an unmarked record, of which it has only the header; or the rest
     /// of this report is not on its disk yet.
     pub leans_on_formers: bool,

@@ -104,6 +104,12 @@ impl Header {
     }
 }
 
+/// Whether an undecided record can be neither decoded nor ruled out, when so many members have answered. It takes two
+/// losses. The write may have returned, so its bytes are unreadable until a former supplies them or they are overwritten.
+pub fn is_stranded(code: Code, heard: usize, holders: usize) -> bool {
+    heard == code.n() && holders < code.k()
+}
+
 /// How many members a read must hear.
 pub fn read_quorum(code: Code) -> usize {
     code.m() + usize::from(code.k() > 1)

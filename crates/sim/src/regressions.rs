@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::Workload;
-use crate::{Failure, Plan};
+use crate::{Failure, Plan, inspection};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -212,6 +212,55 @@ fn a_record_that_only_a_lost_former_could_have_completed_is_dropped() {
             servers[4].wipe();
             drop(timeout(SECOND * 30, world.next_rare("settled by filling in")).await);
             servers[5].resume();
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_write_that_two_losses_leave_in_doubt_is_reported_and_unreadable_until_it_is_overwritten() {
+    let plan = |dice: &Dice| Plan { deadline: SECOND * 20, ..Plan::quiet(dice, "4+2", 6) };
+    passes(2, plan, async |cluster, workload| {
+        let (servers, span) = (servers(cluster), cluster.plan.span);
+        abandon_a_write(cluster, workload, &servers[4..]).await;
+        servers[3..5].iter().for_each(Node::wipe);
+        sleep(SECOND * 120).await;
+
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("its size is known");
+        assert!(worker.read(0, span).await.is_none(), "the lost servers may have completed the write");
+        let findings = inspection::status(cluster).await.expect("the service is up").findings;
+        assert!(findings[0].contains("lost two members during a write"), "{findings:?}");
+        let report = fsck::check(&worker.client, "/", |_| {}).await.expect("the servers are up");
+        let stranded = |problem| match problem {
+            fsck::Problem::Stranded { range, .. } => range.end - range.start,
+            other => panic!("{other}"),
+        };
+        assert_eq!(report.problems.into_iter().map(stranded).sum::<u64>(), span);
+        worker.write(0, span).await.expect("the group is whole");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_gone() {
+    passes(
+        4,
+        |dice| Plan { page: 2, span: 30_000, ..Plan::quiet(dice, "2+2", 4) },
+        async |cluster, workload| {
+            let (world, first) = (&cluster.world, servers(cluster));
+            // With one member lost and one restarted, the record is undecided until the lost one is replaced.
+            abandon_a_write(cluster, workload, &first[1..]).await;
+            cluster.scrap(&cluster.with_role(Role::Store)[3]);
+            first[2].kill();
+            sleep(SECOND * 3).await;
+            cluster.add(Role::Store);
+            let middle = world.next_rare("inherited a header").await.expect("a server logs that");
+            sleep(SECOND / 10).await;
+            middle.pause();
+            cluster.add(Role::Store);
+            world.next_rare("replace").await;
+            middle.resume();
             Ok(())
         },
     );

@@ -51,6 +51,8 @@ pub(crate) struct Member {
     pub(crate) started: (Epoch, Cursor),
     /// Unmarked records that were inherited or abandoned, at the last count.
     pub(crate) undecided: u64,
+    /// Whether any of those was stranded.
+    pub(crate) stranded: bool,
     pub(crate) term: Term,
 }
 
@@ -320,6 +322,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         formers_heard: Instant::now(),
         started,
         undecided: 0,
+        stranded: false,
         term,
     })
 }

@@ -116,6 +116,7 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
             "{count} of {groups} groups have too few members up: calls wait until servers return"
         ));
     }
+    findings.extend(stranded(survey));
     let remarks: [Remark; 5] = [
         &|server| down(server, survey),
         &|server| survey.is_failing(server.id).then(|| FAILING.to_owned()),
@@ -157,6 +158,16 @@ pub fn of_voters(status: &Status) -> Option<String> {
 
 const FAILING: &str =
     "is failing: it keeps restarting, falling behind or finding damage, so its data is moved off";
+
+fn stranded(survey: &Survey) -> Option<String> {
+    let says_so = |group, seat| survey.report(group, seat).is_some_and(|report| report.stranded);
+    let groups =
+        survey.roster.groups.iter().filter(|group| group.code.seats().any(|seat| says_so(group, seat)));
+    let (count, all) = (groups.count(), survey.roster.groups.len());
+    (count > 0).then(|| {
+        format!("{count} of {all} groups lost two members during a write, whose bytes cannot be read; `stripeline fsck` names them")
+    })
+}
 
 fn down(server: &ServerStatus, survey: &Survey) -> Option<String> {
     let (silence, grace) = (survey.silence(server.id), survey.tuning.grace);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
-use protocol::quorum::{Evidence, Standing, Verdict};
+use protocol::quorum::{Evidence, Standing, Verdict, is_stranded};
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::{Epoch, Header, Seat, Seats, Version};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -39,6 +39,13 @@ pub(super) struct Finding {
     pub(super) evidence: Evidence,
     /// `None` if a member has marks that cover the record. They will reach the others, who will reclaim it.
     pub(super) verdict: Option<Verdict>,
+}
+
+impl Finding {
+    fn is_stranded(&self, heard: Seats) -> bool {
+        let holders = self.evidence.holders.len();
+        self.verdict == Some(Verdict::Undecided) && is_stranded(self.header.stripe.code, heard.len(), holders)
+    }
 }
 
 /// The page of unmarked records that is being watched. It turns, for a page can be full of records that only
@@ -87,8 +94,10 @@ pub(super) async fn run(post: Post) {
         let due = left_behind.filter(|header| !pressing.contains(header)).chain(&pressing).cloned().collect();
         let (heard, open) = count_holders(&post, due).await;
         let undecided = open.len().max(inherited) as u64;
+        let stranded = open.iter().any(|finding| finding.is_stranded(heard));
         post.update(|member| {
-            member.undecided = if is_first { undecided } else { undecided.max(member.undecided) }
+            member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
+            member.stranded = stranded || member.stranded && !is_first;
         });
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);

@@ -107,6 +107,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         wanted: ledger.wanted,
         wanted_bytes: ledger.wanted_bytes,
         undecided: member.undecided,
+        stranded: member.stranded,
         leans_on_formers: member.has_formers() && !book::inherited_blank(tables, member.tenure)?.is_empty(),
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })

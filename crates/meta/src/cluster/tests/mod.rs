@@ -107,6 +107,7 @@ impl Cluster {
             wanted,
             wanted_bytes: wanted,
             undecided: 0,
+            stranded: false,
             leans_on_formers: false,
             uninformed: Seats::default(),
         };
