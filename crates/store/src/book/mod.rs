@@ -8,6 +8,7 @@ mod garbage;
 mod log;
 mod records;
 mod schema;
+mod scrub;
 #[cfg(test)]
 mod tests;
 mod view;
@@ -19,8 +20,9 @@ use vault::Tables;
 
 pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
 pub(crate) use log::{inherited, inherited_blank};
-pub(crate) use schema::{ChunkKey, Entry, Tenure, Trust, entry, next_to_scrub, note_scrubbed};
+pub(crate) use schema::{ChunkKey, Entry, Tenure, Trust, entry};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
+pub(crate) use scrub::{next_to_scrub, note_scrubbed};
 pub(crate) use view::Blocks;
 pub(crate) use waste::untidy_chunks;
 

@@ -1,6 +1,6 @@
 //! The tables. This is disk format: a change here needs a new version of the vault's directory.
 
-use std::ops::{Bound, Range, RangeInclusive};
+use std::ops::{Range, RangeInclusive};
 
 use layout::{Chunk, Code};
 use protocol::cluster::GraveCursor;
@@ -40,7 +40,7 @@ pub(super) const PURGES: Table<ObjectKey, u64> = Table::new(13);
 pub(super) const GRAVES: Table<u64, u64> = Table::new(14);
 pub(super) const GRAVE_CURSOR: Table<(), Graves> = Table::new(15);
 /// The last record that the scrubber has read in this pass.
-const SCRUBBED: Table<(), Vec<u8>> = Table::new(16);
+pub(super) const SCRUBBED: Table<(), Vec<u8>> = Table::new(16);
 
 /// One spell in one seat. A server that comes back to a group begins a new book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -230,23 +230,4 @@ pub(super) fn object_key(tenure: Tenure, file: FileId) -> ObjectKey {
 /// A record in any book, a former's too.
 pub(crate) fn entry(tables: &Tables, tenure: Tenure, header: &Header) -> Result<Option<Entry>> {
     Ok(tables.get(RECORDS, &RecordKey::of(tenure, header))?.filter(|entry| entry.header == *header))
-}
-
-/// The next records of the scrubber's pass over all the books.
-pub(crate) fn next_to_scrub(tables: &Tables, limit: usize) -> Result<Vec<(RecordKey, Entry)>> {
-    let last = tables.get(SCRUBBED, &())?.and_then(|bytes| RecordKey::decode(&mut &bytes[..]));
-    tables
-        .range(RECORDS, (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
-        .take(limit)
-        .collect()
-}
-
-/// `None` ends the pass.
-pub(crate) fn note_scrubbed(tables: &mut Tables, last: Option<RecordKey>) -> Result<()> {
-    match last {
-        Some(key) => tables.put(SCRUBBED, &(), &key.to_bytes()),
-        None if tables.get(SCRUBBED, &())?.is_some() => tables.delete(SCRUBBED, &()),
-        None => {}
-    }
-    Ok(())
 }
