@@ -10,7 +10,7 @@ use futures::future::{join, join_all};
 use protocol::Seat;
 use protocol::cluster::GraveCursor;
 use protocol::quorum::{Standing, Tally, fence_quorum};
-use protocol::store::{Answer, Cursor, Follow, News, Page, Refusal, Start};
+use protocol::store::{Answer, Cursor, Follow, Learn, News, Page, Refusal, Start};
 use tokio::time::{sleep, timeout};
 
 use super::{Post, succeed};
@@ -80,7 +80,7 @@ async fn read_log(post: &Post, peer: Seat, start: fn(Cursor) -> Start) -> Option
 }
 
 async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
-    post.update(|member| member.term.silent.remove(peer));
+    hail_if_silent(post, peer).await?;
     let answer = post.ask(peer, Follow { at: post.group.at(), seat: post.seat, from }, Bytes::new()).await;
     let Some((page, _)) = answer.filter(|(page, _)| page.fits(post.group.code)) else {
         post.update(|member| member.term.silent.insert(peer));
@@ -92,6 +92,15 @@ async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
         page.news.iter().try_for_each(|news| book.hear(news, member.standing == Standing::Blank))
     });
     heard.ok().map(|()| page)
+}
+
+/// A question for news may rightly go unanswered for a long time, so it cannot show that a peer is back.
+async fn hail_if_silent(post: &Post, peer: Seat) -> Option<()> {
+    if post.step(|member, _| Ok(member.term.silent.contains(peer))).ok()? {
+        post.ask(peer, Learn((*post.group).clone()), Bytes::new()).await?;
+        post.update(|member| member.term.silent.remove(peer));
+    }
+    Some(())
 }
 
 impl Member {
