@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use protocol::store::Fetch;
-use protocol::{GroupId, Header, Seat, Seats, overlap};
+use protocol::store::{Fetch, Priority, Rebuild};
+use protocol::{Header, Seat, Seats, overlap};
 use tokio::time::{Instant, timeout};
 
 use crate::Servers;
@@ -43,6 +43,7 @@ pub(crate) struct Gathering<'a> {
     pub(crate) lacking: Seats,
     /// Whether to give up on a record that seems to have been reclaimed, rather than wait for a slow member.
     pub(crate) hasty: bool,
+    pub(crate) priority: Priority,
 }
 
 impl Gathering<'_> {
@@ -158,8 +159,7 @@ impl Gathering<'_> {
         peer: &Arc<Peer>,
         blocks: Range<u32>,
     ) -> BoxFuture<'static, (Seat, Option<Bytes>)> {
-        let (group, header, priority) =
-            (self.roster.group.id, self.header.clone(), self.servers.options().priority);
+        let (group, header, priority) = (self.roster.group.id, self.header.clone(), self.priority);
         let stripe = header.stripe.clone();
         let reply =
             peer.gauged(Fetch { group, header, seat, blocks: blocks.clone(), priority }, Bytes::new());
@@ -173,16 +173,11 @@ impl Gathering<'_> {
 impl Servers {
     /// The whole fragment of a member that lacks it: copied from a former member, or decoded. `own` is the
     /// caller's own fragment, verified, if it has one. `None` if too few servers can supply theirs now.
-    pub async fn rebuild(
-        &self,
-        group: GroupId,
-        header: &Header,
-        seat: Seat,
-        own: Option<(Seat, Bytes)>,
-    ) -> Option<Bytes> {
+    pub async fn rebuild(&self, wanted: &Rebuild, own: Option<(Seat, Bytes)>) -> Option<Bytes> {
+        let Rebuild { group, ref header, seat, passed_over, priority } = *wanted;
         let roster = self.roster(group).ok()?;
         let own = own.map(|(seat, sealed)| Blocks { seat, blocks: header.stripe.all_blocks(seat), sealed });
-        let lacking = Seats::from_iter([seat]);
+        let lacking = passed_over.iter().chain([seat]).collect();
         let gathering = Gathering {
             servers: self,
             roster: &roster,
@@ -191,6 +186,7 @@ impl Servers {
             heard: Seats::default(),
             lacking,
             hasty: false,
+            priority,
         };
         Some(gathering.blocks(seat, header.stripe.all_blocks(seat)).await?.sealed)
     }

@@ -199,6 +199,7 @@ impl Reading<'_> {
                 heard,
                 lacking: heard.iter().filter(|&seat| !source.holders.contains(seat)).collect(),
                 hasty: self.hasty,
+                priority: self.servers.options().priority,
             };
             for seat in source.header.stripe.seats_for(hull(source)) {
                 needs.push(async move {

@@ -228,7 +228,7 @@ impl Servers {
             Priority::Client => {
                 (Duration::from_micros(self.0.usual_read.load(Relaxed)) * HEDGE_FACTOR).max(LEAST_HEDGE)
             }
-            Priority::Background => BACKGROUND_HEDGE,
+            Priority::Rescue | Priority::Background => BACKGROUND_HEDGE,
         }
     }
 

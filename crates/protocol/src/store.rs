@@ -98,7 +98,9 @@ pub enum Refusal {
 pub enum Priority {
     /// An application waits for it.
     Client,
-    /// It queues behind client traffic.
+    /// It restores a record that one more loss would destroy. It queues behind client traffic only.
+    Rescue,
+    /// It queues behind all other traffic.
     Background,
 }
 
@@ -193,7 +195,7 @@ pub struct Fetch {
     pub seat: Seat,
     /// The blocks.
     pub blocks: Range<u32>,
-    /// Background for healing.
+    /// That of the healing which it serves, if any.
     pub priority: Priority,
 }
 
@@ -351,6 +353,10 @@ pub struct Rebuild {
     pub header: Header,
     /// The fragment's seat.
     pub seat: Seat,
+    /// Members that lack their fragments or are silent, and so are not worth asking.
+    pub passed_over: Seats,
+    /// For the decoding, and for the reads that it takes.
+    pub priority: Priority,
 }
 
 /// Asks the settler to decide unmarked records of earlier epochs.

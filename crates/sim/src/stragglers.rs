@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use checker::Call;
+use client::namespace::{OpenOptions, Permissions, ROOT, Striping};
 use futures::future::join;
-use simhost::{Dice, Node};
-use tokio::time::sleep;
+use simhost::{Dice, Latency, Node};
+use tokio::time::{sleep, timeout};
 
 use crate::Plan;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Role};
 use crate::regressions::{SECOND, passes, servers};
 use crate::workload::{Deed, Workload};
 
@@ -59,5 +60,93 @@ fn no_call_waits_long_for_a_server_whose_answers_are_lost() {
         for client in workload.machines() {
             if begin { cluster.world.cut(victim, &client) } else { cluster.world.mend(victim, &client) }
         }
+    });
+}
+
+/// Has these servers miss a write altogether.
+async fn write_past(cluster: &Cluster, missed: &[Node], write: impl Future<Output = Option<()>>) {
+    let writer = cluster.world.node("admin");
+    missed.iter().for_each(Node::pause);
+    write.await.expect("they can be spared");
+    sleep(SECOND * 2).await;
+    missed.iter().for_each(Node::kill);
+    writer.reset_connections(1.0);
+    sleep(SECOND * 3).await;
+}
+
+#[test]
+fn what_one_more_loss_would_destroy_is_healed_first() {
+    /// Far more than a seat asks for at once.
+    const MANY: u64 = 1000;
+    const FEW: u64 = 5;
+    let plan = |dice: &Dice| Plan { page: 1024, span: 1_100_000, ..Plan::quiet(dice, "2+3", 5) };
+    passes(2, plan, async |cluster, workload| {
+        let (world, servers, mut worker) = (&cluster.world, servers(cluster), workload.worker(cluster).await);
+        let (chunk, behind) = (u64::from(cluster.plan.chunk), &servers[..2]);
+        let options = OpenOptions { striping: Striping { unit: None, count: Some(1) }, ..Default::default() };
+        worker.client.create(ROOT, b"a", Permissions::default(), options).await.expect("all is well");
+        worker.create("a", false).await.expect("all is well");
+        // Two servers cannot heal. Each misses many records, and both miss the last few.
+        let paths = || behind.iter().flat_map(|to| servers.iter().map(move |from| (from, to)));
+        paths().for_each(|(from, to)| world.cut(from, to));
+        write_past(cluster, &behind[..1], worker.write(0, MANY * chunk)).await;
+        write_past(cluster, &behind[1..], worker.write(MANY * chunk, MANY * chunk)).await;
+        write_past(cluster, behind, worker.write(2 * MANY * chunk, FEW * chunk)).await;
+        servers[4].kill();
+        // Links have no limit here, so only their delay makes healing take time.
+        world.set_latency(Latency { usual: 100, ..Latency::QUICK });
+        paths().for_each(|(from, to)| world.mend(from, to));
+
+        let halfway = async {
+            while world.count_rare("healed a fragment") < MANY {
+                world.next_rare("healed a fragment").await;
+            }
+            assert!(world.count_rare("rescued a record") >= FEW);
+        };
+        join(cluster.hold_down(&cluster.with_role(Role::Store)[4], SECOND * 10), halfway).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn healing_asks_nothing_of_a_peer_that_has_long_been_silent() {
+    passes(
+        3,
+        |dice| Plan { span: 40_000, ..Plan::quiet(dice, "2+3", 5) },
+        async |cluster, workload| {
+            let (world, servers, mut worker) =
+                (&cluster.world, servers(cluster), workload.worker(cluster).await);
+            let writer = world.node("admin");
+            worker.create("a", false).await.expect("all is well");
+            servers[4].pause();
+            sleep(SECOND * 15).await;
+
+            world.cut(&writer, &servers[0]);
+            worker.write(0, 40 * u64::from(cluster.plan.chunk)).await.expect("two can be spared");
+            sleep(SECOND * 7).await;
+            assert_eq!(world.count_rare("healed a fragment"), 40);
+            world.mend(&writer, &servers[0]);
+            servers[4].resume();
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn no_compaction_begins_while_a_member_stays_silent() {
+    let plan = |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, "2+2", 4) };
+    passes(2, plan, async |cluster, workload| {
+        let (victim, mut worker) = (&servers(cluster)[0], workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        victim.pause();
+        sleep(SECOND * 15).await;
+        for offset in 0..40 {
+            worker.write(offset, 1).await.expect("one server can be spared");
+        }
+        sleep(SECOND * 30).await;
+        assert_eq!(cluster.world.count_rare("floor set"), 0);
+        victim.resume();
+        timeout(SECOND * 15, cluster.world.next_rare("compaction")).await.expect("it is seen to be back");
+        Ok(())
     });
 }

@@ -2,11 +2,12 @@
 //!
 //! A server cannot see the queue on its own link, so it goes by what clients are moving. While they are
 //! quiet, background traffic is free. During a burst, such as a checkpoint, it all but stops. If the clients
-//! never let up it gets a fair share, so that it finishes.
+//! never let up it gets a fair share, so that it finishes. Within that share, rescues go first.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use protocol::store::Priority;
 use tokio::time::{Instant, sleep};
 
 const MIB: f64 = (1 << 20) as f64;
@@ -22,6 +23,8 @@ const UNDER_STEADY_LOAD: Allowance = Allowance { share: 1.0 / 3.0, floor: 8.0 * 
 const RECHECK: Duration = Duration::from_millis(250);
 /// Small requests need not sleep one by one: they may run this far ahead of the allowance.
 const LEAD: Duration = Duration::from_millis(30);
+/// While rescues come at least this often, other background requests pass only one to each such time.
+const GIVE_WAY: Duration = Duration::from_millis(250);
 
 /// A share of the clients' rate, but at least so many bytes a second.
 struct Allowance {
@@ -33,6 +36,9 @@ pub(crate) struct Pace {
     meter: Mutex<Meter>,
     /// Background requests take turns, first come, first served.
     turn: tokio::sync::Mutex<()>,
+    /// Rescues have a line of their own.
+    rescue_turn: tokio::sync::Mutex<()>,
+    last_rescue: Mutex<Option<Instant>>,
 }
 
 struct Meter {
@@ -46,17 +52,31 @@ struct Meter {
 
 impl Pace {
     pub(crate) fn new() -> Self {
-        Self { meter: Mutex::new(Meter::new(Instant::now())), turn: tokio::sync::Mutex::new(()) }
+        let (turn, rescue_turn, last_rescue) = Default::default();
+        Self { meter: Mutex::new(Meter::new(Instant::now())), turn, rescue_turn, last_rescue }
     }
 
-    /// Counts bytes that were moved for a client.
-    pub(crate) fn note(&self, bytes: usize) {
-        self.meter.lock().note(Instant::now(), bytes as f64);
+    /// Waits until this many bytes may be moved. A client's are only counted.
+    pub(crate) async fn admit(&self, priority: Priority, bytes: usize) {
+        match priority {
+            Priority::Client => self.meter.lock().note(Instant::now(), bytes as f64),
+            Priority::Rescue => {
+                let _turn = self.rescue_turn.lock().await;
+                self.await_allowance(bytes).await;
+                *self.last_rescue.lock() = Some(Instant::now());
+            }
+            Priority::Background => {
+                let _turn = self.turn.lock().await;
+                if self.last_rescue.lock().is_some_and(|at| at.elapsed() < GIVE_WAY) {
+                    sleep(GIVE_WAY).await;
+                }
+                self.await_allowance(bytes).await;
+            }
+        }
     }
 
-    /// Waits until this many bytes may be moved in the background.
-    pub(crate) async fn admit(&self, bytes: usize) {
-        let _turn = self.turn.lock().await;
+    /// Yields to clients, but stands in neither line.
+    pub(crate) async fn await_allowance(&self, bytes: usize) {
         loop {
             let Some(wait) = self.meter.lock().try_admit(Instant::now(), bytes as f64) else { return };
             sleep(wait.min(RECHECK)).await;
@@ -115,5 +135,26 @@ mod tests {
         assert_eq!(admitted(0.1, 5), 1250.0, "all that was offered");
         assert!((19.0..22.0).contains(&admitted(96.0, 5)));
         assert!((310.0..330.0).contains(&admitted(96.0, 100)));
+    }
+
+    #[test]
+    fn background_traffic_yields_to_a_rescue_but_never_stops() {
+        let run = simhost::run(0, simhost::Tracing::Off, async |_| {
+            let pace = Pace::new();
+            let passed_in_a_second = async |priority| {
+                let (began, mut passed) = (Instant::now(), 0);
+                while began.elapsed() < Duration::from_secs(1) {
+                    pace.admit(priority, 1000).await;
+                    sleep(Duration::from_millis(10)).await;
+                    passed += 1;
+                }
+                passed
+            };
+            let [rescue, background] = [Priority::Rescue, Priority::Background].map(passed_in_a_second);
+            (futures::future::join(rescue, background).await, passed_in_a_second(Priority::Background).await)
+        });
+        let ((rescues, beside_them), afterwards) = run.outcome.unwrap();
+        assert_eq!((rescues, beside_them), (100, 4));
+        assert!(afterwards > 70);
     }
 }

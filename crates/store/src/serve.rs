@@ -99,7 +99,7 @@ impl Server {
 
     async fn write(&self, caller: &Caller, write: Write, fragment: Bytes) -> Answer<Ack> {
         let (began, bytes) = (Instant::now(), fragment.len());
-        self.queue(write.priority, bytes).await;
+        self.pace.admit(write.priority, bytes).await;
         self.mark(&write.marks).await?;
         let at = At { group: write.group, epoch: write.header.epoch };
         self.check_fragment(at, &write.header, &fragment)?;
@@ -145,7 +145,9 @@ impl Server {
         });
         let (tenure, (mut found, wanted)) = self.answer(seen).await?;
         let bytes = wanted.iter().map(|blocks| blocks.bytes).sum();
-        self.queue(if lookup.floor.is_some() { Priority::Background } else { Priority::Client }, bytes).await;
+        self.pace
+            .admit(if lookup.floor.is_some() { Priority::Background } else { Priority::Client }, bytes)
+            .await;
         let room = caller.reserve(bytes).await;
 
         let records = &found.records;
@@ -171,7 +173,7 @@ impl Server {
         let entry = book::entry(&self.vault.lock(), tenure, &fetch.header).ok().flatten();
         let fragment = entry.and_then(|entry| entry.fragment).ok_or(Refusal::Missing)?;
         let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
-        self.queue(fetch.priority, bytes).await;
+        self.pace.admit(fetch.priority, bytes).await;
         let room = caller.reserve(bytes).await;
         let sealed =
             self.read_blocks(tenure, &fetch.header, fragment, fetch.blocks).await.ok_or(Refusal::Missing)?;
@@ -240,13 +242,6 @@ impl Server {
             .member_at(at)
             .and_then(|member| member.check(header).map(|()| member.tenure.seat))?;
         header.stripe.verify(seat, header.stripe.all_blocks(seat), fragment).map_err(|_| Refusal::Damaged)
-    }
-
-    async fn queue(&self, priority: Priority, bytes: usize) {
-        match priority {
-            Priority::Client => self.pace.note(bytes),
-            Priority::Background => self.pace.admit(bytes).await,
-        }
     }
 }
 

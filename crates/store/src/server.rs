@@ -17,7 +17,7 @@ use crate::seats::{Member, Seats};
 
 /// How many reads the disk is given at a time.
 const DISK_READS: usize = 32;
-/// The bytes of fragments that may be gathered at a time to decode for peers.
+/// The bytes of fragments that may be gathered at a time to decode for peers, and as much again for rescues.
 pub(crate) const DECODING: usize = 24 << 20;
 
 pub(crate) struct Server {
@@ -34,6 +34,8 @@ pub(crate) struct Server {
     pub(crate) clients: Mutex<Clients>,
     pub(crate) disk_reads: Semaphore,
     pub(crate) decoding: Semaphore,
+    /// Apart from `decoding`, which is held by the very work that gives way to a rescue.
+    pub(crate) rescuing: Semaphore,
     /// Wakes the chore that frees what was deleted or cut.
     pub(crate) garbage: Notify,
     /// Wakes the chore that compacts.
@@ -55,6 +57,7 @@ impl Server {
             clients: Mutex::default(),
             disk_reads: Semaphore::new(DISK_READS),
             decoding: Semaphore::new(DECODING),
+            rescuing: Semaphore::new(DECODING),
             garbage: Notify::new(),
             untidy: Notify::new(),
             config,

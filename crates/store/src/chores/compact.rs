@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use protocol::store::Priority;
 use protocol::{FileId, WriterId};
 use tokio::time::sleep;
 
@@ -46,7 +47,7 @@ async fn compact(server: &Server, chunk: ChunkKey) -> Option<()> {
     if server.vault.space().free < piece.range.len() as u64 {
         return None;
     }
-    server.pace.admit(2 * piece.range.len()).await;
+    server.pace.admit(Priority::Background, 2 * piece.range.len()).await;
     if server.peers.compact(FileId(file), &piece, floor).await {
         tracing::debug!(rare = "compaction", file, ?piece, ?floor);
         server.traffic.lock().compactions += 1;

@@ -165,7 +165,7 @@ pub(super) async fn count_holders(post: &Post, headers: Vec<Header>) -> (Seats, 
     (answers.into_keys().collect(), open)
 }
 
-async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Polled> {
+pub(super) async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Polled> {
     let ask = async |seat| {
         (seat, post.ask(seat, Poll { at: post.group.at(), headers: headers.to_vec() }, Bytes::new()).await)
     };

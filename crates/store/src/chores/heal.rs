@@ -2,8 +2,12 @@
 //!
 //! A rebuild is nothing more than this, by a replacement that lacks them all. But while the seat's former
 //! answers promptly, as it does in a move, fragments are simply copied from it.
+//!
+//! What is least protected goes first. The records that one more loss would destroy have passes of their own.
+//! Those are *rescues*, and every server that they touch holds all other healing back for them.
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,20 +15,26 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::Miss;
 use futures::{StreamExt, stream};
-use protocol::store::{Answer, Fetch, Learn, Priority, Rebuild, Refusal};
-use protocol::{Header, Seat};
+use protocol::store::{Answer, Fetch, Learn, Priority, Rebuild, Refusal, Vote};
+use protocol::{Header, Holding, Seat};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use transport::Caller;
 
 use super::Post;
+use super::decide::poll;
+use crate::book;
 use crate::server::{DECODING, Server};
 
 /// The most fragments, and bytes of them, that one seat asks for at a time.
 const FRAGMENTS: usize = 64;
 const BYTES: usize = 3 << 20;
+/// The bytes that it is paced as, to have the peers look up one record.
+const COST_OF_COUNTING: usize = 1024;
 /// Before going over those that could not be healed.
 const RETRY: Duration = Duration::from_millis(500);
+/// After a pass that found nothing of its priority, it rests for this many times as long as the pass took.
+const REST_FACTOR: u32 = 4;
 /// Long enough for a peer that serves clients first.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -38,60 +48,92 @@ struct Pass {
 }
 
 pub(super) async fn run(post: Post) {
-    let mut turn = post.server.host.random() as u32 as usize;
     loop {
+        tokio::select! { biased;
+            () = heal_all(&post, Priority::Rescue) => {}
+            () = heal_all(&post, Priority::Background) => {}
+        }
+        post.bells.wanted.notified().await;
+    }
+}
+
+/// Goes over the records of one priority again and again, until no record of either is wanted.
+async fn heal_all(post: &Post, priority: Priority) {
+    let mut turn = post.server.host.random() as u32 as usize;
+    while post.step(|member, book| book::ledger(book.tables, member.tenure)).is_ok_and(|it| it.wanted > 0) {
         let pass = Pass { room: Semaphore::new(BYTES), former_answers: AtomicBool::new(false) };
-        let tries = wanted(&post).map(|header| {
+        let tries = wanted(post, &pass).filter(|it| ready(it.priority == priority)).map(|rebuild| {
             turn += 1;
-            heal(&post, header, turn, &pass)
+            heal(post, rebuild, turn, &pass)
         });
+        let began = Instant::now();
         let tried = tokio::select! { biased;
             tried = tries.buffer_unordered(FRAGMENTS).count() => tried,
-            never = hail_former(&post, &pass) => match never {},
+            never = hail_former(post, &pass) => match never {},
         };
-        if tried == 0 {
-            post.bells.wanted.notified().await;
-        } else {
-            sleep(RETRY).await;
-        }
+        sleep(if tried == 0 { RETRY.max(began.elapsed() * REST_FACTOR) } else { RETRY }).await;
     }
 }
 
 /// One pass over the records whose fragments are missing.
-fn wanted(post: &Post) -> impl futures::Stream<Item = Header> {
+fn wanted(post: &Post, pass: &Pass) -> impl futures::Stream<Item = Rebuild> {
     let pages = stream::unfold(None, async |after: Option<Header>| {
         let page = post.step(|_, book| book.wanted(after.as_ref())).ok()?;
-        let last = page.last()?.header.clone();
-        Some((stream::iter(page), Some(last)))
+        let headers: Vec<_> = page.into_iter().map(|entry| entry.header).collect();
+        let last = headers.last()?.clone();
+        Some((stream::iter(triage(post, headers, pass).await), Some(last)))
     });
-    pages.flatten().map(|entry| entry.header)
+    pages.flatten()
 }
 
-async fn heal(post: &Post, header: Header, turn: usize, pass: &Pass) -> Option<()> {
+/// Finds out who holds each record. With fewer than k fragments in sight, haste would be of no use, and
+/// nobody can be passed over.
+async fn triage(post: &Post, headers: Vec<Header>, pass: &Pass) -> Vec<Rebuild> {
+    post.server.pace.await_allowance(headers.len() * COST_OF_COUNTING).await;
+    let (answers, code) = (poll(post, &headers).await, post.group.code);
+    let order = |(nth, header)| {
+        let vote = |seat| answers.get(&seat).map(|polled| polled.votes[nth]);
+        let holds = |seat| matches!(vote(seat), Some(Vote::Knows { holding: Holding::Fragment, .. }));
+        let holders = code.seats().filter(|&seat| holds(seat)).count();
+        let fragments = holders + usize::from(pass.former_answers.load(Relaxed));
+        Rebuild {
+            group: post.group.id,
+            header,
+            seat: post.seat,
+            passed_over: code.seats().filter(|&seat| holders >= code.k() && !holds(seat)).collect(),
+            priority: if fragments == code.k() { Priority::Rescue } else { Priority::Background },
+        }
+    };
+    headers.into_iter().enumerate().map(order).collect()
+}
+
+async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option<()> {
+    let header = &rebuild.header;
     let (server, stripe) = (&post.server, &header.stripe);
     let bytes = stripe.sealed_len(post.seat);
     let _room = pass.room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
     if server.vault.space().free < bytes as u64 {
         return None;
     }
-    server.pace.admit(bytes).await;
+    server.pace.admit(rebuild.priority, bytes).await;
     let peer = post.step(|member, book| {
-        let still_wanted = book.entry(&header)?.is_some_and(|entry| entry.fragment.is_none());
-        let peers: Vec<Seat> = post.others().filter(|&seat| !member.term.silent.contains(seat)).collect();
+        let still_wanted = book.entry(header)?.is_some_and(|entry| entry.fragment.is_none());
+        let is_useless = |seat| rebuild.passed_over.contains(seat) || member.term.silent.contains(seat);
+        let peers: Vec<Seat> = post.others().filter(|&seat| !is_useless(seat)).collect();
         Ok(turn.checked_rem(peers.len()).filter(|_| still_wanted).map(|nth| peers[nth]))
     });
     let peer = peer.ok()??;
-    let fragment = match copy(post, &header, pass).await {
+    let fragment = match copy(post, &rebuild, pass).await {
         Some(copied) => copied,
-        None => {
-            let rebuild = Rebuild { group: post.group.id, header: header.clone(), seat: post.seat };
-            timeout(PATIENCE, post.ask(peer, rebuild, Bytes::new())).await.ok()??.1
-        }
+        None => timeout(PATIENCE, post.ask(peer, rebuild.clone(), Bytes::new())).await.ok()??.1,
     };
     stripe.verify(post.seat, stripe.all_blocks(post.seat), &fragment).ok()?;
     server.vault.room().await;
-    if post.step(|_, book| book.restore(&header, fragment)).ok()? {
+    if post.step(|_, book| book.restore(header, fragment)).ok()? {
         tracing::debug!(rare = "healed a fragment", group = %post.group.id, ?header);
+        if rebuild.priority == Priority::Rescue {
+            tracing::debug!(rare = "rescued a record");
+        }
         let mut traffic = server.traffic.lock();
         traffic.healed += 1;
         traffic.healed_bytes += bytes as u64;
@@ -110,11 +152,10 @@ async fn hail_former(post: &Post, pass: &Pass) -> Infallible {
 }
 
 /// The fragment from the seat's last former. It then crosses one link, where a decoded one costs k + 1.
-async fn copy(post: &Post, header: &Header, pass: &Pass) -> Option<Bytes> {
+async fn copy(post: &Post, rebuild: &Rebuild, pass: &Pass) -> Option<Bytes> {
     let former = post.group.member(post.seat).formers.last().filter(|_| pass.former_answers.load(Relaxed))?;
-    let (seat, blocks) = (post.seat, header.stripe.all_blocks(post.seat));
-    let fetch =
-        Fetch { group: post.group.id, header: header.clone(), seat, blocks, priority: Priority::Background };
+    let Rebuild { group, header, seat, priority, .. } = rebuild.clone();
+    let fetch = Fetch { group, blocks: header.stripe.all_blocks(seat), header, seat, priority };
     match timeout(
         FORMER_PATIENCE,
         post.server.peers.ask_at(&post.group, &former.address, fetch, Bytes::new()),
@@ -135,7 +176,8 @@ impl Server {
         Ok(((), vec![caller.reserve(fragment.len()).await.attach(fragment)]))
     }
 
-    pub(super) async fn decode(&self, Rebuild { group, header, seat }: &Rebuild) -> Answer<Bytes> {
+    pub(super) async fn decode(&self, rebuild: &Rebuild) -> Answer<Bytes> {
+        let Rebuild { group, header, seat, priority, .. } = rebuild;
         let stripe = &header.stripe;
         let tenure = self
             .seats
@@ -147,12 +189,10 @@ impl Server {
             return Err(Refusal::Invalid("no such seat".into()));
         }
         let bytes = stripe.sealed_len(*seat) * stripe.code.k();
-        let _room = self.decoding.acquire_many(bytes.min(DECODING) as u32).await;
-        self.pace.admit(bytes).await;
+        let room = if *priority == Priority::Rescue { &self.rescuing } else { &self.decoding };
+        let _room = room.acquire_many(bytes.min(DECODING) as u32).await;
+        self.pace.admit(*priority, bytes).await;
         let own = self.read_fragment(tenure, header, stripe.all_blocks(tenure.seat)).await;
-        self.peers
-            .rebuild(*group, header, *seat, own.map(|own| (tenure.seat, own)))
-            .await
-            .ok_or(Refusal::Missing)
+        self.peers.rebuild(rebuild, own.map(|own| (tenure.seat, own))).await.ok_or(Refusal::Missing)
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::BLOCK;
+use protocol::store::Priority;
 use tokio::time::{Instant, sleep};
 
 use crate::book::{self, Result};
@@ -32,7 +33,7 @@ async fn pass(server: &Server) -> Result<()> {
         let page = book::next_to_scrub(&server.vault.lock(), PAGE)?;
         for (key, entry) in &page {
             let Some(fragment) = entry.fragment else { continue };
-            server.pace.admit(fragment.len()).await;
+            server.pace.admit(Priority::Background, fragment.len()).await;
             let blocks = entry.header.stripe.all_blocks(key.tenure().seat);
             server.read_blocks(key.tenure(), &entry.header, fragment, blocks).await;
             owed += Duration::from_secs_f64(

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::quorum::Verdict;
-use protocol::store::{Answer, Discard, Fill, Rebuild, Refusal, Settle};
+use protocol::store::{Answer, Discard, Fill, Priority, Rebuild, Refusal, Settle};
 use protocol::{At, Header, Seat, Seats, Version};
 use tokio::time::{Duration, timeout};
 
@@ -142,8 +142,14 @@ async fn fill_in(post: &Post, finding: &Finding, heard: Seats) {
 }
 
 async fn send_fragment(post: &Post, at: At, header: &Header, seat: Seat) {
-    if let Ok(fragment) = post.server.decode(&Rebuild { group: at.group, header: header.clone(), seat }).await
-    {
+    let rebuild = Rebuild {
+        group: at.group,
+        header: header.clone(),
+        seat,
+        passed_over: Seats::default(),
+        priority: Priority::Rescue,
+    };
+    if let Ok(fragment) = post.server.decode(&rebuild).await {
         let _ = timeout(PATIENCE, post.ask(seat, Fill { at, header: header.clone() }, fragment)).await;
     }
 }

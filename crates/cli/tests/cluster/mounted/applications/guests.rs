@@ -232,7 +232,15 @@ async fn a_guest_cannot_disturb_a_group() {
         guest.refusal(Decide { group, header: guest.header(|header| header.file = guest.other) }).await,
         guest.refusal(Follow { at, seat: Seat(1), from: Start::Log(Cursor::default()) }).await,
         guest.refusal(Poll { at, headers: headers() }).await,
-        guest.refusal(Rebuild { group, header: header.clone(), seat: Seat(1) }).await,
+        guest
+            .refusal(Rebuild {
+                group,
+                header: header.clone(),
+                seat: Seat(1),
+                passed_over: Default::default(),
+                priority: Priority::Client,
+            })
+            .await,
         guest.refusal(Settle { at, headers: headers() }).await,
         guest.refusal(Fill { at, header: header.clone() }).await,
         guest.refusal(Discard { at, headers: headers() }).await,
