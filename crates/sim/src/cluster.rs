@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use client::MetaLink;
 use host::Host;
-use simhost::{Latency, Node, World};
+use simhost::{Node, World};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use transport::ClusterKey;
@@ -81,12 +81,6 @@ impl Cluster {
             holds: Cell::new(0),
             terminate: Arc::default(),
         }));
-    }
-
-    /// Makes the network and every disk quick.
-    pub(crate) fn end_hiccups(&self) {
-        self.world.set_latency(Latency::QUICK);
-        self.daemons().iter().for_each(|daemon| daemon.node.set_disk_latency(Latency::QUICK));
     }
 
     /// Takes a machine away for good.

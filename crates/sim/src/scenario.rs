@@ -103,7 +103,6 @@ async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
 }
 
 async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
-    cluster.end_hiccups();
     demand(cluster, "the return of every call", workload.finish()).await?;
     inspection::await_health(cluster).await?;
 
