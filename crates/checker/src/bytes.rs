@@ -63,13 +63,25 @@ impl<'a> Source<'a> {
 #[derive(Clone)]
 struct Candidate<'a> {
     source: Source<'a>,
-    /// Reads that start at or after this time must not see it, because of that read.
-    lost: Option<(u64, &'a Event)>,
+    lost: Option<Defeat<'a>>,
+}
+
+/// Reads that start at or after `since` must not see a candidate, because `read` found `fill` there.
+#[derive(Clone, Copy)]
+struct Defeat<'a> {
+    since: u64,
+    read: &'a Event,
+    fill: Fill,
 }
 
 impl Candidate<'_> {
     fn is_open_to(&self, read: &Event) -> bool {
-        self.lost.is_none_or(|(since, _)| read.start < since)
+        self.lost.is_none_or(|lost| read.start < lost.since)
+    }
+
+    /// It loses a run at a time, but the winner may have the same byte here, and then nothing told them apart.
+    fn tied_at(&self, at: u64) -> bool {
+        self.lost.is_some_and(|lost| self.source.gives(at, lost.fill))
     }
 }
 
@@ -138,7 +150,8 @@ impl<'a> Candidates<'a> {
         let beside = || beside.iter().filter(|source| source.range.contains(&at));
         let open = || self.at(at).iter().filter(|it| it.is_open_to(read)).map(|it| &it.source);
         let is_whole = open().chain(beside()).any(|source| source.fill == fill);
-        if !is_whole && !open().chain(beside()).any(|source| source.gives(at, fill)) {
+        let tied = self.at(at).iter().filter(|it| it.tied_at(at)).map(|it| &it.source);
+        if !is_whole && !open().chain(beside()).chain(tied).any(|source| source.gives(at, fill)) {
             return Err(at);
         }
         let end = if is_whole { piece.end } else { at + 1 };
@@ -152,7 +165,11 @@ impl<'a> Candidates<'a> {
             let since = if open().all(Source::succeeded) { read.start } else { read.end.saturating_add(1) };
             let candidates = self.edit(at..end).flat_map(|(_, candidates)| candidates);
             for loser in candidates.filter(|candidate| loses(&candidate.source)) {
-                loser.lost = loser.lost.filter(|&(earlier, _)| earlier <= since).or(Some((since, read)));
+                loser.lost = loser.lost.filter(|earlier| earlier.since <= since).or(Some(Defeat {
+                    since,
+                    read,
+                    fill,
+                }));
             }
         }
         Ok(end)
@@ -184,7 +201,7 @@ fn explain(
     let open = held.iter().filter(|candidate| candidate.is_open_to(read));
     Violation::new(kind, read, format!("the byte at {at} is {:#04x}", fill.byte(at)))
         .citing("it is from", origin.and_then(|source| source.event))
-        .citing("unlike", loser.and_then(|loser| loser.lost).map(|(_, other)| other))
+        .citing("unlike", loser.and_then(|loser| loser.lost).map(|lost| lost.read))
         .citing("expected", open.filter_map(|candidate| candidate.source.event))
         .citing("or", beside.iter().filter(|source| source.range.contains(&at)).filter_map(|it| it.event))
 }

@@ -191,3 +191,22 @@ fn recording_keeps_order_while_the_clock_stands_still() {
     history.widen(1);
     assert!(check(&history).is_ok());
 }
+
+/// A run of one stamp is taken as far as the bytes match, so one read names the wrong write for that byte.
+#[test]
+fn a_byte_that_two_racing_writes_share_is_no_disagreement() {
+    let twin = (2..).find(|&stamp| Stamp(stamp).bytes(20, 1) == Stamp(1).bytes(20, 1)).expect("bytes repeat");
+    let tail = Outcome::Data(Contents::new(20, &Stamp(twin).bytes(20, 20)));
+    let then = |last: Event| {
+        verdict([
+            failed(write(1..2, 0..40, 0)),
+            write(1..4, 0..40, 1),
+            write(2..3, 20..40, twin),
+            read(5..8, &[(1, 20), (twin, 40)]),
+            event(6..9, Call::Read { file: FILE, offset: 20, len: 20 }, tail.clone()),
+            last,
+        ])
+    };
+    assert_eq!(then(read(10..11, &[(1, 20), (twin, 40)])), None);
+    assert_eq!(then(read(10..11, &[(1, 22), (twin, 40)])), Some(Kind::Disagreement));
+}
