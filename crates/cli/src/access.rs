@@ -79,19 +79,24 @@ fn missing(what: &str, flag: &str, variable: &str) -> Usage {
     Usage(format!("no {what} is named: give {flag}, set {variable}, or put it in {DEFAULT_CONFIG}"))
 }
 
+/// What a config file says.
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Config {
+pub struct Config {
     meta: Vec<String>,
     key: Option<PathBuf>,
 }
 
 impl Config {
     fn read(path: &Path) -> Result<Config> {
+        let unreadable = || format!("cannot read the config file {}", path.display());
+        Config::parse(path, &std::fs::read_to_string(path).with_context(unreadable)?)
+    }
+
+    /// Reads `text`, which came from the file at `path`.
+    pub fn parse(path: &Path, text: &str) -> Result<Config> {
         let name = path.display();
-        let text =
-            std::fs::read_to_string(path).with_context(|| format!("cannot read the config file {name}"))?;
-        let config: Config = toml::from_str(&text).map_err(|error| {
+        let config: Config = toml::from_str(text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             let line = before.matches('\n').count() + 1;
             Usage(format!("{name}, line {line}: {}; {CONFIG_FORM}", error.message().trim()))

@@ -16,10 +16,6 @@ const LOG_VARIABLE: &str = "STRIPELINE_LOG";
 /// Enough to keep an SSD's queue full, without a thread for each waiting read.
 const DISK_THREADS: usize = 32;
 
-/// Small writes spend a tenth of their time in the system's allocator, and its arenas hold on to memory.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// The flag that sizes a runtime.
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct Threads {

@@ -23,6 +23,7 @@ use vault::Tables;
 
 use crate::log;
 use crate::network::{Body, Network};
+use crate::scrutiny::is_reachable;
 use crate::tables::{APPLIED, LOG, MEMBERSHIP, VOTE};
 use crate::types::{LogId, Membership, Vote, VoterId};
 
@@ -53,6 +54,10 @@ impl Testimony {
             }
         }
         Ok(Self { vote: tables.get(VOTE, &())?, last: log::last_id(tables)?.max(applied), membership })
+    }
+
+    fn is_credible(&self) -> bool {
+        self.vote.as_ref().is_none_or(is_reachable)
     }
 }
 
@@ -148,7 +153,9 @@ impl Inquiry {
                 if !asked.contains(&id) {
                     asked.push(id);
                     let peer = self.network.peer(id, &address);
-                    calls.push(async move { (id, peer.ask::<Testimony>(Body::Inquire, PATIENCE).await) });
+                    calls.push(async move {
+                        (id, peer.ask(Body::Inquire, PATIENCE, Testimony::is_credible).await)
+                    });
                 }
             }
             answer = calls.next().await;

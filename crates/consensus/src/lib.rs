@@ -9,6 +9,7 @@
 //! returns as a stranger (`replica`).
 
 mod answers;
+mod forgery;
 mod inquiry;
 mod log;
 mod machine;
@@ -30,7 +31,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use transport::ClusterKey;
 
-pub use network::forge_letter;
+pub use forgery::{forge_letter, forge_reply};
 pub use replica::Replica;
 pub use roster::Member;
 pub use tables::FIRST_FREE_TABLE;

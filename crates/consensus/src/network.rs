@@ -12,8 +12,8 @@ use host::Host;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, StreamAppendResult,
-    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use transport::{ClusterKey, Link, Message, Service};
 
+use crate::scrutiny::{fit_to, is_reachable};
 use crate::snapshot::{Image, Page, Snapshot};
 use crate::types::{SnapshotMeta, Types, Vote, VoterId};
 
@@ -52,11 +53,6 @@ pub(crate) enum Body {
     TakeOver(TransferLeaderRequest<Types>),
     Page(Page),
     Install { transfer: u64, pages: u64, vote: Vote, meta: SnapshotMeta },
-}
-
-/// Encodes a letter to a voter, taking all the rest of it from `source`. This is how a fuzzer makes them.
-pub fn forge_letter<'de, D: serde::Deserializer<'de>>(to: VoterId, source: D) -> Result<Bytes, D::Error> {
-    Letter::deserialize(source).map(|letter| wire::encode(&Letter { to, ..letter }))
 }
 
 /// The encoded reply, or why there is none.
@@ -128,28 +124,43 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub async fn ask<T: DeserializeOwned>(&self, body: Body, patience: Duration) -> Result<T, Silence> {
+    /// A reply that fails the test counts as none.
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        body: Body,
+        patience: Duration,
+        is_credible: impl FnOnce(&T) -> bool,
+    ) -> Result<T, Silence> {
         let letter =
             Letter { to: self.id, from: self.network.id, address: self.network.address.clone(), body };
         let call = self.link.call(Message::new(wire::encode(&letter)));
         let message = timeout(patience, call).await.map_err(Silence::failed)?.map_err(Silence::failed)?;
         let reply = wire::decode::<Reply>(&message.head).map_err(Silence::failed)??;
-        wire::decode(&reply).map_err(Silence::failed)
+        let reply = wire::decode(&reply).map_err(Silence::failed)?;
+        if is_credible(&reply) { Ok(reply) } else { Err(Silence::failed("its reply breaks Raft's rules")) }
     }
 
-    async fn call<T: DeserializeOwned>(&self, body: Body) -> Result<T, RPCError<Types>> {
-        self.ask(body, PATIENCE).await.map_err(|silence| Unreachable::new(&silence).into())
+    async fn call<T: DeserializeOwned>(
+        &self,
+        body: Body,
+        is_credible: impl FnOnce(&T) -> bool,
+    ) -> Result<T, RPCError<Types>> {
+        self.ask(body, PATIENCE, is_credible).await.map_err(|silence| Unreachable::new(&silence).into())
     }
 
-    /// A peer may know a higher vote in this voter's own name, from before its disk went back. `openraft`
-    /// would adopt it and go on leading, so it is put in the peer's name, and ends the term like any other.
-    fn disown(&self, refusal: StreamAppendError<Types>) -> StreamAppendError<Types> {
-        match refusal {
-            StreamAppendError::HigherVote(vote) if vote.leader_id.node_id == self.network.id => {
-                StreamAppendError::HigherVote(Vote::new(vote.leader_id.term.saturating_add(1), self.id))
-            }
-            other => other,
+    /// A peer may know a vote in this voter's own name, above the one `sent`, from before its disk went back.
+    /// `openraft` would adopt it and go on as it was, so it is put in the peer's name, and ends the term like any other.
+    fn disown(&self, vote: Vote, sent: Vote) -> Vote {
+        if vote.leader_id.node_id == self.network.id && vote.leader_id > sent.leader_id {
+            return Vote::new(vote.leader_id.term + 1, self.id);
         }
+        vote
+    }
+
+    async fn canvass(&self, body: Body, sent: Vote) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let mut reply = self.call(body, |reply: &VoteResponse<Types>| is_reachable(&reply.vote)).await?;
+        reply.vote = self.disown(reply.vote, sent);
+        Ok(reply)
     }
 
     async fn send_snapshot(
@@ -162,11 +173,15 @@ impl Peer {
         };
         let (transfer, mut pages) = (self.network.host.random(), 0);
         while let Some(rows) = source.next(self.network.message_bytes).map_err(Silence::failed)? {
-            self.ask::<()>(Body::Page(Page { transfer, number: pages, rows }), PATIENCE * 4).await?;
+            self.ask(Body::Page(Page { transfer, number: pages, rows }), PATIENCE * 4, |()| true).await?;
             pages += 1;
         }
         tracing::debug!(rare = "snapshot sent", to = %self.id, pages);
-        self.ask(Body::Install { transfer, pages, vote, meta: snapshot.meta }, INSTALL_PATIENCE).await
+        let install = Body::Install { transfer, pages, vote, meta: snapshot.meta };
+        let is_credible = |reply: &SnapshotResponse<Types>| is_reachable(&reply.vote);
+        Ok(SnapshotResponse::new(
+            self.disown(self.ask(install, INSTALL_PATIENCE, is_credible).await?.vote, vote),
+        ))
     }
 }
 
@@ -178,8 +193,12 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let result: StreamAppendResult<Types> = self.call(Body::Append(request)).await?;
-        Ok(result.map_err(|refusal| self.disown(refusal).into()))
+        let (sent, fits) = (request.vote, fit_to(&request));
+        let mut result = self.call(Body::Append(request), fits).await?;
+        if let Err(StreamAppendError::HigherVote(higher)) = &mut result {
+            *higher = self.disown(*higher, sent);
+        }
+        Ok(result.map_err(Into::into))
     }
 
     async fn pre_vote(
@@ -187,7 +206,9 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.call(Body::PreVote(request)).await
+        // It asks about the term after its own.
+        let own = Vote::new(request.vote.leader_id.term.saturating_sub(1), self.network.id);
+        self.canvass(Body::PreVote(request), own).await
     }
 
     async fn vote(
@@ -195,7 +216,8 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.call(Body::Vote(request)).await
+        let own = request.vote;
+        self.canvass(Body::Vote(request), own).await
     }
 
     async fn transfer_leader(
@@ -203,7 +225,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        self.call(Body::TakeOver(request)).await
+        self.call(Body::TakeOver(request), |_| true).await
     }
 
     async fn full_snapshot(

@@ -1,9 +1,9 @@
-//! Refuses letters that no voter which follows Raft could have sent. `openraft` would panic at them.
+//! Refuses letters and replies that no voter which follows Raft could have sent. `openraft` would panic at them.
 //!
 //! This is no defence against a voter that lies with care: whoever has the cluster key can rewrite the log.
 
 use openraft::EntryPayload;
-use openraft::raft::AppendEntriesRequest;
+use openraft::raft::{AppendEntriesRequest, StreamAppendError, StreamAppendResult};
 use protocol::meta::Voter;
 use vault::Tables;
 
@@ -43,7 +43,24 @@ fn is_credible_beside(letter: &Letter, own: Option<Vote>, applied: Option<LogId>
             && positions.last().is_none_or(|other| share_a_log(id, other))
     };
     let is_anothers = vote.leader_id.node_id != letter.to;
-    is_coherent && is_anothers && vote.leader_id.term < NEVER && positions.iter().all(is_possible)
+    is_coherent && is_anothers && is_reachable(&vote) && positions.iter().all(is_possible)
+}
+
+/// Whether elections could have come this far.
+pub(crate) fn is_reachable(vote: &Vote) -> bool {
+    vote.leader_id.term < NEVER
+}
+
+/// The test of whether a reply is about this request. A follower takes all of its entries, or none.
+pub(crate) fn fit_to(
+    request: &AppendEntriesRequest<Types>,
+) -> impl Fn(&StreamAppendResult<Types>) -> bool + use<> {
+    let (vote, previous, last) = (request.vote, request.prev_log_id, request.last_log_id());
+    move |reply| match reply {
+        Ok(taken) => *taken == last,
+        Err(StreamAppendError::Conflict(at)) => Some(*at) == previous,
+        Err(StreamAppendError::HigherVote(higher)) => *higher > vote && is_reachable(higher),
+    }
 }
 
 /// Along a log, the leaders only rise.

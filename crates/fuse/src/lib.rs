@@ -33,6 +33,7 @@ mod sizes;
 mod splices;
 pub mod striping;
 mod trails;
+mod unmounted;
 mod volume;
 mod xattrs;
 
@@ -40,6 +41,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use mount::{Mount, mount, unmount};
+pub use unmounted::Unmounted;
 
 /// How to mount.
 #[derive(Clone, Copy, Debug, Default)]

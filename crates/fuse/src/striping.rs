@@ -51,9 +51,18 @@ pub struct FileStripes {
 
 /// What is written to a directory's attribute.
 #[derive(Serialize, Deserialize)]
-enum Order {
+pub enum Order {
+    /// Sets what it gives to new files.
     Default(Striping),
-    Create { name: Vec<u8>, mode: u16, striping: Striping },
+    /// Creates an empty file in it.
+    Create {
+        /// The file's name.
+        name: Vec<u8>,
+        /// Its permission bits.
+        mode: u16,
+        /// Its layout.
+        striping: Striping,
+    },
 }
 
 /// Asks the mount how a file or directory is striped.

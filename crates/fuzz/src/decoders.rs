@@ -34,10 +34,7 @@ pub(crate) fn decode(tape: &mut Tape) {
 /// A message with some bytes changed. If it still decodes, it says the same after another round.
 fn message<T: Serialize + DeserializeOwned>(tape: &mut Tape) {
     let mut bytes = tape.forge::<T>().map_or(Vec::new(), |message| wire::encode(&message).into());
-    for _ in 0..tape.below(4) {
-        let (at, lost, added) = (tape.below(bytes.len()), tape.below(3), tape.below(12));
-        bytes.splice(at..bytes.len().min(at + lost), tape.bytes(added));
-    }
+    tape.garble(&mut bytes);
     if let Ok(message) = wire::decode::<T>(&bytes) {
         let again = wire::encode(&message);
         assert_eq!(wire::decode::<T>(&again).map(|message| wire::encode(&message)), Ok(again));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use host::Task;
 use layout::Seat;
 use parking_lot::Mutex;
 use protocol::meta::{self, Ask, Question, Verdict};
@@ -14,6 +15,7 @@ use protocol::wire::{self, Call};
 use protocol::{Header, cluster, namespace};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use simhost::World;
 use tokio::time::{sleep, timeout};
 use transport::{Caller, Handler, Message, Service};
 
@@ -24,6 +26,20 @@ const PERFORMANCE: Duration = Duration::from_secs(5);
 const REPLY_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) fn lie(tape: &mut Tape) {
+    let to_client = tape.below(2) == 0;
+    simulate(async |world| {
+        let _port = serve(&world, tape).await;
+        if to_client {
+            drop(timeout(PERFORMANCE, be_a_client(&world.node("client").boot())).await);
+        } else {
+            site::start(&world, NAMES[1]).await.expect("a node starts on an empty disk");
+            sleep(PERFORMANCE).await;
+        }
+    });
+}
+
+/// Lies at the metadata node's address, with the rest of the tape.
+pub(crate) async fn serve(world: &World, tape: &mut Tape) -> Task {
     let mut tape = std::mem::take(tape);
     site::hint_geometry(&mut tape);
     for (name, likely) in
@@ -33,19 +49,10 @@ pub(crate) fn lie(tape: &mut Tape) {
     }
     tape.hint("Epoch", [1, 1, 1, 1, 2]);
     tape.addresses = vec![address(NAMES[0]); 8];
-    let to_client = tape.below(2) == 0;
-    simulate(async |world| {
-        let tape = Arc::new(Mutex::new(tape));
-        let liar = |service| (service, Arc::new(Liar { tape: tape.clone(), service }) as Arc<dyn Handler>);
-        let (host, services) = (world.node(NAMES[0]).boot(), vec![liar(Service::Meta), liar(Service::Store)]);
-        let _port = transport::serve(&host, &address(NAMES[0]), key(), services).await;
-        if to_client {
-            drop(timeout(PERFORMANCE, be_a_client(&world.node("client").boot())).await);
-        } else {
-            site::start(&world, NAMES[1]).await.expect("a node starts on an empty disk");
-            sleep(PERFORMANCE).await;
-        }
-    });
+    let tape = Arc::new(Mutex::new(tape));
+    let liar = |service| (service, Arc::new(Liar { tape: tape.clone(), service }) as Arc<dyn Handler>);
+    let (host, services) = (world.node(NAMES[0]).boot(), vec![liar(Service::Meta), liar(Service::Store)]);
+    transport::serve(&host, &address(NAMES[0]), key(), services).await.expect("the port is free")
 }
 
 async fn be_a_client(host: &host::Host) -> client::Result<()> {
@@ -145,6 +152,7 @@ fn about_groups(tape: &mut Tape, request: cluster::Request) -> Option<Bytes> {
         cluster::Request::Heartbeat(call) => reply(tape, &call),
         cluster::Request::NewEpoch(call) => reply(tape, &call),
         cluster::Request::FetchGroups(call) => reply(tape, &call),
+        cluster::Request::GetStatus(call) => reply(tape, &call),
         _ => None,
     }
 }

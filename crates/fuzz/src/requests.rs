@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 use transport::{Credential, Link, Message, Service};
 
-use crate::site::{NAMES, address, key, show};
+use crate::site::{NAMES, key, show};
 use crate::{Site, Tape, simulate};
 
 /// How long a request is waited for. Some are never answered, and rightly.
@@ -72,7 +72,7 @@ pub(crate) fn to_the_service(tape: &mut Tape) {
         tape.hint("Term", 0..16);
         tape.hint("name", [b'a', b'b', b'c'].map(u64::from));
         tape.hint("ClusterId", site.client.meta().directory().borrow().iter().map(|known| known.cluster.0));
-        let links = links(&site, Service::Meta);
+        let links = site.links(Service::Meta);
         for sequence in 1.. {
             let id = RequestId { client: 1, slot: sequence as u32, sequence };
             let call =
@@ -96,14 +96,8 @@ pub(crate) fn to_the_service(tape: &mut Tape) {
 pub(crate) fn to_voters(tape: &mut Tape) {
     simulate(async |world| {
         let site = Site::new(world).await;
-        site.describe(tape);
-        let mut voters = Vec::new();
-        for link in links(&site, Service::Meta) {
-            voters.push(voter_id(&link).await.expect("every node has a seat to offer"));
-        }
-        tape.hint("VoterId", voters.clone());
-        tape.hint("index", 0..32);
-        let links = links(&site, Service::Raft);
+        let voters = site.describe_voters(tape).await;
+        let links = site.links(Service::Raft);
         while !tape.is_spent() {
             let node = tape.below(NAMES.len());
             if let Ok(letter) = consensus::forge_letter(consensus::VoterId(voters[node]), tape.forger()) {
@@ -204,24 +198,13 @@ fn mark(Write { group, header, .. }: Write, replies: &[Option<Message>]) -> Mark
 }
 
 /// An honest client meets what was left in the scratch file. It may fail, but must not panic.
-async fn use_scratch(site: &Site) {
+pub(crate) async fn use_scratch(site: &Site) {
     let file = site.scratch.file();
     let truncate = site.client.truncate(file.id(), 3000);
     let calls =
         async { tokio::join!(biased; file.read(0, 20_000), file.write(100, &[1; 5000]), file.measure()) };
     drop(timeout(PATIENCE * 20, calls).await);
     drop(timeout(PATIENCE * 10, truncate).await);
-}
-
-fn links(site: &Site, service: Service) -> [Link; NAMES.len()] {
-    NAMES.map(|name| Link::new(&site.host, &address(name), service, key().into()))
-}
-
-async fn voter_id(link: &Link) -> Option<u64> {
-    let ask = Ask { knows: None, question: Question::Enlist };
-    let reply = link.call(Message::new(wire::encode(&ask))).await.ok()?;
-    let answer: meta::Answer = wire::decode(&reply.head).ok()?;
-    wire::decode::<(meta::Voter, u64)>(&answer.reply).ok().map(|(_, id)| id)
 }
 
 async fn send(link: &Link, message: Message) -> Option<Message> {

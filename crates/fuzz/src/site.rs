@@ -6,17 +6,20 @@ use client::{Client, Handle};
 use host::Host;
 use layout::Code;
 use node::{Config, Daemon, Tuning};
-use protocol::Group;
+use protocol::meta::{self, Ask, Question};
 use protocol::namespace::OpenOptions;
+use protocol::{Group, wire};
 use simhost::{Tracing, World};
 use tokio::time::sleep;
-use transport::ClusterKey;
+use transport::{ClusterKey, Link, Message, Service};
 
 use crate::Tape;
 
 /// The metadata node, and then the storage servers.
 pub const NAMES: [&str; 5] = ["meta", "a", "b", "c", "d"];
 pub(crate) const DIRECTORY: &str = "/node";
+/// The most unmarked records that a server tells of.
+pub const PILE_LIMIT: usize = 50;
 /// Time for the chores to act on what a target has left.
 const AFTERMATH: Duration = Duration::from_secs(8);
 
@@ -54,6 +57,7 @@ pub async fn start(world: &World, name: &str) -> Result<(), node::Error> {
     tuning.store.settle_after = AFTERMATH / 4;
     tuning.store.compact_after = AFTERMATH / 8;
     tuning.store.compact_slack = 0;
+    tuning.store.pile_limit = PILE_LIMIT;
     let (listen, advertise, meta) = (address(name), address(name), vec![address(NAMES[0])]);
     let config = Config { dir: DIRECTORY.into(), listen, advertise, meta, key: key(), tuning };
     let mut daemon = match name == NAMES[0] {
@@ -121,6 +125,23 @@ impl Site {
         tape.addresses = NAMES.map(address).into();
     }
 
+    /// Tells it about the voters too, and gives each node's id as one.
+    pub(crate) async fn describe_voters(&self, tape: &mut Tape) -> Vec<u64> {
+        let mut voters = Vec::new();
+        for link in self.links(Service::Meta) {
+            voters.push(voter_id(&link).await.expect("every node has a seat to offer"));
+        }
+        self.describe(tape);
+        tape.hint("VoterId", voters.clone());
+        tape.hint("index", 0..32);
+        voters
+    }
+
+    /// A link to each node.
+    pub(crate) fn links(&self, service: Service) -> [Link; NAMES.len()] {
+        NAMES.map(|name| Link::new(&self.host, &address(name), service, key().into()))
+    }
+
     /// Lets the chores run.
     pub async fn linger(&self) {
         sleep(AFTERMATH).await;
@@ -132,6 +153,13 @@ impl Site {
         assert!(file.read(0, 1 << 16).await.expect("the bystander can be read") == contents());
         file.write(0, &contents()).await.expect("the bystander can be written");
     }
+}
+
+async fn voter_id(link: &Link) -> Option<u64> {
+    let ask = Ask { knows: None, question: Question::Enlist };
+    let reply = link.call(Message::new(wire::encode(&ask))).await.ok()?;
+    let answer: meta::Answer = wire::decode(&reply.head).ok()?;
+    wire::decode::<(meta::Voter, u64)>(&answer.reply).ok().map(|(_, id)| id)
 }
 
 /// What both files hold at first.

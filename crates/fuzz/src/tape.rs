@@ -69,6 +69,28 @@ impl Tape {
         choices[self.below(choices.len())].clone()
     }
 
+    /// Changes, adds or removes bytes in a few places, or in none.
+    pub(crate) fn garble(&mut self, bytes: &mut Vec<u8>) {
+        for _ in 0..self.below(4) {
+            let (at, lost, added) = (self.below(bytes.len()), self.below(3), self.below(12));
+            bytes.splice(at..bytes.len().min(at + lost), self.bytes(added));
+        }
+    }
+
+    /// One of these words, which now and then is repeated far too often, or else a few bytes of any kind.
+    pub(crate) fn word(&mut self, words: &[&str]) -> Vec<u8> {
+        match self.byte() {
+            ..232 => self.pick(words).into(),
+            232..240 => self.pick(words).repeat(self.pick(&[100, 20_000])).into(),
+            length => self.bytes(usize::from(length) % 8),
+        }
+    }
+
+    /// A number at an edge, or just beside one.
+    pub(crate) fn edge(&mut self) -> u64 {
+        self.pick(&EDGES).wrapping_add(self.below(4) as u64).wrapping_sub(2)
+    }
+
     /// Mostly a likely value for this field of this type, and now and then an extreme or arbitrary one.
     pub(crate) fn number(&mut self, [owner, field]: [&str; 2]) -> u64 {
         let choice = usize::from(self.byte());

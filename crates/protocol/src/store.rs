@@ -61,7 +61,7 @@ pub enum Refusal {
     /// The member is in a later epoch: this one.
     #[error("it is in epoch {}", .0.epoch)]
     Ahead(Box<Group>),
-    /// It is starting, stopping or fenced. Try again.
+    /// It is starting, stopping or fenced, or has too many unmarked records to tell of. Try again.
     #[error("it is not ready")]
     NotReady,
     /// It does not have the fragment.

@@ -64,6 +64,9 @@ pub struct Tuning {
     pub compact_slack: u64,
     /// The most records of about one size in the answer to one lookup.
     pub lookup_limit: usize,
+    /// With more unmarked records than this in a chunk, or in the answer about a size, a member answers nothing
+    /// until they are decided. A guest can pile them up on one byte, where no prefix would help.
+    pub pile_limit: usize,
     /// The most entries in one page of the header log.
     pub page_limit: usize,
     /// Bytes a second that the scrubber reads.
@@ -80,6 +83,7 @@ impl Default for Tuning {
             compact_after: Duration::from_secs(5),
             compact_slack: 256 << 10,
             lookup_limit: 2048,
+            pile_limit: 16_384,
             page_limit: 1024,
             scrub_rate: 8 << 20,
             scrub_rest: Duration::from_secs(30),

@@ -138,10 +138,7 @@ impl Server {
         }
         let began = Instant::now();
         let seen = self.on_file(lookup.at, lookup.file, |member, book| {
-            Ok(book
-                .look_up(&lookup, member.word())?
-                .map(|found| (member.tenure, found))
-                .ok_or(Refusal::Overtaken))
+            Ok(book.look_up(&lookup, member.word())?.map(|found| (member.tenure, found)))
         });
         let (tenure, (mut found, wanted)) = self.answer(seen).await?;
         let bytes = wanted.iter().map(|blocks| blocks.bytes).sum();
@@ -184,7 +181,9 @@ impl Server {
     }
 
     async fn measure(&self, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
-        let extent = |at| self.on_file(at, file, |member, book| book.extent(file, member.word()).map(Ok));
+        let mut room = self.config.tuning.pile_limit;
+        let mut extent =
+            |at| self.on_file(at, file, |member, book| book.extent(file, member.word(), &mut room));
         join_all(groups.into_iter().map(|at| self.answer(extent(at)))).await
     }
 

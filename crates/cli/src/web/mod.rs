@@ -20,7 +20,8 @@ use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use protocol::cluster::GetStatus;
 use protocol::status::Status;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 use transport::ClusterKey;
@@ -47,7 +48,8 @@ pub struct Port(Option<(TcpListener, MetaLink)>);
 
 type Latest = (Instant, Arc<Result<Status, MetaError>>);
 
-struct Site {
+/// The pages, and where their figures come from.
+pub struct Site {
     own_metrics: Box<dyn Fn(&mut Metrics) + Send + Sync>,
     link: MetaLink,
     latest: Mutex<Option<Latest>>,
@@ -83,7 +85,7 @@ impl Port {
 
     fn serve(self, own_metrics: impl Fn(&mut Metrics) + Send + Sync + 'static) {
         if let Some((listener, link)) = self.0 {
-            let site = Site { own_metrics: Box::new(own_metrics), link, latest: Mutex::default() };
+            let site = Site { own_metrics: Box::new(own_metrics), ..Site::new(link) };
             tokio::spawn(accept(listener, Arc::new(site)));
         }
     }
@@ -98,22 +100,26 @@ async fn accept(listener: TcpListener, site: Arc<Site>) {
         };
         let site = site.clone();
         tokio::spawn(async move {
-            _ = timeout(CONNECTION_LIFE, site.converse(stream)).await;
+            site.converse(stream).await;
             drop(slot);
         });
     }
 }
 
 impl Site {
-    async fn converse(&self, stream: TcpStream) -> hyper::Result<()> {
+    /// The site of a daemon that has no metrics of its own.
+    pub fn new(link: MetaLink) -> Self {
+        Self { own_metrics: Box::new(|_| {}), link, latest: Mutex::default() }
+    }
+
+    /// Answers one request, or gives up on it.
+    pub async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
         let service = service_fn(|request| async move {
             Ok::<_, Infallible>(self.respond(request.method(), request.uri().path()).await)
         });
         let mut http = http1::Builder::new();
-        http.keep_alive(false)
-            .max_buf_size(MOST_REQUEST_BYTES)
-            .serve_connection(TokioIo::new(stream), service)
-            .await
+        http.keep_alive(false).max_buf_size(MOST_REQUEST_BYTES);
+        _ = timeout(CONNECTION_LIFE, http.serve_connection(TokioIo::new(stream), service)).await;
     }
 
     async fn respond(&self, method: &Method, path: &str) -> Response<String> {

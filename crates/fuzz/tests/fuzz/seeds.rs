@@ -49,3 +49,33 @@ fn clients_and_servers_outlive_forged_replies() {
 fn a_node_with_damaged_files_harms_nothing() {
     survives("disks", 30);
 }
+
+#[test]
+fn any_config_file_is_read_or_named_in_an_error() {
+    survives("config", 2000);
+}
+
+#[test]
+fn tls_lets_no_edit_through_and_both_ends_outlive_it() {
+    survives("tls", 300);
+}
+
+#[test]
+fn the_status_page_outlives_any_request_and_any_status() {
+    survives("http", 1000);
+}
+
+#[test]
+fn a_mount_outlives_any_ioctl_and_grants_no_more_than_was_opened() {
+    survives("ioctls", 20);
+}
+
+#[test]
+fn voters_outlive_forged_replies() {
+    survives("impostor", 30);
+}
+
+#[test]
+fn nodes_outlive_false_rows() {
+    survives("rows", 30);
+}

@@ -6,11 +6,11 @@ use std::ops::Range;
 use layout::MAX_CHUNK;
 use protocol::quorum::Standing;
 use protocol::size::Reach;
-use protocol::store::{Chunks, Extent, Found, Lookup, Vote};
+use protocol::store::{Answer, Chunks, Extent, Found, Lookup, Refusal, Vote};
 use protocol::{Fact, FileId, Header, Holding, Ranges, Seats, Sighting};
 use vault::Blob;
 
-use super::schema::{CHUNKS, Lack, RECORDS, RecordKey, UNMARKED, object_key};
+use super::schema::{CHUNKS, ChunkKey, Lack, RECORDS, RecordKey, Summary, UNMARKED, object_key};
 use super::{Book, Entry, Result, is_buried};
 
 /// Blocks of a fragment that a reader is likely to need.
@@ -23,19 +23,21 @@ pub(crate) struct Blocks {
 }
 
 impl Book<'_, '_> {
-    /// The records that overlap a range, and which blocks to send with them. `None` if it is for a
-    /// compaction that has been overtaken.
+    /// The records that overlap a range, and which blocks to send with them.
     pub(crate) fn look_up(
         &mut self,
         lookup: &Lookup,
         standing: Standing,
-    ) -> Result<Option<(Found, Vec<Blocks>)>> {
+    ) -> Result<Answer<(Found, Vec<Blocks>)>> {
         let &Lookup { file, chunk, floor, .. } = lookup;
         if let Some(version) = floor {
             self.note(file, Fact::Floor { chunk, version })?;
         }
         let key = (object_key(self.tenure, file), chunk);
         let summary = self.summary(key)?;
+        if self.is_piled_up(key, &summary) {
+            return Ok(Err(Refusal::NotReady));
+        }
         let (mut entries, end) =
             self.overlapping(key, &summary, lookup.range.clone(), self.tuning.lookup_limit)?;
         let generation = self.object(file)?.outline.generation;
@@ -45,7 +47,7 @@ impl Book<'_, '_> {
                 || generation > floor.generation
                 || entries.iter().any(|it| it.is_marked() && it.header.version >= floor)
             {
-                return Ok(None);
+                return Ok(Err(Refusal::Overtaken));
             }
             entries.retain(|entry| entry.header.version < floor);
         }
@@ -55,11 +57,22 @@ impl Book<'_, '_> {
         let found = Found { standing, end, generation, cuts, records, sent: Vec::new() };
         let blocks =
             if lookup.columns.is_empty() { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
-        Ok(Some((found, blocks)))
+        Ok(Ok((found, blocks)))
     }
 
-    /// How far a file reaches, and the unmarked records that would make it reach further.
-    pub(crate) fn extent(&self, file: FileId, standing: Standing) -> Result<Extent> {
+    fn is_piled_up(&self, chunk @ (object, offset): ChunkKey, summary: &Summary) -> bool {
+        let (keys, limit) =
+            (RecordKey::first(chunk)..RecordKey::first((object, offset + 1)), self.tuning.pile_limit);
+        summary.records > limit as u64 && self.tables.range(UNMARKED, keys).nth(limit).is_some()
+    }
+
+    /// How far a file reaches, and the unmarked records that would make it reach further. They are taken from `room`.
+    pub(crate) fn extent(
+        &self,
+        file: FileId,
+        standing: Standing,
+        room: &mut usize,
+    ) -> Result<Answer<Extent>> {
         let outline = self.object(file)?.outline;
         let mut beyond = Vec::new();
         for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, file.0..=file.0)) {
@@ -67,8 +80,12 @@ impl Book<'_, '_> {
             beyond.extend(
                 entry.filter(|it| Reach::from(&it.header) > outline.reach).map(|it| self.sighting(&it)),
             );
+            if beyond.len() > *room {
+                return Ok(Err(Refusal::NotReady));
+            }
         }
-        Ok(Extent { standing, outline, beyond })
+        *room -= beyond.len();
+        Ok(Ok(Extent { standing, outline, beyond }))
     }
 
     /// A page of the chunks that it has records in, from this file and offset on.

@@ -95,7 +95,7 @@ impl Book<'_, '_> {
         if let Some((key, mut summary)) = last
             && let Some(cost) = &mut summary.tally
         {
-            cost.hull.end = cut.range_in(key.1).start.clamp(cost.hull.start, cost.hull.end);
+            cost.hull.end = cut.range_in(key.1).start.min(cost.hull.end).max(cost.hull.start);
             self.flag_if_wasteful(key, cost);
             self.tables.put(CHUNKS, &key, &summary);
         }

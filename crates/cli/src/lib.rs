@@ -1,0 +1,169 @@
+//! The `stripeline` command. Each subcommand has a module, with its flags and its `run`.
+//!
+//! Results go to stdout, and logs, progress and errors to stderr. An error is one line that says what
+//! failed and what to do. The exit status is 0, 1 for failure, or 2 for a mistake in usage.
+
+mod access;
+mod admin;
+mod benchmark;
+mod daemon;
+mod demo;
+mod format;
+mod key;
+mod local;
+mod manuals;
+mod mount;
+mod output;
+mod process;
+mod progress;
+mod run;
+mod soak;
+mod stripes;
+mod values;
+mod web;
+
+use std::process::ExitCode;
+
+use clap::error::ErrorKind;
+use clap::{Parser, Subcommand};
+
+pub use access::Config;
+pub use web::Site;
+
+const EXAMPLES: &str = "\
+Examples:
+  stripeline demo
+  stripeline local up --dir /var/tmp/fs --servers 6 --mounts 1
+
+  stripeline keygen /etc/stripeline/key
+  export STRIPELINE_META=mds1:7400,oss07:7400 STRIPELINE_KEY=/etc/stripeline/key
+  stripeline meta --dir /srv/meta --listen mds1:7400
+  stripeline store --dir /srv/store --listen oss07:7400      (on each storage server)
+  stripeline format --servers 12
+  stripeline mount /mnt/scratch";
+
+/// Stripeline, a parallel file system for checkpoints.
+#[derive(Parser)]
+#[command(version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Write a checkpoint on a throwaway cluster, kill a server, and read it all back
+    Demo(demo::Demo),
+    /// Start or stop a cluster on this machine
+    #[command(subcommand)]
+    Local(local::Local),
+    /// Make a cluster key
+    Keygen(key::Keygen),
+    /// Run a metadata node
+    #[command(after_help = daemon::META_EXAMPLES)]
+    Meta(daemon::Daemon),
+    /// Run a storage server
+    #[command(after_help = daemon::STORE_EXAMPLES)]
+    Store(daemon::Store),
+    /// Create the file system, once, on daemons that are waiting for it
+    Format(format::Format),
+    /// Mount the file system, and serve the mount
+    Mount(mount::Mount),
+    /// Run a program so that its reads and writes on a mount go straight to the servers
+    Run(run::Run),
+    /// Show health, servers, capacity and rebuild progress
+    Status(admin::status::ShowStatus),
+    /// Show a file's layout, down to its servers
+    Getstripe(stripes::GetStripe),
+    /// Create a file with a chosen layout, or set a directory's default
+    Setstripe(stripes::SetStripe),
+    /// Show space by server
+    Df(admin::df::Df),
+    /// Show live throughput and latency, by server and by client
+    Top(admin::top::Top),
+    /// Take a storage server out of service
+    #[command(subcommand)]
+    Server(admin::server::Server),
+    /// Check names against objects, and fragments against checksums and parity
+    Fsck(admin::fsck::Fsck),
+    /// Measure the main job
+    #[command(subcommand)]
+    Bench(benchmark::Bench),
+    /// Try the promises under a recorded load, while nodes fail
+    #[command(subcommand)]
+    Soak(soak::Soak),
+    /// Write the man pages and shell completions, for a package
+    #[command(hide = true)]
+    Manuals(manuals::Manuals),
+}
+
+impl Command {
+    fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::Demo(demo) => demo.run(),
+            Command::Local(local) => local.run(),
+            Command::Keygen(keygen) => keygen.run(),
+            Command::Meta(meta) => meta.run(),
+            Command::Store(store) => store.run(),
+            Command::Format(format) => format.run(),
+            Command::Mount(mount) => mount.run(),
+            Command::Run(run) => run.run(),
+            Command::Status(status) => status.run(),
+            Command::Getstripe(get) => get.run(),
+            Command::Setstripe(set) => set.run(),
+            Command::Df(df) => df.run(),
+            Command::Top(top) => top.run(),
+            Command::Server(server) => server.run(),
+            Command::Fsck(fsck) => fsck.run(),
+            Command::Bench(bench) => bench.run(),
+            Command::Soak(soak) => soak.run(),
+            Command::Manuals(manuals) => manuals.run(),
+        }
+    }
+}
+
+/// A mistake in what the user asked for.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Usage(String);
+
+/// Keeps clap's complaint and its tips, on one line.
+impl From<clap::Error> for Usage {
+    fn from(error: clap::Error) -> Self {
+        let text = error.to_string();
+        let paragraphs = text.trim_start_matches("error: ").split("\n\n");
+        let said = paragraphs.take_while(|it| !it.starts_with("Usage:") && !it.starts_with("For more"));
+        let said = said.map(|it| Vec::from_iter(it.split_whitespace()).join(" "));
+        Self(format!("{}; see --help", Vec::from_iter(said).join("; ")))
+    }
+}
+
+/// Carries out the command that the process was started with.
+pub fn main() -> ExitCode {
+    let Some(error) = run().err().filter(|error| !error.is::<output::Unread>()) else {
+        return ExitCode::SUCCESS;
+    };
+    eprintln!("error: {error:#}");
+    ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+}
+
+fn run() -> anyhow::Result<()> {
+    let command = match Cli::try_parse() {
+        Ok(cli) => cli.command,
+        Err(help)
+            if !help.use_stderr() || help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand =>
+        {
+            help.exit()
+        }
+        Err(mistake) => return Err(Usage::from(mistake).into()),
+    };
+    if !matches!(command, Command::Run(_)) {
+        process::raise_open_file_limit();
+    }
+    command.run()
+}
+
+#[test]
+fn the_flags_are_consistent() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}

@@ -1,0 +1,32 @@
+//! How a fuzzer makes the voters' messages, whose types are private. `source` chooses what they say.
+
+use bytes::Bytes;
+use openraft::raft::{SnapshotResponse, StreamAppendResult, TransferLeaderResponse, VoteResponse};
+use protocol::wire;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::inquiry::Testimony;
+use crate::network::{Body, Letter, Reply};
+use crate::types::{Types, VoterId};
+
+/// Encodes a letter to a voter.
+pub fn forge_letter<'de, D: Deserializer<'de>>(to: VoterId, source: D) -> Result<Bytes, D::Error> {
+    Letter::deserialize(source).map(|letter| wire::encode(&Letter { to, ..letter }))
+}
+
+/// Encodes a reply of the kind that a letter calls for.
+pub fn forge_reply<'de, D: Deserializer<'de>>(letter: &[u8], source: D) -> Result<Bytes, D::Error> {
+    match wire::decode::<Letter>(letter).map_err(D::Error::custom)?.body {
+        Body::Inquire => Testimony::deserialize(source).map(reply),
+        Body::Append(_) => StreamAppendResult::<Types>::deserialize(source).map(reply),
+        Body::PreVote(_) | Body::Vote(_) => VoteResponse::<Types>::deserialize(source).map(reply),
+        Body::TakeOver(_) => TransferLeaderResponse::<Types>::deserialize(source).map(reply),
+        Body::Page(_) => Ok(reply(())),
+        Body::Install { .. } => SnapshotResponse::<Types>::deserialize(source).map(reply),
+    }
+}
+
+fn reply(value: impl Serialize) -> Bytes {
+    wire::encode(&Reply::Ok(wire::encode(&value)))
+}
