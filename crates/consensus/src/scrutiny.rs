@@ -7,6 +7,7 @@ use openraft::raft::{AppendEntriesRequest, StreamAppendError, StreamAppendResult
 use protocol::meta::Voter;
 use vault::Tables;
 
+use crate::log;
 use crate::network::{Body, Letter};
 use crate::tables::{APPLIED, VOTE};
 use crate::types::{LogId, SnapshotMeta, Types, Vote};
@@ -44,6 +45,16 @@ fn is_credible_beside(letter: &Letter, own: Option<Vote>, applied: Option<LogId>
     };
     let is_anothers = vote.leader_id.node_id != letter.to;
     is_coherent && is_anothers && is_reachable(&vote) && positions.iter().all(is_possible)
+}
+
+/// Calls a voter's own rows corrupt if no history could have led to them. That wipes it, so the margin is wide.
+pub(crate) fn check_own(tables: &Tables) -> Result<(), vault::Error> {
+    let term = tables.get(VOTE, &())?.map(|vote| vote.leader_id.term);
+    let positions = [tables.get(APPLIED, &())?, log::last_id(tables)?].into_iter().flatten();
+    if positions.map(|id| id.index).chain(term).any(|count| count > 2 * NEVER) {
+        return Err(vault::Error::Corrupt("the voter's term or log is past all counting".into()));
+    }
+    Ok(())
 }
 
 /// Whether elections could have come this far.

@@ -21,7 +21,7 @@ use crate::inquiry::{Findings, Inquiry, Testimony};
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::network::{Body, Letter, Network, Reply, Silence};
-use crate::scrutiny::is_credible;
+use crate::scrutiny::{check_own, is_credible};
 use crate::snapshot::{self, Image, Snapshot, Stage};
 use crate::tables::{ID, VOTE};
 use crate::tenure::{self, Tenure};
@@ -66,6 +66,7 @@ impl Seat {
         snapshot::recover(vault).await?;
         let tables = vault.lock();
         let Some(id) = tables.get(ID, &())? else { return Ok(None) };
+        check_own(&tables)?;
         let own = Testimony::of(&tables)?;
         if own.vote.is_none() && own.last.is_none() {
             return Ok(None);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use layout::{GroupId, Layout};
+use layout::{GroupId, Layout, MAX_GROUPS};
 use protocol::{Group, ServerId};
 use vault::{Error, Tables};
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,7 +34,7 @@ pub fn choose_layout(
         Some(count @ 1..) => spanning(tables::all_groups(tables)?, count as usize, seed),
         _ => None,
     };
-    let groups = some.unwrap_or_else(|| (0..charter.groups).map(GroupId).collect());
+    let groups = some.unwrap_or_else(|| (0..charter.groups).take(MAX_GROUPS).map(GroupId).collect());
     Ok(shape(&charter, unit, groups, seed).map_err(BadLayout::from))
 }
 
