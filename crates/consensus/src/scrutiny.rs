@@ -9,8 +9,8 @@ use vault::Tables;
 
 use crate::log;
 use crate::network::{Body, Letter};
-use crate::tables::{APPLIED, VOTE};
-use crate::types::{LogId, SnapshotMeta, Types, Vote};
+use crate::tables::{APPLIED, LOG, PURGED, VOTE};
+use crate::types::{Entry, LogId, SnapshotMeta, Types, Vote};
 
 /// No term or index gets this far, so counting on from one cannot overflow.
 const NEVER: u64 = 1 << 62;
@@ -47,14 +47,25 @@ fn is_credible_beside(letter: &Letter, own: Option<Vote>, applied: Option<LogId>
     is_coherent && is_anothers && is_reachable(&vote) && positions.iter().all(is_possible)
 }
 
-/// Calls a voter's own rows corrupt if no history could have led to them. That wipes it, so the margin is wide.
+/// Calls a voter's own rows corrupt, and so has it wiped, if no history could have led to them.
 pub(crate) fn check_own(tables: &Tables) -> Result<(), vault::Error> {
+    let (applied, purged) = (tables.get(APPLIED, &())?, tables.get(PURGED, &())?);
     let term = tables.get(VOTE, &())?.map(|vote| vote.leader_id.term);
-    let positions = [tables.get(APPLIED, &())?, log::last_id(tables)?].into_iter().flatten();
-    if positions.map(|id| id.index).chain(term).any(|count| count > 2 * NEVER) {
-        return Err(vault::Error::Corrupt("the voter's term or log is past all counting".into()));
+    let mut counts = applied.into_iter().chain(log::last_id(tables)?).map(|id| id.index).chain(term);
+    let mut is_possible = counts.all(|count| count < 2 * NEVER) && purged <= applied;
+    let mut before: Option<LogId> = None;
+    for row in tables.range(LOG, ..) {
+        let (index, Entry { log_id: id, .. }) = row?;
+        let follows = before.replace(id).is_none_or(|before| before < id);
+        is_possible &= id.index == index
+            && follows
+            && applied.is_none_or(|applied| index != applied.index || id == applied);
     }
-    Ok(())
+    if is_possible {
+        Ok(())
+    } else {
+        Err(vault::Error::Corrupt("the voter's log breaks Raft's rules".into()))
+    }
 }
 
 /// Whether elections could have come this far.
@@ -107,7 +118,6 @@ fn is_whole(voters: &openraft::Membership<crate::VoterId, Voter>) -> bool {
 mod tests {
     use super::*;
     use crate::VoterId;
-    use crate::types::Entry;
 
     const OWN: VoterId = VoterId(1);
     const OTHER: VoterId = VoterId(2);

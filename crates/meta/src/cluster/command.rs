@@ -74,7 +74,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, Error> {
         }
         Command::Forget(ids) => forget(tables, &ids)?,
     }
-    let revision = tables::revision(tables)? + 1;
+    let revision = tables::revision(tables)?.saturating_add(1);
     tables.put(REVISION, &(), &revision);
     Ok(())
 }
@@ -160,7 +160,7 @@ fn add_groups(tables: &mut Tables, charter: Charter, lists: &[Vec<ServerId>]) ->
 }
 
 fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
-    let current = tables.get(GROUPS, &amendment.at.group.0)?;
+    let current = tables::groups(tables, &[amendment.at.group])?.pop();
     let Some(mut group) = current.filter(|group| group.at() == amendment.at) else { return Ok(()) };
     group.epoch = group.epoch.next();
     group.settler = amendment.settler;

@@ -74,11 +74,19 @@ impl Server {
 
 /// These groups as they are now. Unknown ids are left out.
 pub fn groups(tables: &Tables, ids: &[GroupId]) -> Result<Vec<Group>, Error> {
-    ids.iter().filter_map(|id| tables.get(GROUPS, &id.0).transpose()).collect()
+    ids.iter().filter_map(|id| tables.get(GROUPS, &id.0).transpose()).map(|group| checked(group?)).collect()
 }
 
 pub fn all_groups(tables: &Tables) -> Result<Vec<Group>, Error> {
-    tables.range(GROUPS, ..).map(|row| Ok(row?.1)).collect()
+    tables.range(GROUPS, ..).map(|row| checked(row?.1)).collect()
+}
+
+fn checked(group: Group) -> Result<Group, Error> {
+    if group.is_well_formed() {
+        Ok(group)
+    } else {
+        Err(Error::Corrupt(format!("group {} is malformed", group.id)))
+    }
 }
 
 pub fn all_servers(tables: &Tables) -> Result<Vec<Server>, Error> {

@@ -33,7 +33,7 @@ impl Edit<'_, '_> {
     ) -> Result<(), Stop> {
         let mut parent = Node::load(self.tables, place.parent)?;
         let mut directory = parent.directory()?;
-        directory.last_cookie.0 += 1;
+        directory.last_cookie.0 = directory.last_cookie.0.saturating_add(1);
         let cookie = freed.unwrap_or(directory.last_cookie);
         parent.detail = Detail::Directory(directory);
         parent.attributes.links += u32::from(kind == Kind::Directory);

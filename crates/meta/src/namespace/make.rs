@@ -72,7 +72,7 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
 
 /// A layout for the next file to be made, whose id seeds it.
 pub fn choose_layout(tables: &Tables, striping: Striping) -> Result<Layout, Stop> {
-    let seed = tables.get(COUNTS, &())?.unwrap_or_default().last_inode + 1;
+    let seed = tables.get(COUNTS, &())?.unwrap_or_default().last_inode.saturating_add(1);
     let layout = cluster::choose_layout(tables, seed, striping.unit, striping.count)?;
     Ok(layout.map_err(|reason| Refusal::BadStriping(reason.to_string()))?)
 }
@@ -122,8 +122,8 @@ fn add_inode(
     detail: Detail,
 ) -> Result<Node, Stop> {
     let counts = schema::count(edit.tables, |counts| {
-        counts.last_inode += 1;
-        counts.live_inodes += 1;
+        counts.last_inode = counts.last_inode.saturating_add(1);
+        counts.live_inodes = counts.live_inodes.saturating_add(1);
     })?;
     let Permissions { mode, uid, gid } = permissions;
     let (mode, links, size) = match &detail {

@@ -15,7 +15,7 @@ use protocol::{Fact, Header, Ranges, Sabotage, Seats, Version, overlap, sabotage
 use vault::Blob;
 
 use super::schema::{
-    CHUNKS, ChunkKey, Entry, LEDGERS, Lack, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, WANTED,
+    CHUNKS, CLASSES, ChunkKey, Entry, LEDGERS, Lack, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, WANTED,
 };
 use super::{Book, Result, is_buried, ledger};
 
@@ -233,7 +233,7 @@ impl Book<'_, '_> {
         limit: usize,
     ) -> Result<(Vec<Entry>, u32)> {
         let mut entries = Vec::new();
-        for class in (0..u16::BITS as u8).filter(|class| summary.classes & (1 << class) != 0) {
+        for class in (0..CLASSES).filter(|class| summary.classes & (1 << class) != 0) {
             for (taken, row) in self.tables.range(RECORDS, RecordKey::near(chunk, class, &range)).enumerate()
             {
                 let (key, entry) = row?;

@@ -83,6 +83,7 @@ pub(crate) struct RecordKey {
 
 /// A record of class c is at most 8^c bytes long.
 const CLASS_BITS: u32 = 3;
+pub(super) const CLASSES: u8 = u32::BITS.div_ceil(CLASS_BITS) as u8;
 
 impl RecordKey {
     pub(crate) fn of(tenure: Tenure, header: &Header) -> Self {

@@ -82,7 +82,7 @@ impl Book<'_, '_> {
         } else if room > 0 {
             let hull = if cost.hull.is_empty() { &stripe.range } else { &cost.hull };
             cost.hull = hull.start.min(stripe.range.start)..hull.end.max(stripe.range.end);
-            cost.bytes += room;
+            cost.bytes = cost.bytes.saturating_add(room);
             cost.highest_counter = cost.highest_counter.max(header.version.counter);
             self.flag_if_wasteful(key, cost);
         }
