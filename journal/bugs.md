@@ -261,3 +261,6 @@ dead one. So only a successor that is ready waits, for half a second, and failin
 the registration, so it came back blank, as if wiped. Another member of that 1+2 group was lost, and two blanks make no witness
 set. Groups are now made only once every server has sent a heartbeat, which follows that note. Seats were already moved only then:
 `no_group_is_born_on_a_server_that_could_still_forget_that_it_registered`.
+- **Preloaded threads that read a growing file through one position missed bytes.** A read claimed its whole length, and gave
+  back what lay beyond the end only after another had claimed, and found, the next range. A read now moves the position
+  afterwards, and reads again if it lost the race: `threads_that_share_a_position_read_each_byte_of_a_growing_file_once`.

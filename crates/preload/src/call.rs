@@ -9,7 +9,7 @@ use std::{io, slice};
 use direct::{Extent, LEAST_CALL, Right, Shortcut, uncancelled};
 use libc::{iovec, ssize_t};
 
-use crate::position::Claim;
+use crate::position::{advance, shift};
 
 thread_local! {
     /// Set while this thread is in the shortcut, so that a signal handler's call goes to the kernel.
@@ -90,23 +90,36 @@ unsafe fn take_shortcut(
 ) -> Option<io::Result<i64>> {
     // SAFETY: it is not -1, and any other number that is not open gives errors.
     let shortcut = Shortcut::new(unsafe { BorrowedFd::borrow_raw(fd) }, right)?;
-    let (start, claim) = match at {
-        At::Offset(offset) if offset >= 0 && offset.checked_add(len).is_some() => (offset, None),
-        At::Offset(_) => return None,
-        At::Position => Claim::take(fd, len).map(|claim| (claim.start, Some(claim)))?,
-    };
+    // SAFETY: the caller's promise.
+    let transfer_at =
+        |start: i64| start.checked_add(len).map(|_| unsafe { transfer(&shortcut, parts, start) });
+    match (at, right) {
+        (At::Offset(..0), _) => None,
+        (At::Offset(offset), _) => transfer_at(offset),
+        (At::Position, Right::Read) => loop {
+            let start = advance(fd, 0)?;
+            match transfer_at(start)? {
+                Ok(done) if !shift(fd, start, start + done) => {}
+                done => return Some(done),
+            }
+        },
+        (At::Position, Right::Write) => {
+            let end = advance(fd, len)?;
+            // Not if another has claimed the next range: the position would fall on that one's bytes.
+            let give_back = |_: &io::Error| _ = shift(fd, end, end - len);
+            Some(transfer_at(end - len)?.inspect_err(give_back))
+        }
+    }
+}
+
+/// Returns how many bytes were read or written.
+unsafe fn transfer(shortcut: &Shortcut, parts: &[iovec], start: i64) -> io::Result<i64> {
     let extents = Vec::from_iter(parts.iter().scan(start as u64, |offset, part| {
         let extent = Extent { offset: *offset, base: part.iov_base.cast(), len: part.iov_len };
         *offset = extent.end();
         Some(extent)
     }));
     // SAFETY: the caller's promise.
-    let end = unsafe { shortcut.transfer(&extents) };
-    let done = end.map(|end| extents.iter().map(|extent| extent.len_before(end) as i64).sum());
-    match (claim, &done) {
-        (Some(claim), &Ok(done)) => claim.keep(done),
-        (Some(claim), Err(_)) => claim.abandon(),
-        (None, _) => {}
-    }
-    Some(done)
+    let end = unsafe { shortcut.transfer(&extents) }?;
+    Ok(extents.iter().map(|extent| extent.len_before(end) as i64).sum())
 }

@@ -113,6 +113,11 @@ fn a_holder_whose_lock_has_lapsed_cannot_write() {
 }
 
 #[test]
+fn threads_that_share_a_position_read_each_byte_of_a_growing_file_once() {
+    play("growing_file");
+}
+
+#[test]
 fn a_failed_write_never_moves_the_position_back_over_anothers_bytes() {
     let site = Site::with_mount_flags(&["--deadline=5s"]);
     let servers = (0..site.cluster.plan().servers).map(Node::Store);

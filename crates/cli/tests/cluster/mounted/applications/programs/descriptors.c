@@ -101,6 +101,35 @@ static void shared_position(void) {
     expect_letters(2 * WRITERS);
 }
 
+enum { WORDS = 12500, PIECES = 60 };
+static _Atomic int times_read[PIECES * WORDS], all_written;
+
+/* Each word of the file is its own index. */
+static void *follow_growth(void *unused) {
+    uint64_t words[5000];
+    for (int last_try = 0;;) {
+        ssize_t len = read(file, words, sizeof words);
+        EXPECT(len >= 0 && len % 8 == 0);
+        for (ssize_t word = 0; word < len / 8; word++) times_read[words[word]]++;
+        if (len == 0 && last_try) return unused;
+        last_try = all_written;
+    }
+}
+
+static void growing_file(void) {
+    static uint64_t words[WORDS];
+    pthread_t threads[WRITERS];
+    int other = open(arguments[2], O_WRONLY);
+    for (int each = 0; each < WRITERS; each++) EXPECT(pthread_create(&threads[each], NULL, follow_growth, NULL) == 0);
+    for (int piece = 0; piece < PIECES; piece++) {
+        for (int word = 0; word < WORDS; word++) words[word] = piece * WORDS + word;
+        EXPECT(write(other, words, sizeof words) == sizeof words);
+    }
+    all_written = 1;
+    for (int each = 0; each < WRITERS; each++) pthread_join(threads[each], NULL);
+    for (int word = 0; word < PIECES * WORDS; word++) EXPECT(times_read[word] == 1);
+}
+
 static void appends(void) {
     write_own_letter((void *)'a');
     for (intptr_t each = 1; each < WRITERS; each++) {
@@ -272,6 +301,7 @@ int main(int count, char **given) {
     SCENE(many_files);
     SCENE(lapsed_lock);
     SCENE(failed_write);
+    SCENE(growing_file);
     SCENE(interlude);
     EXPECT(!"a scene that there is");
 }
