@@ -115,6 +115,11 @@ impl Lanes {
         self.0.lock().is_open(node)
     }
 
+    /// Whether this node has been opened more than once.
+    pub(crate) fn is_shared(&self, node: INodeNo) -> bool {
+        self.0.lock().opens_of(file_of(node)).filter(|open| open.node == node).count() > 1
+    }
+
     fn place(&self, state: &mut State, open: Open) -> Place {
         state.opens.entry(file_of(open.node)).or_default().push(open);
         Place { lanes: self.clone(), open }

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::door::Door;
 use crate::page_limit::RaisedLimit;
-use crate::splices::Kept;
+use crate::splices::identify;
 use crate::volume::Volume;
 use crate::{Error, Options};
 
@@ -62,7 +62,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         drop(alive);
     };
     std::thread::Builder::new().name("fuse".into()).spawn(serve).map_err(failed)?;
-    let device = Kept::at(directory).map_err(failed)?.device;
+    let (device, _) = identify(directory).map_err(failed)?;
     volume.device.get_or_init(|| device);
     Ok(Mount { directory: directory.to_owned(), unmounter, serving })
 }

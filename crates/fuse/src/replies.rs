@@ -13,7 +13,6 @@ use fuser::{
 
 use crate::data::Loaned;
 use crate::names::Found;
-use crate::splices::Pages;
 
 /// How long the kernel may trust a name or attributes.
 const NEVER: &Duration = &Duration::ZERO;
@@ -49,7 +48,6 @@ macro_rules! reply {
 reply!(ReplyEmpty, (), |reply, ()| reply.ok());
 reply!(ReplyData, Vec<u8>, |reply, bytes| reply.data(&bytes));
 reply!(ReplyData, Loaned, |reply, read| reply.data(&read.bytes));
-reply!(ReplyData, Pages, |reply, pages| reply.data(&pages.read.bytes));
 reply!(ReplyIoctl, Vec<u8>, |reply, bytes| reply.ioctl(bytes.len() as i32, &bytes));
 reply!(ReplyWrite, u32, |reply, length| reply.written(length));
 reply!(ReplyCopyFileRange, u64, |reply, length| reply.copied(length));

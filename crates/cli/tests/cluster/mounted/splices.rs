@@ -1,9 +1,11 @@
 //! `sendfile` and its kin, which the kernel would serve from the page cache.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 
-use rustix::fs::{Advice, OFlags};
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
 
 use super::{HEALTHY, files, noise, on_both, open, syscalls};
 
@@ -74,6 +76,33 @@ fn neither_a_sendfile_nor_advice_leaves_pages_for_another_descriptor() {
         harness::wait_until("the eviction", || Ok(syscalls::read_by_sendfile(&second).unwrap() == b"new"))
             .unwrap();
     }
+}
+
+/// The mode that an open leaves in the kernel is the one that its permissions were checked against.
+#[test]
+fn an_open_goes_by_the_latest_mode_while_others_on_its_mount_send_the_file() {
+    let ([here, there], done) = (on_both(&HEALTHY, "served"), AtomicBool::new(false));
+    fs::write(&here, noise(20_000)).unwrap();
+    let is_wrong = |round: &u32| {
+        let mode = 0o400 | round;
+        fs::set_permissions(&here, PermissionsExt::from_mode(mode)).unwrap();
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let kept = rustix::fs::statx(File::open(&there).unwrap(), "", flags, StatxFlags::MODE).unwrap();
+        u32::from(kept.stx_mode) & 0o777 != mode
+    };
+    let wrong = thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                while !done.load(Relaxed) {
+                    syscalls::read_by_sendfile(&File::open(&there).unwrap()).unwrap();
+                }
+            });
+        }
+        let rounds = scope.spawn(|| (0..200).filter(is_wrong).count()).join();
+        done.store(true, Relaxed);
+        rounds.unwrap()
+    });
+    assert_eq!(wrong, 0);
 }
 
 #[test]
