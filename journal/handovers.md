@@ -23,6 +23,9 @@ rest are caught up, nor, with k of 2 or more, when they have all restarted, but 
 end unaided and the second must wait, so only time can tell them apart. It is a minute, the default grace, and does not shrink
 with the grace. The successor keeps it, from the last page that a former gave it. A restart starts it again.
 
+**The check.** With the simulator's plans bent toward old disks, drains, partitions and short graces, 10 of 1,500 seeds gave a wrong
+answer with no wait, and none of 4,000 failed with it.
+
 **The price.** Where a dead server meets a restart, calls that need the replacement's word wait a minute longer than they did.
 
 **A side effect, found by the model.** A compaction's record that a restarted member and a blank one lacked had been absent. With
