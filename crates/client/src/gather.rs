@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Servers;
 use crate::gauge::Proof;
-use crate::peer::Peer;
+use crate::peer::{Peer, Urgency};
 use crate::servers::Roster;
 
 /// Gathering gives up after this many hedges with nobody left to ask.
@@ -161,8 +161,8 @@ impl Gathering<'_> {
     ) -> BoxFuture<'static, (Seat, Option<Bytes>)> {
         let (group, header, priority) = (self.roster.group.id, self.header.clone(), self.priority);
         let stripe = header.stripe.clone();
-        let reply =
-            peer.gauged(Fetch { group, header, seat, blocks: blocks.clone(), priority }, Bytes::new());
+        let fetch = Fetch { group, header, seat, blocks: blocks.clone(), priority };
+        let reply = peer.gauged(fetch, Bytes::new(), Urgency::Ordinary);
         let sealed = reply.map(|reply| reply.ok().map(|((), sealed)| sealed));
         sealed
             .map(move |sealed| (seat, sealed.filter(|sealed| stripe.verify(seat, blocks, sealed).is_ok())))

@@ -37,6 +37,13 @@ pub enum Miss {
 /// A reply and its bulk.
 pub(crate) type Reply<C> = Result<(<C as Call>::Reply, Bytes), Miss>;
 
+/// Whether a request goes ahead of those that are queued on its link.
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    Ordinary,
+    Urgent,
+}
+
 pub(crate) struct Peer {
     server: ServerId,
     link: Link,
@@ -75,12 +82,24 @@ impl Peer {
         call: C,
         bulk: Bytes,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
+        self.send(call, bulk, Urgency::Ordinary)
+    }
+
+    fn send<C: Call<Request = Request>>(
+        &self,
+        call: C,
+        bulk: Bytes,
+        urgency: Urgency,
+    ) -> impl Future<Output = Reply<C>> + Send + use<C> {
         let bulk = if bulk.is_empty() { Vec::new() } else { vec![bulk] };
         let head = match &self.wallet {
             Some(wallet) => wire::encode(&Envelope { to: self.server, body: wallet.present(call.into()) }),
             None => wire::encode(&Envelope::<Request> { to: self.server, body: call.into() }),
         };
-        let pending = self.link.call(Message { head, bulk });
+        let pending = match urgency {
+            Urgency::Ordinary => self.link.call(Message { head, bulk }),
+            Urgency::Urgent => self.link.call_urgently(Message { head, bulk }),
+        };
         async move {
             let message = pending.await?;
             let reply = wire::decode::<Answer<C::Reply>>(&message.head)??;
@@ -93,10 +112,11 @@ impl Peer {
         self: &Arc<Self>,
         call: C,
         bulk: Bytes,
+        urgency: Urgency,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
         let (sent, began) = (bulk.len(), Instant::now());
         let waiting = Waiting::begin(self.clone());
-        let reply = self.call(call, bulk);
+        let reply = self.send(call, bulk, urgency);
         async move {
             let reply = reply.await;
             let (mut gauge, now) = (waiting.0.gauge.lock(), Instant::now());

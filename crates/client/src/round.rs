@@ -15,7 +15,7 @@ use protocol::wire::Call;
 use protocol::{Header, Seat, Seats};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::peer::{Miss, Reply};
+use crate::peer::{Miss, Reply, Urgency};
 use crate::servers::Roster;
 use crate::{Error, Servers};
 
@@ -95,8 +95,13 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
     }
 
     pub(crate) fn ask(&mut self, seat: Seat, call: C, bulk: Bytes) {
+        self.ask_with(Urgency::Ordinary, seat, call, bulk);
+    }
+
+    pub(crate) fn ask_with(&mut self, urgency: Urgency, seat: Seat, call: C, bulk: Bytes) {
         self.waiting.insert(seat);
-        self.calls.push(self.roster.peer(seat).gauged(call, bulk).map(move |reply| (seat, reply)).boxed());
+        let reply = self.roster.peer(seat).gauged(call, bulk, urgency);
+        self.calls.push(reply.map(move |reply| (seat, reply)).boxed());
     }
 
     /// The members that have been asked, and have not answered.

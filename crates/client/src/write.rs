@@ -18,14 +18,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::file::Guard;
 use crate::gauge::{LEAST_COST, Proof};
-use crate::peer::{Miss, Trailing};
+use crate::peer::{Miss, Trailing, Urgency};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
 use crate::{Error, Result, Servers};
 
 /// How long a write waits before it asks again those that failed.
 const RETRY: Duration = Duration::from_millis(100);
-/// Trailing fragments may queue for this long. A write that cannot do without that server waits behind them.
+/// Trailing fragments may queue for this long. Only an urgent write overtakes them.
 const BACKLOG: Duration = Duration::from_millis(250);
 /// The longest that a complete write waits for its stragglers.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -171,13 +171,14 @@ struct Sending<'a> {
 impl Sending<'_> {
     async fn reach_quorum(&mut self) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
-        let mut skipped = self.skippable();
+        let outliers = self.roster.outliers(Proof::TO_SKIP);
+        let (mut skipped, urgency) = (self.skippable(outliers), self.urgency(outliers));
         let mut full = Seats::default();
-        code.seats().filter(|&seat| !skipped.contains(seat)).for_each(|seat| self.offer(seat));
+        code.seats().filter(|&seat| !skipped.contains(seat)).for_each(|seat| self.offer(seat, urgency));
         while !self.acks.values().map(|ack| ack.standing).collect::<Tally>().completes_write(code) {
             match self.round.next().await? {
                 Event::Answer(seat, ack, _) => drop(self.acks.insert(seat, ack)),
-                Event::Told(seat) => self.offer(seat),
+                Event::Told(seat) => self.offer(seat, Urgency::Ordinary),
                 Event::Missed(seat, miss) => {
                     if matches!(miss, Miss::Refused(Refusal::Full)) {
                         full.insert(seat);
@@ -186,7 +187,7 @@ impl Sending<'_> {
                         return Err(Error::Full.into());
                     }
                     // Now the write cannot do without those that it meant to skip.
-                    std::mem::take(&mut skipped).iter().for_each(|seat| self.offer(seat));
+                    std::mem::take(&mut skipped).iter().for_each(|seat| self.offer(seat, urgency));
                 }
                 Event::Tick => self.offer_again(&mut skipped),
             }
@@ -194,14 +195,23 @@ impl Sending<'_> {
         Ok(())
     }
 
-    fn offer(&mut self, seat: Seat) {
+    /// A write that cannot skip anyone else goes ahead of those that can, and of trailing fragments.
+    fn urgency(&self, outliers: Seats) -> Urgency {
+        if outliers.is_empty() || outliers.len() + 1 < self.roster.group.code.m() {
+            return Urgency::Ordinary;
+        }
+        tracing::debug!(rare = "urgent write");
+        Urgency::Urgent
+    }
+
+    fn offer(&mut self, seat: Seat, urgency: Urgency) {
         let write = Write {
             group: self.roster.group.id,
             header: self.header.clone(),
             priority: self.servers.options().priority,
             marks: self.roster.peer(seat).take_marks(),
         };
-        self.round.ask(seat, write, self.fragments[seat.index()].clone());
+        self.round.ask_with(urgency, seat, write, self.fragments[seat.index()].clone());
     }
 
     /// Offers the record to those that failed, and to those whose standing may have risen since they answered.
@@ -221,22 +231,17 @@ impl Sending<'_> {
                 None => !skipped.contains(seat),
             };
             if worth_it && !waiting.contains(seat) {
-                self.offer(seat);
+                self.offer(seat, Urgency::Ordinary);
             }
         }
     }
 
     /// The outliers whose budgets are full, as far as the code can spare them.
-    fn skippable(&self) -> Seats {
-        let code = self.roster.group.code;
-        let budget = self.servers.options().trailing_budget;
-        let mut laden: Vec<_> =
-            code.seats().filter(|&seat| self.roster.peer(seat).trailing() >= budget).collect();
-        if !laden.is_empty() {
-            let outliers = self.roster.outliers(Proof::TO_SKIP);
-            laden.retain(|&seat| outliers.contains(seat));
-            laden.sort_by_key(|&seat| self.roster.peer(seat).trailing());
-        }
+    fn skippable(&self, outliers: Seats) -> Seats {
+        let (code, budget) = (self.roster.group.code, self.servers.options().trailing_budget);
+        let trailing = |seat| self.roster.peer(seat).trailing();
+        let mut laden: Vec<_> = outliers.iter().filter(|&seat| trailing(seat) >= budget).collect();
+        laden.sort_by_cached_key(|&seat| trailing(seat));
         laden.into_iter().rev().take(code.m() - 1).collect()
     }
 

@@ -63,6 +63,28 @@ fn no_call_waits_long_for_a_server_whose_answers_are_lost() {
     });
 }
 
+#[test]
+fn writes_are_urgent_only_once_they_can_spare_nobody() {
+    passes(
+        1,
+        |dice| Plan::quiet(dice, "2+3", 5),
+        async |cluster, workload| {
+            let (servers, mut worker) = (servers(cluster), workload.worker(cluster).await);
+            worker.create("a", false).await.expect("all is well");
+            for (victim, is_urgent) in servers.iter().zip([false, true]) {
+                victim.pause();
+                for _ in 0..8 {
+                    worker.write(0, 100).await.expect("two servers can be spared");
+                    sleep(SECOND / 4).await;
+                }
+                assert_eq!(cluster.world.count_rare("urgent write") > 0, is_urgent);
+            }
+            servers[..2].iter().for_each(Node::resume);
+            Ok(())
+        },
+    );
+}
+
 /// Has these servers miss a write altogether.
 async fn write_past(cluster: &Cluster, missed: &[Node], write: impl Future<Output = Option<()>>) {
     let writer = cluster.world.node("admin");
