@@ -56,7 +56,7 @@ We had assumed that attributes which expire at once cannot be stale. But `lseek`
 kernel drops our reply if another has landed meanwhile, though that one was measured earlier. With four processes
 calling `fstat` on the same mount, **343 of 2,000** seeks missed a write that had returned on another. A store to the page
 cache is never dropped, so the mount now stores the file's true last byte before it replies: 0 of 2,000. A store cannot
-lower a size, so the same race with a truncate remains, and `docs/SEMANTICS.md` says so.
+lower a size, so the same race with a truncate needed [another cure](#a-seek-against-a-truncate).
 
 ## The kernel truncates after a failed asynchronous write
 
@@ -101,15 +101,85 @@ mounts (`mounted/growth.rs`) showed it: a copy of a file of 9 MiB ended, with su
 - We do not skip the store when the size is the one stored last, as seeks once did: a truncate and an `fstat` may have
   lowered the kernel's in between.
 - **A copy** that may have been cut off raises the size in the same way, so the next call goes on.
-- **`libaio`, and a copy that starts beyond the size**, send nothing that we could answer or refuse. We thought through, and
-  did not build, a lane whose size is kept far beyond the end. Every `fstat` reply would have to be dropped, freezing the
-  mode that permissions are checked against. A seek to the end needs the true size, we cannot tell when it has used it, and
-  if it raced with a store it would return the false one. That trades a short read for worse.
+- **`libaio`, and a copy that starts beyond the size**, send nothing that we could answer or refuse. See
+  [what cannot be closed](#a-read-that-starts-at-the-kernels-size).
 - **`sendfile` and `splice`** were believed to bypass the page cache on new kernels. On 7.3 they do not, short of `O_DIRECT`:
-  they gave overwritten bytes, even after an `fstat`. `FUSE_AUTO_INVAL_DATA` mends the last part. We did not try evicting
-  pages as soon as they are read, for the same pages hold running programs.
+  they gave overwritten bytes, even after an `fstat`. `FUSE_AUTO_INVAL_DATA` mends the last part, and the next section the rest.
 - That test found a bug of our own. Raising the size exposed the zeros that pad a cached last page, so after a seek to the
   end `sendfile` gave **zeros in place of data**. Now the mount remembers the padding and stores the true bytes over it.
   Invalidating the page would be simpler, but makes the kernel drop the seek's reply.
-- **A seek against a remote truncate** was wrong in 0 of 1,000 tries, with four threads in `fstat`. The race is still
-  there on paper, for no notification lowers a size.
+- The same bug had a second door. A store of one byte at the start of the last page makes the kernel pad that page. We had
+  allowed for it in a file of 1 byte, but not of 4,097 (`a_mapping_gives_no_padding_after_a_seek_has_found_a_new_end`).
+
+## `sendfile` gave overwritten bytes
+
+`fuse_splice_read` ignores `FOPEN_DIRECT_IO`, and a page that is up to date is served with no request. Only `O_DIRECT` in the
+open file's flags sends a splice around the cache, and no reply can set that. Refusing is no way out: since reads go through iomap,
+the kernel turns any error into `EIO`, and programs fall back only from the likes of `EINVAL`. (We read that in the source.)
+
+But the caller sleeps while we answer, `/proc/TID/syscall` names its call and descriptor, and `pidfd_getfd` lends us its open file. So at
+a splice's first request **the mount sets `O_DIRECT` itself**. From then on that file's splices are plain reads, and go by neither pages nor
+size. Reaching into a caller is not pretty. The alternative, evicting after every read, would leave a window at every call, and
+the size as it was. Read-ahead is now synchronous, so that whoever asks for pages is still there to be looked at.
+
+The first pages must still be served, and another open file could find them. We built two ways to evict them (5 servers, load average 60 to 130):
+
+| Wrong answers | before | evict by notification | evict by opening the file |
+|---|---|---|---|
+| `sendfile`, overwrite, `sendfile` on that descriptor, of 1,000 | 1,000 | 0 | 0 |
+| the second on another descriptor, of 1,000 | 1,000 | 1, 2 | 3, 5 |
+| 16 first splices at once after a truncate, of 960 | 0 | 382, then 0 with a wait added | 0 |
+| an open's permission after a `chmod`, amid others' splices, of 300 | 0 | 25 | 0 |
+
+A notification raises the inode's `attr_version`, so the kernel drops whatever is on its way: the short read that would have lowered its
+size (it then sent zeros), a seek's size, an open's mode. An open empties the cache and drops nothing, so we chose that. We start it before
+we answer, and it queues for the pages' locks. The few wrong answers that are left come, we believe, from its waiting for a core. No reply can close
+that gap: the caller takes the pages and leaves without another request. A lease at the servers could, at a price to every overwrite. We did not build it.
+
+The cost, in ms (median of seven, the two builds in turn, load average about 130, development profile):
+
+| | before | after |
+|---|---|---|
+| plain reads of 64 MiB | 141 | 142 |
+| 200 `stat` calls | 525 | 492 |
+| running `perf --version` from the mount | 63 | 69 |
+| touching a mapping of 64 MiB | 371 | 517 |
+| Python's `shutil.copyfile` (`sendfile`) of 64 MiB | 384 | 773 |
+| the same of 50 files of 20 kB | 905 | 1,217 |
+
+The mount is now a caller of its own, and if it were killed while one of its threads waited for it, that thread would keep `/dev/fuse` open for
+ever. So those threads give up all descriptors first. Our first such thread then woke a task, which writes to a descriptor, and the mount
+aborted. In 60 kills under a storm of first splices, none hung.
+
+The same look at the caller closed an old gap. The answer to a lookup was reused for 10 ms, so an `fstat` of an `O_PATH` descriptor missed a write at
+the first try. Now it is reused only within the same system call.
+
+## A seek against a truncate
+
+With four threads in `fstat` it was wrong in 0 of 1,000 tries, and we had taken it for a race on paper. But the kernel applies a reply when its caller next
+runs. With those threads starved of a core, **143 of 1,574** seeks gave the old size. Now, if the kernel's size is above the one that the seek has measured, the
+mount calls `stat` on the caller's descriptor until it is not: 0 of 1,306. An old reply could still land after that look and raise the size, if the file had
+both grown and been cut since the kernel last heard. Calling `stat` for every seek would close that too, and double its cost.
+
+## A read that starts at the kernel's size
+
+`fuse_direct_IO` (for `libaio`), `generic_copy_file_checks` and `filemap_splice_read` each compare the offset with `i_size` and return 0 before anything reaches
+the mount. There is nothing to answer or refuse. So the kernel must be made to ask first, or its size must be too large, or the writer must wait until every
+reader's kernel has been told, which would put all readers on the path of a checkpoint. We built the first two, roughly, and threw them away:
+
+| | as it is | `O_DIRECT` opens without `FOPEN_DIRECT_IO` | the same, without `FUSE_AUTO_INVAL_DATA` | size kept at 1 TiB |
+|---|---|---|---|---|
+| `libaio` with `O_DIRECT`, appends missed of 200 | 200 | 0 | 0 | 0 |
+| without `O_DIRECT` | 200 | 200 | 200 | 0 |
+| plain 4 KiB reads a second, with and without `O_DIRECT` | 1,173 and 1,214 | **413** and 1,436 | 821 and 814 | 1,749 and 1,801 |
+| plain `O_DIRECT` read after a truncate to 100 bytes | 100 | 100 | **200** | 100 |
+| a shared mapping of that descriptor | refused | **allowed** | **allowed** | refused |
+| wrong seeks to the end amid `fstat`, of 300 | 0 | 0 | 0 | **300** |
+| `sendfile` of a still file with zeros added, amid `fstat`, of 100 | 0 | 0 | 0 | **100** |
+
+- Without `FOPEN_DIRECT_IO` the kernel asks for attributes before every read, and does not say that only the size is wanted. Told to ask only at the end of the
+  file, it finishes a short direct read from the page cache.
+- A size that is too large survives `fstat` only if the reply is dropped, and the notification that drops it also drops a seek's reply, and the short read that
+  tells a splice where to stop. The kernel notes the version before we see the request, so no lock of ours can order them.
+
+Each mends an early end of file in a rare call by harming a common one. So this exception stays.

@@ -35,6 +35,7 @@ impl Volume {
         self.set_id.observe(&attributes);
         if let Some(handle) = handle {
             // The kernel drops our reply if it has meanwhile taken another, perhaps measured earlier.
+            self.lower_size(caller, node, attributes.size).await;
             self.insist_on_size(&*self.files.get(handle)?, attributes.size).await?;
         }
         if let Some((probe @ Step::Probed, _)) = caller.previous {

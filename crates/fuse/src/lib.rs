@@ -8,8 +8,9 @@
 //! `guests`, and `replies` turns the result into the kernel's terms. These modules make up for what FUSE lacks:
 //!
 //! - `lanes` lets the ranks on one node grow a file side by side;
-//! - `sizes` tells the kernel when another node has grown a file;
+//! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `splices` keeps `sendfile` out of the page cache;
+//! - `descriptors` acts for those two on a caller's own open file;
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
 //! - `signals` lets a waiting caller be killed.
 
@@ -17,6 +18,7 @@ mod attributes;
 mod budget;
 mod calls;
 mod data;
+mod descriptors;
 mod door;
 mod files;
 mod guests;

@@ -17,9 +17,9 @@ use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
 
+use crate::descriptors::Kept;
 use crate::door::Door;
 use crate::page_limit::RaisedLimit;
-use crate::splices::identify;
 use crate::volume::Volume;
 use crate::{Error, Options};
 
@@ -62,7 +62,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         drop(alive);
     };
     std::thread::Builder::new().name("fuse".into()).spawn(serve).map_err(failed)?;
-    let (device, _) = identify(directory).map_err(failed)?;
+    let device = Kept::at(directory).map_err(failed)?.device;
     volume.device.get_or_init(|| device);
     Ok(Mount { directory: directory.to_owned(), unmounter, serving })
 }

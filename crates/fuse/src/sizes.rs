@@ -11,7 +11,9 @@ use fuser::{FileHandle, INodeNo, PollEvents};
 use parking_lot::Mutex;
 use protocol::guest::Right;
 
+use crate::calls::Call;
 use crate::files::OpenFile;
+use crate::trails::Caller;
 use crate::volume::{Result, Volume};
 
 impl Volume {
@@ -29,6 +31,18 @@ impl Volume {
     /// Makes the kernel's size cover every write that has returned, on any node.
     pub(crate) async fn catch_up_size(&self, file: &OpenFile) -> Result<()> {
         self.insist_on_size(file, file.handle.measure().await?.size).await
+    }
+
+    /// For a seek to the end. No message lowers the kernel's size for certain, but a `stat` can be repeated.
+    pub(crate) async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) {
+        let Some(thread) = caller.thread else { return };
+        let seek = Call::of(thread).await.filter(|call| call.number == libc::SYS_lseek);
+        let sought = seek.and_then(|seek| self.descriptor(thread, seek.descriptor(0), node));
+        if let Some(sought) = sought.filter(|sought| sought.kept.size > size)
+            && let Ok(Err(error)) = tokio::task::spawn_blocking(move || sought.lower_size()).await
+        {
+            tracing::warn!("cannot tell the kernel of a truncate: {error}");
+        }
     }
 
     /// Does nothing if shared mappings are allowed, for the store could overwrite a byte of one.

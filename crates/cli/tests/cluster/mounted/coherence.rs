@@ -50,6 +50,33 @@ fn a_seek_finds_the_end_while_others_on_its_mount_stat_the_file() {
     assert_eq!(wrong, [0; 0]);
 }
 
+/// A reply takes effect when its caller next runs, so a starved caller brings the kernel an old size.
+#[test]
+fn a_seek_finds_a_truncated_end_while_starved_threads_stat_the_file() {
+    let [here, there] = files("seek-back");
+    let (done, core) = (AtomicBool::new(false), syscalls::this_core());
+    let wrong = thread::scope(|scope| {
+        let (done, there) = (&done, &there);
+        for is_starved in [false, true, true, true] {
+            scope.spawn(move || {
+                syscalls::confine_to(core, if is_starved { libc::SCHED_IDLE } else { libc::SCHED_OTHER })
+                    .unwrap();
+                while !done.load(Relaxed) {
+                    if is_starved {
+                        there.metadata().unwrap();
+                    }
+                }
+            });
+        }
+        let is_wrong =
+            |&size: &u64| here.set_len(size).is_err() || (&*there).seek(SeekFrom::End(0)).ok() != Some(size);
+        let wrong: Vec<u64> = (1..=200).rev().filter(is_wrong).collect();
+        done.store(true, Relaxed);
+        wrong
+    });
+    assert_eq!(wrong, [0; 0]);
+}
+
 #[test]
 fn names_and_modes_change_at_once_on_every_mount() {
     let [here, there] = directories("names");

@@ -126,3 +126,19 @@ pub fn this_thread() -> u32 {
     // SAFETY: it takes nothing, and cannot fail.
     unsafe { libc::gettid() as u32 }
 }
+
+pub fn this_core() -> usize {
+    // SAFETY: it takes nothing.
+    unsafe { libc::sched_getcpu() as usize }
+}
+
+/// Keeps this thread on one core, under a scheduling policy.
+pub fn confine_to(core: usize, policy: i32) -> io::Result<()> {
+    // SAFETY: a set of cores is plain bits, and both pointers are to locals of the types that the calls expect.
+    unsafe {
+        let mut cores: libc::cpu_set_t = std::mem::zeroed();
+        libc::CPU_SET(core, &mut cores);
+        check(libc::sched_setaffinity(0, size_of_val(&cores), &cores))?;
+        check(libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }))
+    }
+}

@@ -1,0 +1,126 @@
+//! Acts on a caller's descriptor, where FUSE has no message for what the kernel must do.
+//!
+//! The mount is then a caller of its own. So each act runs on a thread that has none of the mount's descriptors:
+//! if the mount were killed meanwhile, a thread that held `/dev/fuse` open would wait for its answer for ever.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use fuser::INodeNo;
+use protocol::FileId;
+use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, StatxFlags};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
+
+use crate::lanes::file_of;
+use crate::trails::Thread;
+use crate::volume::Volume;
+
+/// How often an eviction is looked at while it gets ready, and for how long.
+const GLANCE: Duration = Duration::from_micros(100);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A descriptor of a thread that is waiting for the mount. Its acts block.
+#[derive(Clone, Copy)]
+pub(crate) struct Descriptor {
+    thread: Thread,
+    number: RawFd,
+    /// What it led to when it was found.
+    pub kept: Kept,
+}
+
+/// What the kernel says of a file without asking its file system.
+#[derive(Clone, Copy)]
+pub(crate) struct Kept {
+    pub device: Dev,
+    file: FileId,
+    pub size: u64,
+}
+
+impl Volume {
+    /// None unless it leads to this node's file.
+    pub(crate) fn descriptor(&self, thread: Thread, number: RawFd, node: INodeNo) -> Option<Descriptor> {
+        let kept = Kept::at(&link(thread, number)).ok()?;
+        let is_ours = self.device.get() == Some(&kept.device) && kept.file == file_of(node);
+        is_ours.then_some(Descriptor { thread, number, kept })
+    }
+}
+
+impl Descriptor {
+    pub(crate) fn set_direct(self) -> io::Result<()> {
+        finish(apart(move || {
+            let status = fs::read_to_string(format!("/proc/{}/status", self.thread.0))?;
+            let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
+            let process = process.and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidData)?;
+            let process = rustix::process::pidfd_open(process, PidfdFlags::empty())?;
+            let file = rustix::process::pidfd_getfd(process, self.number, PidfdGetfdFlags::empty())?;
+            Ok(rustix::fs::fcntl_setfl(&file, rustix::fs::fcntl_getfl(&file)? | OFlags::DIRECT)?)
+        })?)
+    }
+
+    /// Opens the file once more, which empties its page cache. Returns when that is done, or is waiting for
+    /// a locked page.
+    pub(crate) fn queue_eviction(self) -> io::Result<()> {
+        let ((introduce, introduced), since) = (mpsc::sync_channel(1), Instant::now());
+        let opener = apart(move || {
+            let _ = introduce.send(fs::canonicalize("/proc/thread-self/status")?);
+            self.pinned(|path| File::open(path).map(drop))
+        })?;
+        let status = introduced.recv().map_err(io::Error::other)?;
+        let is_queued = || fs::read_to_string(&status).is_ok_and(|status| status.contains("State:\tD"));
+        while !opener.is_finished() && !is_queued() && since.elapsed() < PATIENCE {
+            std::thread::sleep(GLANCE);
+        }
+        Ok(())
+    }
+
+    /// Calls `stat` until the size that the kernel keeps is no more than the file's.
+    pub(crate) fn lower_size(self) -> io::Result<()> {
+        let lower = |path: &Path| {
+            while path.metadata()?.len() < Kept::at(path)?.size {}
+            Ok(())
+        };
+        finish(apart(move || self.pinned(lower))?)
+    }
+
+    /// Lends a path to the file. The caller could swap its descriptor for a device's, which root must not open.
+    fn pinned(self, act: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        let pin = rustix::fs::open(link(self.thread, self.number), OFlags::PATH, Mode::empty())?;
+        let path = PathBuf::from(format!("/proc/thread-self/fd/{}", pin.as_raw_fd()));
+        let kept = Kept::at(&path)?;
+        if (kept.device, kept.file) == (self.kept.device, self.kept.file) { act(&path) } else { Ok(()) }
+    }
+}
+
+impl Kept {
+    pub(crate) fn at(path: &Path) -> io::Result<Self> {
+        let kept =
+            rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::SIZE)?;
+        let device = rustix::fs::makedev(kept.stx_dev_major, kept.stx_dev_minor);
+        Ok(Self { device, file: file_of(INodeNo(kept.stx_ino)), size: kept.stx_size })
+    }
+}
+
+fn link(thread: Thread, number: RawFd) -> PathBuf {
+    format!("/proc/{}/fd/{number}", thread.0).into()
+}
+
+/// `work` must use no descriptor but those that it opens, so it must wake no task.
+fn apart(work: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<JoinHandle<io::Result<()>>> {
+    std::thread::Builder::new().spawn(|| leave_descriptors().and_then(|()| work()))
+}
+
+fn finish(thread: JoinHandle<io::Result<()>>) -> io::Result<()> {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+#[allow(unsafe_code, reason = "no library of ours wraps this call")]
+fn leave_descriptors() -> io::Result<()> {
+    // SAFETY: they are closed for this thread alone, which is new and uses none but those that it opens.
+    let result = unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
