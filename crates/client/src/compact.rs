@@ -53,7 +53,7 @@ impl Servers {
         self.lay_floor(&roster.group, file, piece, floor).await?;
         let mut bytes = vec![0; piece.range.len()];
         let reading =
-            Reading { servers: self, roster: &roster, file, piece, floor: Some(floor), hasty: false };
+            Reading { servers: self, roster: &roster, file, piece, floor: Some(floor), patience: u32::MAX };
         let coverage = reading.read(&mut bytes).await?;
         if coverage.oldest_generation != Some(floor.generation) {
             // The cut that began the floor's generation has not reached the members that answered.

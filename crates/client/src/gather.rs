@@ -41,8 +41,8 @@ pub(crate) struct Gathering<'a> {
     pub(crate) heard: Seats,
     /// Members that are known not to have their fragment.
     pub(crate) lacking: Seats,
-    /// Whether to give up on a record that seems to have been reclaimed, rather than wait for a slow member.
-    pub(crate) hasty: bool,
+    /// How many times to wait for a slow member, if the record seems to have been reclaimed.
+    pub(crate) patience: u32,
     pub(crate) priority: Priority,
 }
 
@@ -86,7 +86,7 @@ impl Gathering<'_> {
                     fetches.push(self.fetch(source, peer, blocks.clone()));
                 }
             }
-            if self.is_in_vain(lacking, expected) {
+            if waits >= self.patience && self.is_in_vain(lacking, expected) {
                 break;
             }
             match timeout(self.servers.hedge() * (1 + waits), fetches.next()).await {
@@ -112,7 +112,7 @@ impl Gathering<'_> {
     /// A complete record is missing from fewer than m members until they begin to reclaim it. If only slow
     /// ones could still supply it, the record that covers it is the quicker way.
     fn is_in_vain(&self, lacking: Seats, expected: Seats) -> bool {
-        self.hasty && lacking.len() >= self.header.stripe.code.m() && {
+        lacking.len() >= self.header.stripe.code.m() && {
             let avoided = self.roster.outliers(Proof::TO_AVOID);
             expected.iter().all(|seat| avoided.contains(seat))
         }
@@ -185,7 +185,7 @@ impl Servers {
             at_hand: own.as_slice(),
             heard: Seats::default(),
             lacking,
-            hasty: false,
+            patience: u32::MAX,
             priority,
         };
         Some(gathering.blocks(seat, header.stripe.all_blocks(seat)).await?.sealed)

@@ -54,7 +54,7 @@ pub(crate) async fn read(
     loop {
         let roster = servers.roster(piece.group)?;
         let reading =
-            Reading { servers, roster: &roster, file, piece, floor: None, hasty: attempts.is_hasty() };
+            Reading { servers, roster: &roster, file, piece, floor: None, patience: attempts.patience() };
         match reading.read(out).await {
             Ok(coverage) => return Ok(coverage),
             Err(stop) => attempts.after(stop, servers, &roster).await?,
@@ -70,8 +70,8 @@ pub(crate) struct Reading<'a> {
     pub(crate) piece: &'a Piece,
     /// A compaction reads only what lies below its floor.
     pub(crate) floor: Option<Version>,
-    /// See [`Attempts::is_hasty`].
-    pub(crate) hasty: bool,
+    /// See [`Attempts::patience`].
+    pub(crate) patience: u32,
 }
 
 /// The members' answers to one lookup.
@@ -130,7 +130,7 @@ impl Reading<'_> {
             match resolve(code, self.piece.chunk.start, range.clone(), &found) {
                 Ok(plan) => break Ok(plan),
                 Err(Doubt::Undecided(header))
-                    if all_asked && (impatient || self.hasty || waiting.is_empty()) =>
+                    if all_asked && (impatient || self.patience == 0 || waiting.is_empty()) =>
                 {
                     break Err(Stop::Undecided(header));
                 }
@@ -198,7 +198,7 @@ impl Reading<'_> {
                 at_hand: at_hand.get(&source.header.version).map_or(&[], Vec::as_slice),
                 heard,
                 lacking: heard.iter().filter(|&seat| !source.holders.contains(seat)).collect(),
-                hasty: self.hasty,
+                patience: self.patience,
                 priority: self.servers.options().priority,
             };
             for seat in source.header.stripe.seats_for(hull(source)) {

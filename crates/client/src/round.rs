@@ -231,9 +231,10 @@ impl Attempts {
         Ok(())
     }
 
-    /// Early attempts start over rather than wait for a slow member. Later ones wait, for it may be needed.
-    pub(crate) fn is_hasty(&self) -> bool {
-        self.0 < TRIES_BEFORE_SETTLING
+    /// How many times to wait for a slow member, where starting over might do instead. At first that is never.
+    /// Then it grows, for the member may be needed after all.
+    pub(crate) fn patience(&self) -> u32 {
+        self.0.saturating_sub(TRIES_BEFORE_SETTLING)
     }
 
     /// Returns at once the first time, and then ever later.
