@@ -47,7 +47,58 @@ lasted 45 s. (It was 90 s at first; under a soak's endless load, full health the
 19 servers leave ten servers with 11, and after the rebuild a checkpoint still took 12.95 s. An idle cluster rebuilt
 one server's share of a checkpoint in 10 s.
 
-**Not built:** serving first the writes that cannot skip anyone, and healing first what is least protected.
+## What is least protected goes first
+
+A member cannot tell from its own book how exposed a record is, and a rule for whole groups would miss the record that was
+skipped on one server before another was lost. So it polls its peers for each page that it wants, as it would for unmarked records. A
+record with exactly k fragments left is a *rescue*. That one count covers groups too, for a silent member holds nothing.
+
+The priority travels with the request to the decoder and to its sources. While rescues pass through a server, other background
+requests get four turns a second. Rescues still yield to clients. There are only these two ranks, whatever m is.
+
+- **Tried first:** one pass, with the rescues in front. A replacement starts to heal while it is still reading its peers' logs, so
+  that part ran on a nearly empty book, and never again. Rescues now have passes of their own, beside the others.
+- They have their own room for decoding too, since the shared room is held by the requests that give way to them.
+- The poll also tells the decoder whom to pass over. Without that, a decode that chose a dead source lost a hedge of 2 s.
+- A peer used to stop being *silent* whenever it was asked again, which for a black hole is nearly always. It must now answer a greeting first.
+
+## Reads that waited for a frozen server
+
+With a server frozen, a read now and then took 3 to 9 s. The simulator gave 1.8 s again and again, which is 36 of its hedges: all that
+gathering allows. The record had been overwritten between the lookup and the fetch. Two members had reclaimed it, so the frozen one was
+the k-th source, and the read waited for it instead of looking again. Now it starts over once m members lack a record and only slow ones
+are left. Patience returns after six attempts, since with two faults the slow member may be the only way.
+
+Two smaller waits were in the lookup. A narrow read that had hedged had its answers, and still sat out the next tick. And one that met a
+write in flight waited a hedge for the member that it was already avoiding.
+
+| longest read, with one server frozen | before | after | with no fault |
+|---|---|---|---|
+| Simulated, at four codes | 1.82 s | under 0.35 s, which a test now demands | 0.035 s |
+| Real, at 4+2: four writers and four readers on the same 500 KB, 22 s | 12.0 s, 9.2 s | 1.7 s, 0.9 s | 0.5 s, 0.4 s |
+
+The real runs shared their machine, at a load of 100 to 200. What is left there was not traced; a read that keeps losing its record to
+writers backs off, for up to 500 ms a time. Writes still wait up to 0.8 s for a server that has just frozen: that is the backpressure above.
+
+## Writes that cannot skip anyone
+
+Once a group has an outlier, its writes need every other member. Their fragments now overtake whatever has waited less than 500 ms
+in a link's queue. The limit keeps reads and other files from starving. A server has no queue worth reordering: it commits in batches.
+
+That helps only where a client has more queued than its socket takes, and its gain was not measured. It does not explain the calls of over
+2 s on the rig. In those, traced, one *healthy* connection stalled while the bad server had used up the slack: one write had eight
+acknowledgements after 56 ms and the ninth after 2.55 s, with 384 KiB ahead of it. It then waited another 0.6 s for the slow server.
+
+**Tried, and taken out:** after 300 ms, send the fragment again on a second connection, and keep to that one if it answers first. These are 18
+runs of each, in turn, with a server stopped, killed or slowed, on a machine at a load of 65 to 130.
+
+| | longest call: median, worst | checkpoint: median, worst |
+|---|---|---|
+| one connection | 1.35 s, 1.91 s | 11.9 s, 13.6 s |
+| two | 1.13 s, 3.23 s | 12.0 s, 15.4 s |
+
+The usual call gained a little, and the worst run was worse. Without the change of connection, 5 of 18 runs took over 13 s. So a call of
+over 2 s is still possible on links that drop packets: it came once in the 25 runs with one connection and a bad server.
 
 ## Hedging under deep queues
 

@@ -84,6 +84,18 @@ checksum, on the theory that sectors are atomic. The simulated disk cuts a *fail
 but alone they would turn rot in the newer into a silent return to a checkpoint whose log has been swept. So each
 checkpoint ends with a third sync that makes the copies alike.
 
+## A rotten index costs a whole rebuild
+
+One bad page of the index makes the server erase everything and rejoin blank. That is safe, and is the path that a new disk takes, but it
+moves k times the server's share, and the group has a fragment less until then. The log cannot make the index anew, for its table changes are
+swept once they are checkpointed, and a blob does not say whose it is. Two cheaper ways, neither built nor measured:
+
+- **Keep the blobs, and take the headers from peers.** Each blob would need its record's key beside it, in a form that survives the holes
+  punched around it. The server would scan them, rejoin blank as now, and adopt a blob in place of healing if it passes that header's checksums.
+  That reads the local disk once and needs no new rule in the protocol. It needs a new disk format, and a sweep for the blobs that nobody claims.
+- **Lose only one book.** With an index for each seat, a bad page would cost about one n-th as much. But a checkpoint would sync n files, and
+  tombstones and the count of free space span the books.
+
 ## Queues
 
 A table used as a queue has its deleted rows at the front, where every scan begins. Deletions are kept apart from the
