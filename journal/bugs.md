@@ -264,3 +264,16 @@ set. Groups are now made only once every server has sent a heartbeat, which foll
 - **Preloaded threads that read a growing file through one position missed bytes.** A read claimed its whole length, and gave
   back what lay beyond the end only after another had claimed, and found, the next range. A read now moves the position
   afterwards, and reads again if it lost the race: `threads_that_share_a_position_read_each_byte_of_a_growing_file_once`.
+
+## A compaction kept the only spare from replacing a lost server
+
+*Seed 2014971,* at 2+2 after one loss. A compaction's record had reached all but the lost member, and then a seat moved. The
+successor kept its former for the sake of that record, which could not be filled in until all n knew it, and the former was the only spare.
+
+- My first idea was that the successor copy the fragment from its former. The model refuted it in three configurations: at 2+1, in 19 steps, the copy
+  completes a record that the settler is dropping.
+- Where the code can bear it, such a record now keeps no former once the seat has counted as a loss for it, after a minute.
+- At m = 1 it cannot bear it. But there the rule that all must know the record is not needed, as the model's `compaction-*-2+1` show, so it is filled in.
+
+`a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member` pins both. With m seats changing hands at once, and m of 2 or more, the
+formers are still kept, and the group then needs another server.

@@ -156,10 +156,12 @@ impl Evidence {
     }
 
     /// Whether no member can have taken a record beneath this compacted one. So all must know it. One that is waiting
-    /// keeps it from being absent, and so must be the only one that lacks it.
-    pub fn shields_all(&self, code: Code) -> bool {
+    /// keeps it from being absent, and so must be the only one that lacks it. But if m is 1, a record beneath it needs
+    /// every member too, and any one that holds the compaction refuses that.
+    pub fn may_fill_compaction(&self, code: Code) -> bool {
         let lackers = self.inherited.len() + self.inherited_blank.len() + self.inherited_waiting.len();
-        self.holders.len() + lackers == code.n() && (self.inherited_waiting.is_empty() || lackers == 1)
+        let is_known_to_all = self.holders.len() + lackers == code.n();
+        code.m() == 1 || is_known_to_all && (self.inherited_waiting.is_empty() || lackers == 1)
     }
 
     /// Judges the record. `heard` has every member that answered, whether or not it knows the record.
@@ -256,14 +258,14 @@ mod tests {
 
     #[test]
     fn a_compacted_record_is_not_filled_in_while_a_waiting_member_and_another_lack_it() {
-        let shields_all = |last| {
+        let may_fill = |last| {
             let mut evidence = Evidence::default();
             (0..4).for_each(|seat| evidence.add(Seat(seat), Holding::Fragment, false));
             evidence.add(Seat(4), Holding::Inherited(Waiting), false);
             evidence.add(Seat(5), last, false);
-            evidence.shields_all(code())
+            evidence.may_fill_compaction(code())
         };
-        assert_eq!([Holding::Fragment, Holding::Inherited(Joining)].map(shields_all), [true, false]);
+        assert_eq!([Holding::Fragment, Holding::Inherited(Joining)].map(may_fill), [true, false]);
     }
 
     #[test]

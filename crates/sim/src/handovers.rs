@@ -121,3 +121,25 @@ fn a_former_can_follow_a_lost_member_though_pages_of_records_await_a_third() {
         demand(cluster, "the stalled writes", writes).await.map(drop)
     });
 }
+
+#[test]
+fn a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member() {
+    for (code, count) in [("1+2", 3), ("2+1", 3), ("2+2", 4)] {
+        let plan =
+            |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, code, count) };
+        passes(8, plan, async |cluster, workload| {
+            let (world, old) = (&cluster.world, cluster.with_role(Role::Store));
+            let mut worker = workload.worker(cluster).await;
+            worker.create("a", false).await.expect("all is well");
+            for offset in 0..40 {
+                worker.write(offset, 1).await.expect("all is well");
+            }
+            // Seats begin to move to the newcomer before the service has noticed the loss.
+            cluster.add(Role::Store);
+            let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+            let others: Vec<_> = old.into_iter().filter(|server| server.node != compactor).collect();
+            cluster.scrap(&world.dice().pick(&others));
+            Ok(())
+        });
+    }
+}

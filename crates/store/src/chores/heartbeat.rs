@@ -108,7 +108,16 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         wanted_bytes: ledger.wanted_bytes,
         undecided: member.undecided,
         stranded: member.stranded,
-        leans_on_formers: member.has_formers() && !book::inherited_blank(tables, member.tenure)?.is_empty(),
+        leans_on_formers: member.has_formers() && leans_on_formers(tables, member)?,
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })
+}
+
+/// A compaction cannot be decided until a lost member is replaced, and a former may be the only spare. It merely repeats
+/// the records beneath it. So once the seat counts as a loss for it, it keeps no former, if the code can bear one loss more.
+fn leans_on_formers(tables: &Tables, member: &Member) -> Result<bool> {
+    let changing = member.group.members.iter().filter(|other| !other.formers.is_empty()).count();
+    let is_bearable = !member.awaits_formers() && changing < member.group.code.m();
+    let inherited = book::inherited_blank(tables, member.tenure)?;
+    Ok(inherited.iter().any(|entry| !(entry.header.compacted && is_bearable)))
 }

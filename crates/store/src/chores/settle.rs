@@ -113,7 +113,7 @@ fn decide(post: &Post, Finding { header, evidence, verdict }: &Finding) -> Answe
     let fitting = match verdict {
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
-        Some(_) if header.compacted && !evidence.shields_all(post.group.code) => None,
+        Some(_) if header.compacted && !evidence.may_fill_compaction(post.group.code) => None,
         Some(_) => (sources >= post.group.code.k()).then_some(Decision::Fill),
     };
     post.step(|member, _| {
