@@ -53,6 +53,7 @@ pub(crate) fn address(name: &str) -> String {
 pub async fn start(world: &World, name: &str) -> Result<(), node::Error> {
     let (host, mut tuning) = (world.node(name).boot(), Tuning::default());
     tuning.voter.vault = vault::Options::tiny();
+    tuning.voter.snapshot_every = 8;
     tuning.store.vault = vault::Options::tiny();
     tuning.store.settle_after = AFTERMATH / 4;
     tuning.store.compact_after = AFTERMATH / 8;
