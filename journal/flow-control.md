@@ -43,7 +43,7 @@ next one 17.9 s: an idle rebuild uses both directions of a link, so the peak was
 each dip in their rate released more background traffic, which deepened the dip.
 
 Now background traffic is free while clients are quiet, gets a 48th during a burst, and a third once the load has
-lasted 45 s. (It was 90 s at first; under a soak's endless load, full health then took up to 113 s to return.) Checkpoints during a rebuild took 13.7 and 12.7 s. Most of what remains is not the rebuild: 200 seats on
+lasted 45 s with no lull of 3 s. (It was 90 s at first; under a soak's endless load, full health then took up to 113 s to return.) Checkpoints during a rebuild took 13.7 and 12.7 s. Most of what remains is not the rebuild: 200 seats on
 19 servers leave ten servers with 11, and after the rebuild a checkpoint still took 12.95 s. An idle cluster rebuilt
 one server's share of a checkpoint in 10 s.
 

@@ -17,6 +17,8 @@ const MEMORY: f64 = 0.5;
 const QUIET: f64 = MIB;
 /// A load that lasts longer than this is no burst.
 const BURST: Duration = Duration::from_secs(45);
+/// A quiet spell shorter than this does not end a load. One that stutters would otherwise be a burst for ever.
+const LULL: Duration = Duration::from_secs(3);
 const IN_A_BURST: Allowance = Allowance { share: 1.0 / 48.0, floor: MIB / 2.0 };
 const UNDER_STEADY_LOAD: Allowance = Allowance { share: 1.0 / 3.0, floor: 8.0 * MIB };
 /// A waiter looks this often whether the clients have gone quiet.
@@ -45,7 +47,8 @@ struct Meter {
     /// The clients' bytes a second, as of `updated`.
     rate: f64,
     updated: Instant,
-    last_quiet: Instant,
+    last_busy: Instant,
+    load_began: Instant,
     /// When the background bytes that were admitted have been paid for.
     paid: Instant,
 }
@@ -86,14 +89,19 @@ impl Pace {
 
 impl Meter {
     fn new(now: Instant) -> Self {
-        Self { rate: 0.0, updated: now, last_quiet: now, paid: now }
+        Self { rate: 0.0, updated: now, last_busy: now, load_began: now, paid: now }
     }
 
     fn note(&mut self, now: Instant, bytes: f64) {
+        if now.saturating_duration_since(self.last_busy) >= LULL {
+            self.load_began = now;
+        }
         self.rate *= (-now.saturating_duration_since(self.updated).as_secs_f64() / MEMORY).exp();
         self.updated = now;
         if self.rate < QUIET {
-            (self.last_quiet, self.paid) = (now, now);
+            self.paid = now;
+        } else {
+            self.last_busy = now;
         }
         self.rate += bytes / MEMORY;
     }
@@ -105,7 +113,7 @@ impl Meter {
             return Some(self.paid - now);
         }
         let Allowance { share, floor } =
-            if now - self.last_quiet < BURST { IN_A_BURST } else { UNDER_STEADY_LOAD };
+            if now - self.load_began < BURST { IN_A_BURST } else { UNDER_STEADY_LOAD };
         self.paid = self.paid.max(now) + Duration::from_secs_f64(bytes / floor.max(self.rate * share));
         None
     }
@@ -115,14 +123,14 @@ impl Meter {
 mod tests {
     use super::*;
 
-    /// The MiB admitted in the ten seconds after `start`, while clients have moved `clients` MiB a second.
-    fn admitted(clients: f64, start: u64) -> f64 {
+    /// The MiB admitted in the ten seconds after `start`, while clients move so many MiB in each second.
+    fn admitted(clients: impl Fn(u64) -> f64, start: u64) -> f64 {
         let began = Instant::now();
         let mut meter = Meter::new(began);
         let mut admitted = 0.0;
         for ms in 0..(start + 10) * 1000 {
             let now = began + Duration::from_millis(ms);
-            meter.note(now, clients * MIB / 1000.0);
+            meter.note(now, clients(ms / 1000) * MIB / 1000.0);
             if ms >= start * 1000 && meter.try_admit(now, MIB / 8.0).is_none() {
                 admitted += 1.0 / 8.0;
             }
@@ -132,9 +140,17 @@ mod tests {
 
     #[test]
     fn background_traffic_yields_to_a_burst_but_not_for_ever() {
-        assert_eq!(admitted(0.1, 5), 1250.0, "all that was offered");
-        assert!((19.0..22.0).contains(&admitted(96.0, 5)));
-        assert!((310.0..330.0).contains(&admitted(96.0, 100)));
+        assert_eq!(admitted(|_| 0.1, 5), 1250.0, "all that was offered");
+        assert!((19.0..22.0).contains(&admitted(|_| 96.0, 5)));
+        assert!((310.0..330.0).contains(&admitted(|_| 96.0, 100)));
+    }
+
+    #[test]
+    fn a_load_that_stutters_is_no_burst() {
+        let admitted_with_pauses_of =
+            |seconds| admitted(|second| if second % 30 < seconds { 0.0 } else { 6.0 }, 100);
+        assert!(admitted_with_pauses_of(2) > 70.0);
+        assert!(admitted_with_pauses_of(8) < 7.0, "each is a checkpoint of its own");
     }
 
     #[test]
