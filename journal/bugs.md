@@ -159,6 +159,19 @@ where 300 random ones had not: `counters_that_leap_and_fall_back_overflow_nothin
 **A million items in one `Measure`** were all answered, in a reply too large to send. Found while writing the targets.
 The limit was for guests only: `a_request_with_too_many_items_is_refused_as_a_whole`.
 
+**openraft panics at a reply that breaks Raft's rules**, as it does at a letter: an acknowledgement of what was not sent, the
+last term, a higher vote in the candidate's own name. 26 inputs in 30, most by assertions that a release build lacks. Such a reply
+now counts as none: `voters_outlive_forged_replies`.
+
+**Rows with right checksums and false numbers**, about 1 input in 100: counters at their end, a hull that ended before it began,
+a group short of members, a count of groups that asked for 8 GiB, and Raft logs that made openraft panic or spin. A voter now
+checks its log when it starts, and is wiped if that is impossible. Only the seeds of `nodes_outlive_false_rows` pin these, and
+it takes `SEEDS=200` to meet them all.
+
+**Unmarked records on one byte made an answer of any size**, for no prefix of the range leaves them out. A quota on a guest's writes
+would have cost a count at each write. Refusing the answer costs nothing until a chunk has that many records:
+`a_pile_of_unfinished_writes_is_settled_and_never_sent`.
+
 ## An earlier former vouched for a later one's loss
 
 *Found by the model,* once it had the rule for taking over. At 1+2, seat C passed to E and then to D, and E's records were
@@ -277,3 +290,15 @@ successor kept its former for the sake of that record, which could not be filled
 
 `a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member` pins both. With m seats changing hands at once, and m of 2 or more, the
 formers are still kept, and the group then needs another server.
+## The checker saw a disagreement in a tie
+
+*Found by seed 1979 on `e32fc3f`.* Two racing writes had the same byte where they met. A read from the left credited it to one, a read
+that began there to the other, and each was counted as having lost. Every read had returned the same bytes. A write that lost now
+stays good for a byte that the winner shares: `a_byte_that_two_racing_writes_share_is_no_disagreement`.
+
+## A load that stuttered starved healing
+
+*Found by a fault test on two crowded cores.* Two minutes after a stopped server woke, it was healing at 150 KiB/s beside clients that
+moved 20 MiB/s. That is the allowance of a burst, which should have ended after 45 s. But any stall of a second or so began a new
+burst. It now takes three quiet seconds: `a_load_that_stutters_is_no_burst`. The cause is inferred from the rate, for the run
+left no trace of the stalls.
