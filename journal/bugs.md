@@ -302,3 +302,9 @@ stays good for a byte that the winner shares: `a_byte_that_two_racing_writes_sha
 moved 20 MiB/s. That is the allowance of a burst, which should have ended after 45 s. But any stall of a second or so began a new
 burst. It now takes three quiet seconds: `a_load_that_stutters_is_no_burst`. The cause is inferred from the rate, for the run
 left no trace of the stalls.
+
+## A format that took two seconds never finished
+
+*Found by a test on two crowded cores,* whose cluster was never formatted. A founder is the only voter, so nobody answers it, and after
+2.2 s it took itself for cut off. Each new tenure then ended at once, before a server could register. The simulator has no faults during
+`format`; with stalls added, all of 8 seeds hung: `a_format_finishes_on_machines_that_stall`.

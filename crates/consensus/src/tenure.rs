@@ -200,6 +200,10 @@ async fn begin(raft: &Raft) -> u64 {
     }
 }
 
+/// A founder is its own majority. It has nobody to hear from, so Raft's record of that only ages.
 fn has_majority(raft: &Raft) -> bool {
-    raft.metrics().borrow_watched().last_quorum_acked.is_none_or(|acked| acked.elapsed() < SILENCE)
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    metrics.membership_config.voter_ids().eq([metrics.id])
+        || metrics.last_quorum_acked.is_none_or(|acked| acked.elapsed() < SILENCE)
 }

@@ -1,7 +1,9 @@
 //! How a cluster is formed, and how it is not.
 
 use client::MetaError;
+use futures::future::join_all;
 use protocol::meta::{Counters, FormatError};
+use simhost::{Latency, Node};
 use stripeline_node::Error;
 use tokio::time::{sleep, timeout};
 use transport::ClusterKey;
@@ -140,5 +142,33 @@ fn each_way_of_missing_the_service_has_its_own_error() {
         let stranger = site.link_with("m0", ClusterKey::from_bytes([2; 32]));
         assert!(matches!(stranger.call(Counters).await, Err(MetaError::Refused(_))));
         assert!(matches!(stranger.format(3, None, |_| {}).await, Err(MetaError::Refused(_))));
+    });
+}
+
+#[test]
+fn a_format_finishes_on_machines_that_stall() {
+    scenario(async |site| {
+        let (names, dice) = ("m0 s0 s1 s2 s3 s4", site.world.dice().fork());
+        site.start(names).await;
+        let nodes = Vec::from_iter(names.split(' ').map(|name| site.world.node(name)));
+        let stall = async |node: &Node| {
+            node.set_disk_latency(Latency { usual: dice.pick(&[3, 100]), slow_share: 0.05, slow: 3000 });
+            for _ in 0..dice.range(0..12) {
+                sleep(dice.millis(1..=2000)).await;
+                node.pause();
+                sleep(dice.millis(1..=dice.pick(&[1000, 6000, 15_000]))).await;
+                node.resume();
+            }
+            node.set_disk_latency(Latency::QUICK);
+        };
+        let deadline = async {
+            join_all(nodes.iter().map(stall)).await;
+            sleep(seconds(30)).await;
+        };
+        tokio::select! {
+            biased;
+            formatted = site.format("m0", 5) => drop(formatted.unwrap()),
+            () = deadline => panic!("the format is stuck"),
+        }
     });
 }
