@@ -8,20 +8,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use crate::batch::Change;
 
 /// About what an entry costs in memory, besides its bytes.
-const ENTRY_BYTES: usize = 64;
+const ENTRY_BYTES: usize = 96;
+
+/// A key. Most lie within the nodes of the tree, so that a search follows no pointer for each that it compares.
+pub(crate) type RawKey = SmallVec<[u8; 56]>;
 
 /// The first and last keys of a run of hidden rows.
 pub(crate) type Run = (Vec<u8>, Vec<u8>);
 
 #[derive(Default)]
 pub(crate) struct Overlay {
-    pub rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub rows: BTreeMap<RawKey, Vec<u8>>,
     /// No key is both here and in `rows`.
-    pub deleted: BTreeSet<Vec<u8>>,
+    pub deleted: BTreeSet<RawKey>,
     /// Disjoint runs, by first key.
     runs: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
     bytes: usize,
@@ -37,9 +41,13 @@ impl Overlay {
     }
 
     pub(crate) fn apply(&mut self, (key, value): Change) {
-        let (old_value, was_deleted) = match value {
-            Some(value) => (self.rows.insert(key.to_vec(), value.to_vec()), self.deleted.remove(key)),
-            None => (self.rows.remove(key), !self.deleted.insert(key.to_vec())),
+        let old_value = match value {
+            Some(value) => self.rows.insert(RawKey::from_slice(key), value.to_vec()),
+            None => self.rows.remove(key),
+        };
+        let was_deleted = match value {
+            Some(_) => old_value.is_none() && self.deleted.remove(key),
+            None => !self.deleted.insert(RawKey::from_slice(key)),
         };
         if old_value.is_none() && !was_deleted {
             self.bytes += ENTRY_BYTES + key.len();

@@ -6,7 +6,7 @@ use std::ops::{Bound, Deref};
 
 use crate::error::Result;
 use crate::index::Snapshot;
-use crate::overlay::{Overlay, Run};
+use crate::overlay::{Overlay, RawKey, Run};
 
 /// So many hidden rows in a row are worth remembering.
 const LONG_RUN: usize = 8;
@@ -154,10 +154,10 @@ impl DoubleEndedIterator for Scan<'_> {
 
 /// An overlay's rows, merged with those that show through it.
 struct Merge<'a> {
-    rows: btree_map::Range<'a, Vec<u8>, Vec<u8>>,
+    rows: btree_map::Range<'a, RawKey, Vec<u8>>,
     beneath: Beneath<'a>,
     /// The next row of each.
-    upper: Option<(&'a Vec<u8>, &'a Vec<u8>)>,
+    upper: Option<(&'a RawKey, &'a Vec<u8>)>,
     lower: Option<Row<'a>>,
 }
 
