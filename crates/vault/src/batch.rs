@@ -10,14 +10,14 @@
 
 use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use crc_fast::{CrcAlgorithm, Digest};
 use host::BLOCK;
 use serde::{Deserialize, Serialize};
 
-use crate::aligned::AlignedBuffer;
 use crate::key::Key;
 use crate::segments::{Position, SegmentId};
+use crate::slate::Slate;
 
 pub(crate) const HEADER_BYTES: u64 = 65;
 
@@ -155,15 +155,17 @@ impl Header {
 /// A batch in memory.
 pub(crate) struct Batch {
     pub outline: Outline,
-    blobs: Vec<Bytes>,
+    /// Holds the blobs, where they will lie on disk.
+    pub slate: Slate,
+    blob_sum: Digest,
     changes: Vec<u8>,
 }
 
 impl Batch {
-    pub(crate) fn after(start: Boundary) -> Self {
+    pub(crate) fn after(start: Boundary, slate: Slate) -> Self {
         let live_bytes = start.live_bytes;
         let outline = Outline { start, blob_bytes: 0, change_bytes: 0, live_bytes, ends_segment: false };
-        Self { outline, blobs: Vec::new(), changes: Vec::new() }
+        Self { outline, slate, blob_sum: Digest::new(CrcAlgorithm::Crc32Iscsi), changes: Vec::new() }
     }
 
     /// Every blob comes with a change, its row in the table of live blobs.
@@ -171,11 +173,14 @@ impl Batch {
         self.changes.is_empty()
     }
 
-    pub(crate) fn push_blob(&mut self, bytes: Bytes) -> Blob {
+    /// This is the one copy that is made of a blob. It is made now, while the bytes are still in this core's cache.
+    pub(crate) fn push_blob(&mut self, bytes: &[u8]) -> Blob {
+        let start = self.after_blobs();
+        self.slate.part(start..start + bytes.len()).copy_from_slice(bytes);
+        self.blob_sum.update(bytes);
         let blob = Blob { at: self.outline.segment().at(self.outline.blobs().end), len: bytes.len() as u64 };
         self.outline.blob_bytes += blob.len;
         self.outline.live_bytes += blob.len;
-        self.blobs.push(bytes);
         blob
     }
 
@@ -189,20 +194,21 @@ impl Batch {
         self.outline.change_bytes = self.changes.len() as u64;
     }
 
-    /// Lays the batch out as it goes to disk. This is the one copy that is made of a blob.
-    pub(crate) fn render<'a>(&self, identity: Identity, buffer: &'a mut AlignedBuffer) -> &'a [u8] {
-        let bytes = buffer.get(self.outline.length() as usize);
-        let (head, mut rest) = bytes.split_at_mut(HEADER_BYTES as usize);
-        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        for blob in &self.blobs {
-            digest.update(blob);
-            rest.put_slice(blob);
-        }
+    /// Lays out the rest of the batch, as it goes to disk.
+    pub(crate) fn render(&mut self, identity: Identity) -> &[u8] {
+        let (blob_sum, change_sum) = (self.blob_sum.finalize() as u32, checksum(&self.changes));
+        let header = Header { outline: self.outline, blob_sum, change_sum }.encode(identity);
+        let after_blobs = self.after_blobs();
+        let bytes = self.slate.part(0..self.outline.length() as usize);
+        bytes[..header.len()].copy_from_slice(&header);
+        let mut rest = &mut bytes[after_blobs..];
         rest.put_slice(&self.changes);
         rest.fill(0);
-        let (blob_sum, change_sum) = (digest.finalize() as u32, checksum(&self.changes));
-        head.copy_from_slice(&Header { outline: self.outline, blob_sum, change_sum }.encode(identity));
         bytes
+    }
+
+    fn after_blobs(&self) -> usize {
+        (HEADER_BYTES + self.outline.blob_bytes) as usize
     }
 }
 

@@ -10,7 +10,6 @@ use std::time::Duration;
 use host::DiskFile;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::aligned::AlignedBuffer;
 use crate::batch::Batch;
 use crate::error::{Error, Result};
 use crate::signal::Urgency;
@@ -18,8 +17,8 @@ use crate::state::Shared;
 
 /// A blocking job goes on to further batches without a hand-off, up to this many.
 const BATCHES_PER_JOB: usize = 64;
-/// The buffer is given up after this long without a change.
-const BUFFER_LIFE: Duration = Duration::from_secs(1);
+/// Slates are given up after this long without a change.
+const SLATE_LIFE: Duration = Duration::from_secs(1);
 /// How often, and for how long, a batch that finds no room is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(250);
 const FULL_PATIENCE: Duration = Duration::from_secs(30);
@@ -28,7 +27,6 @@ const FULL_PATIENCE: Duration = Duration::from_secs(30);
 struct Writer {
     /// The segment that the next batch goes in.
     file: Option<Arc<dyn DiskFile>>,
-    buffer: AlignedBuffer,
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
@@ -40,9 +38,9 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
     let mut writer = Writer::default();
     let urgency = || shared.commit_urgency(&shared.state.lock());
     loop {
-        let changed = timeout(BUFFER_LIFE, shared.commit_due.until(|| urgency() != Urgency::Idle));
+        let changed = timeout(SLATE_LIFE, shared.commit_due.until(|| urgency() != Urgency::Idle));
         if shared.unless_stopped(changed).await?.is_err() {
-            writer.buffer = AlignedBuffer::default();
+            shared.state.lock().drop_slates();
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
         writer = commit_patiently(shared, writer).await?;
@@ -72,20 +70,21 @@ impl Writer {
     /// Commits one batch, and more for as long as they are urgent.
     fn commit(&mut self, shared: &Shared) -> Result<()> {
         for round in 0..BATCHES_PER_JOB {
-            let Some(batch) = next_batch(shared, round == 0) else { break };
-            if let Err(error) = self.append(shared, &batch) {
+            let Some(mut batch) = next_batch(shared, round == 0) else { break };
+            if let Err(error) = self.append(shared, &mut batch) {
                 shared.state.lock().sealed.push_front(batch);
                 return Err(error);
             }
             shared.directory.measure();
             shared.note_committed(batch.outline.end());
+            let _unmapped_after_the_lock = std::mem::replace(&mut shared.state.lock().spare, batch.slate);
         }
         Ok(())
     }
 
-    fn append(&mut self, shared: &Shared, batch: &Batch) -> Result<()> {
+    fn append(&mut self, shared: &Shared, batch: &mut Batch) -> Result<()> {
         shared.directory.check()?;
-        let outline = &batch.outline;
+        let outline = batch.outline;
         let file = match self.file.take() {
             Some(file) => file,
             None => shared.segments.writer(outline.segment())?,
@@ -93,7 +92,7 @@ impl Writer {
         if outline.ends_segment {
             shared.segments.create(outline.segment().next())?;
         }
-        let bytes = batch.render(shared.identity, &mut self.buffer);
+        let bytes = batch.render(shared.identity);
         shared.directory.with_room(|| file.write_at(outline.start.next.offset, bytes))?;
         file.sync().map_err(Error::failed_sync)?;
         self.file = (!outline.ends_segment).then_some(file);

@@ -28,6 +28,7 @@ mod scan;
 mod scrub;
 mod segments;
 mod signal;
+mod slate;
 mod state;
 mod sweep;
 mod tables;

@@ -23,6 +23,7 @@ use crate::overlay::Overlay;
 use crate::scan::View;
 use crate::segments::Segments;
 use crate::signal::{Signal, Urgency};
+use crate::slate::Slate;
 use crate::sweep::Litter;
 
 /// Writers wait when this many batches' or checkpoints' worth of work is outstanding.
@@ -44,6 +45,8 @@ pub(crate) struct State {
     /// The batch that takes changes, and those before it that wait to be written.
     pub filling: Batch,
     pub sealed: VecDeque<Batch>,
+    /// The memory of the last batch that was written, for the next that begins.
+    pub spare: Slate,
     /// The overlay that takes changes, and the one that a checkpoint is moving into the index.
     pub live: Overlay,
     pub frozen: Option<Arc<Overlay>>,
@@ -57,8 +60,9 @@ pub(crate) struct State {
 impl State {
     pub(crate) fn new(index: Snapshot, replayed: Overlay, head: Boundary) -> Self {
         Self {
-            filling: Batch::after(head),
+            filling: Batch::after(head, Slate::default()),
             sealed: VecDeque::new(),
+            spare: Slate::default(),
             live: replayed,
             frozen: None,
             litter: index.summary.litter.clone(),
@@ -81,8 +85,16 @@ impl State {
         if !self.filling.is_empty() {
             let outline = &mut self.filling.outline;
             outline.ends_segment = outline.end_offset() >= options.segment_bytes;
-            let next = Batch::after(outline.end());
+            let next = Batch::after(outline.end(), mem::take(&mut self.spare));
             self.sealed.push_back(mem::replace(&mut self.filling, next));
+        }
+    }
+
+    /// Gives up the memory that no batch is using.
+    pub(crate) fn drop_slates(&mut self) {
+        self.spare = Slate::default();
+        if self.filling.is_empty() {
+            self.filling.slate = Slate::default();
         }
     }
 

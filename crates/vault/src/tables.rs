@@ -144,7 +144,7 @@ impl<'a> Tables<'a> {
                 return Err(Error::Full);
             }
         }
-        let blob = self.state.filling.push_blob(bytes);
+        let blob = self.state.filling.push_blob(&bytes);
         self.put(BLOBS, &blob.at, &blob.len);
         Ok(blob)
     }
