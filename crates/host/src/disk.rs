@@ -1,8 +1,11 @@
-//! A directory of files. Every call may block: make it through [`crate::Host::unblock`].
+//! A directory of files. Every call that returns no future may block: make it through [`crate::Host::unblock`].
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
 
 /// The alignment that [`Access::Direct`] needs, and the unit in which space is freed.
 pub const BLOCK: usize = 4096;
@@ -46,6 +49,10 @@ pub trait Disk: Send + Sync {
 pub trait DiskFile: Send + Sync {
     /// Fills `buffer`, unless the file ends first. Returns how much was read.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+    /// Reads whole blocks without a thread. It gives all of them, or nothing: then [`Self::read_at`] must be asked.
+    fn try_read(&self, _offset: u64, _length: usize) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(ready(None))
+    }
     /// Writes all of `bytes`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the contents and the length durable. A failure is final: what was lost cannot be known.

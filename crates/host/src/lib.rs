@@ -5,6 +5,7 @@
 
 mod disk;
 mod real;
+mod ring;
 mod task;
 
 use std::io;

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::fs::{FallocateFlags, OFlags};
@@ -16,6 +17,7 @@ use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
+use crate::ring::Ring;
 use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
 
 /// How long a connection is idle before the kernel asks whether its peer has vanished.
@@ -78,7 +80,7 @@ impl Machine for Computer {
         }
         let handle = File::open(&path)?;
         handle.try_lock()?;
-        Ok(Arc::new(Directory { path, handle }))
+        Ok(Arc::new(Directory { path, handle, ring: Ring::start(&self.0).ok() }))
     }
 }
 
@@ -103,6 +105,7 @@ struct Directory {
     path: PathBuf,
     /// Holds the lock.
     handle: File,
+    ring: Option<Ring>,
 }
 
 impl Disk for Directory {
@@ -112,7 +115,7 @@ impl Disk for Directory {
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         // A file system that refuses direct I/O is used through the cache.
         let direct = access == Access::Direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
-        Ok(Arc::new(OpenFile { file, direct }))
+        Ok(Arc::new(OpenFile { file: Arc::new(file), direct, ring: self.ring.clone() }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -146,8 +149,9 @@ impl Disk for Directory {
 }
 
 struct OpenFile {
-    file: File,
+    file: Arc<File>,
     direct: bool,
+    ring: Option<Ring>,
 }
 
 impl DiskFile for OpenFile {
@@ -164,6 +168,10 @@ impl DiskFile for OpenFile {
             }
         }
         Ok(filled)
+    }
+
+    fn try_read(&self, offset: u64, length: usize) -> BoxFuture<'_, Option<Bytes>> {
+        async move { self.ring.as_ref()?.read(self.file.clone(), offset, length).await }.boxed()
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -203,5 +211,20 @@ mod tests {
         sockopt::set_socket_linger(&caller, Some(Duration::ZERO)).unwrap();
         drop(caller);
         Listener::accept(&mut port).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn reads_without_a_thread_give_the_right_blocks_or_nothing() {
+        let scratch = tempfile::tempdir().unwrap();
+        let bytes: Vec<u8> = (0..300 * BLOCK).map(|at| (at % 251) as u8).collect();
+        fs::write(scratch.path().join("file"), &bytes).unwrap();
+        let file = Computer::new().open_disk(scratch.path()).unwrap().open("file", Access::Direct).unwrap();
+        let has_ring = Ring::start(&Handle::current()).is_ok();
+
+        let reads = (0..301).map(|block| file.try_read((block * BLOCK) as u64, 2 * BLOCK));
+        for (block, read) in futures::future::join_all(reads).await.into_iter().enumerate() {
+            let expected = bytes.get(block * BLOCK..(block + 2) * BLOCK).filter(|_| has_ring);
+            assert!(read.as_deref() == expected, "block {block}");
+        }
     }
 }

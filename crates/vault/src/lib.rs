@@ -48,7 +48,6 @@ pub use raw::Frozen;
 pub use state::Usage;
 pub use tables::{Table, Tables};
 
-use aligned::AlignedBuffer;
 use directory::Directory;
 use state::Shared;
 
@@ -112,9 +111,7 @@ impl Vault {
             let lsn = self.lock().lsn();
             self.durable(lsn).await?;
         }
-        // Allocators keep a heap for each thread, so the many disk threads must not allocate.
-        let (shared, buffer) = (self.shared.clone(), AlignedBuffer::for_reading(end - range.start));
-        self.shared.host.unblock(move || shared.read_blob(blob, range.start..end, buffer)).await
+        self.shared.read_blob(blob, range.start..end).await
     }
 
     /// Waits while too much is uncommitted or not yet in the index. Those who make changes call this

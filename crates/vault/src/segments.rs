@@ -73,6 +73,15 @@ struct Files {
     open: VecDeque<(SegmentId, Arc<dyn DiskFile>)>,
 }
 
+impl Files {
+    fn reuse(&mut self, id: SegmentId) -> Option<Arc<dyn DiskFile>> {
+        let place = self.open.iter().position(|(open, _)| *open == id)?;
+        let (_, file) = self.open.remove(place)?;
+        self.open.push_front((id, file.clone()));
+        Some(file)
+    }
+}
+
 impl Segments {
     pub(crate) fn find(directory: Arc<Directory>) -> Result<Self> {
         let existing = directory.list()?.iter().filter_map(|name| SegmentId::from_name(name)).collect();
@@ -105,11 +114,10 @@ impl Segments {
 
     pub(crate) fn reader(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>> {
         let mut files = self.files.lock();
-        let place = files.open.iter().position(|(open, _)| *open == id);
-        let file = match place.and_then(|place| files.open.remove(place)) {
-            Some((_, file)) => file,
-            None => self.open(&files, id)?,
-        };
+        if let Some(file) = files.reuse(id) {
+            return Ok(file);
+        }
+        let file = self.open(&files, id)?;
         files.open.push_front((id, file.clone()));
         files.open.truncate(OPEN_FILES);
         Ok(file)
@@ -134,9 +142,22 @@ impl Segments {
         range: Range<u64>,
         mut buffer: AlignedBuffer,
     ) -> Result<Option<Bytes>> {
-        let start = range.start - range.start % BLOCK as u64;
-        let (skip, end) = ((range.start - start) as usize, (range.end - start) as usize);
-        let read = self.reader(id)?.read_at(start, buffer.get(end.next_multiple_of(BLOCK)))?;
-        Ok((read >= end).then(|| buffer.into_bytes().slice(skip..end)))
+        let (start, wanted) = from_block(range);
+        let read = self.reader(id)?.read_at(start, buffer.get(wanted.end.next_multiple_of(BLOCK)))?;
+        Ok((read >= wanted.end).then(|| buffer.into_bytes().slice(wanted)))
     }
+
+    /// Reads without a thread, if the segment is open and nothing is amiss.
+    pub(crate) async fn try_read(&self, id: SegmentId, range: Range<u64>) -> Option<Bytes> {
+        // Whoever holds the lock may be waiting for the disk.
+        let file = self.files.try_lock()?.reuse(id)?;
+        let (start, wanted) = from_block(range);
+        Some(file.try_read(start, wanted.end.next_multiple_of(BLOCK)).await?.slice(wanted))
+    }
+}
+
+/// The start of a range's first block, and the range as seen from there.
+fn from_block(range: Range<u64>) -> (u64, Range<usize>) {
+    let start = range.start - range.start % BLOCK as u64;
+    (start, (range.start - start) as usize..(range.end - start) as usize)
 }

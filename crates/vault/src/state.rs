@@ -225,11 +225,16 @@ impl Shared {
         }
     }
 
-    pub(crate) fn read_blob(&self, blob: Blob, range: Range<usize>, buffer: AlignedBuffer) -> Result<Bytes> {
+    pub(crate) async fn read_blob(self: &Arc<Self>, blob: Blob, range: Range<usize>) -> Result<Bytes> {
         let offset = |within| blob.at.offset.saturating_add(within as u64);
-        let bytes =
-            self.segments.read_into(blob.at.segment, offset(range.start)..offset(range.end), buffer)?;
-        bytes.ok_or_else(|| self.stop(blob.at.segment.corrupt("is cut short")))
+        let (segment, span) = (blob.at.segment, offset(range.start)..offset(range.end));
+        if let Some(bytes) = self.segments.try_read(segment, span.clone()).await {
+            return Ok(bytes);
+        }
+        // Allocators keep a heap for each thread, so the many disk threads must not allocate.
+        let (shared, buffer) = (self.clone(), AlignedBuffer::for_reading(range.len()));
+        let bytes = self.host.unblock(move || shared.segments.read_into(segment, span, buffer)).await?;
+        bytes.ok_or_else(|| self.stop(segment.corrupt("is cut short")))
     }
 
     pub(crate) fn begin_closing(&self) {
