@@ -3,18 +3,21 @@
 //! This is only a short cut. A read that it cannot make in full gives nothing, and is left to a thread, as all are
 //! where the kernel or a container refuses `io_uring`.
 //!
-//! The kernel writes to a buffer until its read is reaped. So the ring's task owns both, and never frees one sooner.
+//! Reads land in a *stage* of huge pages, and are copied out. A disk fills one piece of memory much faster than
+//! dozens of scattered pages. The kernel owns a read's part of the stage until the read is reaped.
 
-#![allow(unsafe_code, reason = "the kernel fills these buffers while no call is under way")]
+#![allow(unsafe_code, reason = "the kernel fills the stage while no call is under way")]
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use io_uring::{IoUring, opcode, types::Fd};
+use memmap2::{Advice, MmapMut, MmapRaw};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
@@ -24,6 +27,7 @@ use crate::BLOCK;
 
 /// How many reads may be with the kernel, and how many more may wait for that.
 const DEPTH: usize = 64;
+const STAGE_BYTES: usize = 16 << 20;
 
 /// A handle on the task that makes the reads, which ends with the last handle.
 #[derive(Clone)]
@@ -42,8 +46,11 @@ impl Ring {
         let ring = IoUring::new(DEPTH as u32)?;
         // SAFETY: a ring owns its descriptor, and keeps it for life.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
+        let stage = MmapRaw::from(MmapMut::map_anon(STAGE_BYTES)?);
+        _ = stage.advise(Advice::HugePage);
         let (sender, reads) = mpsc::channel(DEPTH);
-        runtime.spawn(Reader { ring, begun: 0, under_way: BTreeMap::new() }.run(reads));
+        runtime
+            .spawn(Reader { ring, stage: ManuallyDrop::new(stage), under_way: BTreeMap::new() }.run(reads));
         Ok(Self(sender))
     }
 
@@ -56,9 +63,9 @@ impl Ring {
 
 struct Reader {
     ring: AsyncFd<IoUring>,
-    begun: u64,
-    /// Each read's bytes go to the spare room of its vector, which starts on a block.
-    under_way: BTreeMap<u64, (Read, Vec<u8>)>,
+    stage: ManuallyDrop<MmapRaw>,
+    /// By their places on the stage.
+    under_way: BTreeMap<usize, Read>,
 }
 
 impl Reader {
@@ -81,26 +88,37 @@ impl Reader {
     }
 
     fn begin(&mut self, read: Read) {
-        let Ok(length) = u32::try_from(read.length) else { return };
-        let mut buffer = Vec::<u8>::with_capacity(read.length + BLOCK);
-        buffer.resize(buffer.as_ptr().addr().wrapping_neg() % BLOCK, 0);
-        let target = buffer.spare_capacity_mut().as_mut_ptr().cast();
-        let entry = opcode::Read::new(Fd(read.file.as_raw_fd()), target, length).offset(read.offset);
-        self.begun += 1;
-        // SAFETY: the buffer has room for `length` bytes, and it and the file are kept until the read is reaped.
-        if unsafe { self.ring.get_mut().submission().push(&entry.build().user_data(self.begun)) }.is_ok() {
-            self.under_way.insert(self.begun, (read, buffer));
+        let Some(place) = self.find_place(read.length) else { return };
+        let target = self.stage.as_mut_ptr().wrapping_add(place);
+        let entry = opcode::Read::new(Fd(read.file.as_raw_fd()), target, read.length as u32);
+        let entry = entry.offset(read.offset).build().user_data(place as u64);
+        // SAFETY: the file, and that part of the stage, are kept for this read until it is reaped.
+        if unsafe { self.ring.get_mut().submission().push(&entry) }.is_ok() {
+            self.under_way.insert(place, read);
         }
+    }
+
+    /// The first gap that is long enough, so that no more of the stage is touched than is needed.
+    fn find_place(&self, length: usize) -> Option<usize> {
+        let mut gap = 0;
+        for (&place, read) in &self.under_way {
+            if place - gap >= length {
+                break;
+            }
+            gap = place + read.length.next_multiple_of(BLOCK);
+        }
+        (1..=STAGE_BYTES - gap).contains(&length).then_some(gap)
     }
 
     fn reap(&mut self) {
         for completion in self.ring.get_mut().completion() {
-            let Some((read, mut buffer)) = self.under_way.remove(&completion.user_data()) else { continue };
+            let place = completion.user_data() as usize;
+            let Some(read) = self.under_way.remove(&place) else { continue };
             if usize::try_from(completion.result()) == Ok(read.length) {
-                let start = buffer.len();
-                // SAFETY: the kernel has written that many bytes there.
-                unsafe { buffer.set_len(start + read.length) };
-                _ = read.done.send(Bytes::from(buffer).slice(start..));
+                // SAFETY: that part lies within the stage, and the kernel has done with it.
+                let bytes =
+                    unsafe { std::slice::from_raw_parts(self.stage.as_ptr().add(place), read.length) };
+                _ = read.done.send(Bytes::copy_from_slice(bytes));
             }
         }
     }
@@ -108,8 +126,9 @@ impl Reader {
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        for (_, buffer) in std::mem::take(&mut self.under_way).into_values() {
-            buffer.leak();
+        if self.under_way.is_empty() {
+            // SAFETY: nothing uses the stage after this, not even the kernel.
+            unsafe { ManuallyDrop::drop(&mut self.stage) };
         }
     }
 }
