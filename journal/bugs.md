@@ -242,7 +242,7 @@ Each was first shown by its test.
 - **`fsck` exited with 0 whenever its report could not be written**, whatever it had found, and so did `status`:
   `fsck_never_claims_success_because_its_report_cannot_be_written`.
 - **`local up` failed if a mount had died**, as after a reboot, and if `STRIPELINE_HTTP` was set:
-  `local_up_brings_back_a_mount_that_has_died`, `a_local_cluster_leaves_alone_the_status_port_that_the_environment_names`.
+  `local_up_gets_a_mount_that_has_died_mounted_again`, `a_local_cluster_leaves_alone_the_status_port_that_the_environment_names`.
 
 Not fixed, and told in [APPLICATIONS.md](../docs/APPLICATIONS.md): the preload library's threads outlive a program that
 ends by `pthread_exit`. They cannot call `exit` for it, as its buffers would be flushed to their descriptors.

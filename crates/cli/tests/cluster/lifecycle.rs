@@ -69,7 +69,7 @@ fn a_mounted_local_cluster_goes_down_and_comes_up_with_its_data() {
 }
 
 #[test]
-fn local_up_brings_back_a_mount_that_has_died() {
+fn local_up_gets_a_mount_that_has_died_mounted_again() {
     let cluster = launch(Plan::servers(3).mounts(1));
     let mount = Pid::from_raw(cluster.pid(Node::Mount(0)).unwrap() as i32).unwrap();
     rustix::process::kill_process(mount, Signal::KILL).unwrap();
