@@ -308,3 +308,9 @@ left no trace of the stalls.
 *Found by a test on two crowded cores,* whose cluster was never formatted. A founder is the only voter, so nobody answers it, and after
 2.2 s it took itself for cut off. Each new tenure then ended at once, before a server could register. The simulator has no faults during
 `format`; with stalls added, all of 8 seeds hung: `a_format_finishes_on_machines_that_stall`.
+
+## A read timed out while every server answered
+
+*Seed 2101967,* once the simulator kept its hiccups to the end. A chunk of many small records is read a page at a time, and one deadline
+covered all the pages, so a read that was advancing failed with "too few storage servers answered". Each page now has its own, and one
+that must be tried again no longer starts the chunk over: `a_read_that_keeps_advancing_outlasts_the_deadline`.

@@ -211,7 +211,7 @@ impl File {
         let mut reads = Vec::new();
         for piece in layout.pieces(offset..offset + out.len() as u64) {
             let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
-            reads.push(async move { servers.in_time(read::read(servers, *id, &piece, out)).await });
+            reads.push(async move { read::read(servers, *id, &piece, out).await });
         }
         let mut reads = stream::iter(reads).buffer_unordered(PIPELINE);
         let mut all = Coverage::default();

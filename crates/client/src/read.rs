@@ -43,20 +43,37 @@ pub(crate) struct Coverage {
     pub(crate) written: Timestamp,
 }
 
-/// Reads a piece of a file into `out`, which is as long as the piece.
+/// Reads a piece of a file into `out`, which is as long as the piece. Many small records take many lookups, so each
+/// page of them has a deadline of its own.
 pub(crate) async fn read(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
     out: &mut [u8],
 ) -> Result<Coverage, Error> {
+    let (mut coverage, mut start) = (Coverage::default(), piece.range.start);
+    while start < piece.range.end {
+        start = servers.in_time(read_page(servers, file, piece, start, out, &mut coverage)).await?;
+    }
+    Ok(coverage)
+}
+
+/// Tries [`Reading::read_page`] until it succeeds.
+async fn read_page(
+    servers: &Servers,
+    file: FileId,
+    piece: &Piece,
+    start: u32,
+    out: &mut [u8],
+    coverage: &mut Coverage,
+) -> Result<u32, Error> {
     let mut attempts = Attempts::default();
     loop {
         let roster = servers.roster(piece.group)?;
         let reading =
             Reading { servers, roster: &roster, file, piece, floor: None, patience: attempts.patience() };
-        match reading.read(out).await {
-            Ok(coverage) => return Ok(coverage),
+        match reading.read_page(start, out, coverage).await {
+            Ok(end) => return Ok(end),
             Err(stop) => attempts.after(stop, servers, &roster).await?,
         }
     }
@@ -79,16 +96,20 @@ type Answers = BTreeMap<Seat, (Found, Bytes)>;
 
 impl Reading<'_> {
     pub(crate) async fn read(&self, out: &mut [u8]) -> Result<Coverage, Stop> {
-        let mut coverage = Coverage::default();
-        let mut left = self.piece.range.clone();
-        while !left.is_empty() {
-            let (plan, answers) = self.look_up(left.clone()).await?;
-            let out = &mut out[(left.start - self.piece.range.start) as usize..];
-            self.assemble(&plan, &answers, left.start, out).await?;
-            self.note_coverage(&plan, left.start, out, &mut coverage);
-            left.start = plan.end;
+        let (mut coverage, mut start) = (Coverage::default(), self.piece.range.start);
+        while start < self.piece.range.end {
+            start = self.read_page(start, out, &mut coverage).await?;
         }
         Ok(coverage)
+    }
+
+    /// Reads on from `start` as far as one lookup reaches, and says how far that was.
+    async fn read_page(&self, start: u32, out: &mut [u8], coverage: &mut Coverage) -> Result<u32, Stop> {
+        let (plan, answers) = self.look_up(start..self.piece.range.end).await?;
+        let out = &mut out[(start - self.piece.range.start) as usize..];
+        self.assemble(&plan, &answers, start, out).await?;
+        self.note_coverage(&plan, start, out, coverage);
+        Ok(plan.end)
     }
 
     /// Asks the fewest members that could be enough, and the rest if they are not.

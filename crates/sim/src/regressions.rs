@@ -429,3 +429,24 @@ fn a_move_that_begins_as_another_member_is_lost_leaves_the_group_available() {
         );
     }
 }
+
+#[test]
+fn a_read_that_keeps_advancing_outlasts_the_deadline() {
+    let plan = |dice: &Dice| Plan {
+        page: 2,
+        deadline: SECOND * 2,
+        compact_after: SECOND * 60,
+        ..Plan::quiet(dice, "2+2", 4)
+    };
+    passes(2, plan, async |cluster, workload| {
+        let (reader, mut worker) = (cluster.world.node("admin"), workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        for offset in 0..100 {
+            worker.write(offset, 1).await.expect("all is well");
+        }
+        reader.set_link_latency(Some(Latency { usual: 100, ..Latency::QUICK }));
+        let read = worker.read(0, 100).await;
+        reader.set_link_latency(None);
+        read.ok_or_else(|| Failure::Error("every server answered, yet the read failed".into()))
+    });
+}
