@@ -60,6 +60,9 @@ requests get four turns a second. Rescues still yield to clients. There are only
   that part ran on a nearly empty book, and never again. Rescues now have passes of their own, beside the others.
 - They have their own room for decoding too, since the shared room is held by the requests that give way to them.
 - The poll also tells the decoder whom to pass over. Without that, a decode that chose a dead source lost a hedge of 2 s.
+- **A mistake:** a peer that missed the poll's deadline first counted as lacking. A rebuild fills the links, so it raised false rescues, and
+  all else gave way to them. An idle rebuild on the rig went from 6.6-7.0 s (five runs) to 7.7-8.3 s (four). Now only a silent peer
+  counts so, and it takes 6.2-6.8 s in four runs of six. The other two took 8.2 and 8.6 s, on a busy machine; they were not traced.
 - A peer used to stop being *silent* whenever it was asked again, which for a black hole is nearly always. It must now answer a greeting first.
 
 ## Reads that waited for a frozen server

@@ -131,6 +131,27 @@ fn what_one_more_loss_would_destroy_is_healed_first() {
 }
 
 #[test]
+fn a_holder_that_is_only_late_calls_for_no_rescue() {
+    passes(
+        3,
+        |dice| Plan { span: 40_000, ..Plan::quiet(dice, "2+2", 4) },
+        async |cluster, workload| {
+            let (world, servers, mut worker) =
+                (&cluster.world, servers(cluster), workload.worker(cluster).await);
+            worker.create("a", false).await.expect("all is well");
+            world.cut(&world.node("admin"), &servers[0]);
+            worker.write(0, 40 * u64::from(cluster.plan.chunk)).await.expect("one can be spared");
+            servers[1].set_link_latency(Some(Latency { usual: 1000, ..Latency::QUICK }));
+            sleep(SECOND * 20).await;
+            assert_eq!(["healed a fragment", "rescued a record"].map(|path| world.count_rare(path)), [40, 0]);
+            servers[1].set_link_latency(None);
+            world.mend(&world.node("admin"), &servers[0]);
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn healing_asks_nothing_of_a_peer_that_has_long_been_silent() {
     passes(
         3,

@@ -91,9 +91,13 @@ fn wanted(post: &Post, pass: &Pass) -> impl futures::Stream<Item = Rebuild> {
 async fn triage(post: &Post, headers: Vec<Header>, pass: &Pass) -> Vec<Rebuild> {
     post.server.pace.await_allowance(headers.len() * COST_OF_COUNTING).await;
     let (answers, code) = (poll(post, &headers).await, post.group.code);
+    let silent = post.step(|member, _| Ok(member.term.silent)).unwrap_or_default();
     let order = |(nth, header)| {
-        let vote = |seat| answers.get(&seat).map(|polled| polled.votes[nth]);
-        let holds = |seat| matches!(vote(seat), Some(Vote::Knows { holding: Holding::Fragment, .. }));
+        let holds = |seat| match answers.get(&seat) {
+            Some(polled) => matches!(polled.votes[nth], Vote::Knows { holding: Holding::Fragment, .. }),
+            // A rebuild fills the links, so a peer that is only late is no reason for alarm.
+            None => seat != post.seat && !silent.contains(seat),
+        };
         let holders = code.seats().filter(|&seat| holds(seat)).count();
         let fragments = holders + usize::from(pass.former_answers.load(Relaxed));
         Rebuild {
