@@ -36,6 +36,15 @@ at a time, behind all that polling. Now the pauses grow with the number of proce
 
 The price is that processes start further apart, by 0.25 ms for each process of the job or more, and that counts against us.
 
+## 400 machines
+
+999 could not be had, so the large run had 400 ([docs/PERFORMANCE.md](../docs/PERFORMANCE.md)). We expected trouble from connections
+and from the leader, and had none: a server had about 500 descriptors, and the metadata node led at the end of every job. What showed was
+what had shown on 128 machines: about 3% of the disks were a hundred times slower than the rest.
+
+Our script killed its server one checkpoint early, in the run that was meant to be healthy. So the healthy row for 128 servers
+was taken last, on a fresh file system, and the row with a server dead throughout was not planned. It has the one slow open.
+
 ## The data
 
 A random stream from a generator would be hard to check at any offset, and would cost a small client a good part of its
