@@ -314,3 +314,8 @@ left no trace of the stalls.
 *Seed 2101967,* once the simulator kept its hiccups to the end. A chunk of many small records is read a page at a time, and one deadline
 covered all the pages, so a read that was advancing failed with "too few storage servers answered". Each page now has its own, and one
 that must be tried again no longer starts the chunk over: `a_read_that_keeps_advancing_outlasts_the_deadline`.
+
+## Health was `ok` with a dead server among the voters
+
+*Found by `a_removed_server_is_rebuilt_without_waiting_for_its_grace`,* once in four runs. The rebuild ended before the removed server's vote
+had passed to another, and the test's next two kills took the majority. Health is now `degraded` until the vote has passed.

@@ -76,6 +76,10 @@ impl Service {
             requests: self.leader.requests(),
             ..describe(survey, &self.chronicle.lock(), &plan, &voting)
         };
+        // A server whose seats are rebuilt may still be a voter, and until it is not, the next loss counts as a second.
+        if voting.iter().any(|&server| !survey.is_up(server)) {
+            status.health = status.health.max(Health::Degraded);
+        }
         status.findings.extend(findings::of_voters(&status));
         status
     }
