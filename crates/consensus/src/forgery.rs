@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::inquiry::Testimony;
 use crate::network::{Body, Letter, Reply};
-use crate::types::{Types, VoterId};
+use crate::types::{Types, Vote, VoterId};
 
 /// Encodes a letter to a voter.
 pub fn forge_letter<'de, D: Deserializer<'de>>(to: VoterId, source: D) -> Result<Bytes, D::Error> {
@@ -22,6 +22,7 @@ pub fn forge_reply<'de, D: Deserializer<'de>>(letter: &[u8], source: D) -> Resul
         Body::Append(_) => StreamAppendResult::<Types>::deserialize(source).map(reply),
         Body::PreVote(_) | Body::Vote(_) => VoteResponse::<Types>::deserialize(source).map(reply),
         Body::TakeOver(_) => TransferLeaderResponse::<Types>::deserialize(source).map(reply),
+        Body::Muster => Option::<Vote>::deserialize(source).map(reply),
         Body::Page(_) => Ok(reply(())),
         Body::Install { .. } => SnapshotResponse::<Types>::deserialize(source).map(reply),
     }

@@ -13,6 +13,7 @@ mod forgery;
 mod inquiry;
 mod log;
 mod machine;
+mod muster;
 mod network;
 mod pulse;
 mod replica;

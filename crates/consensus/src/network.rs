@@ -53,6 +53,7 @@ pub(crate) enum Body {
     TakeOver(TransferLeaderRequest<Types>),
     Page(Page),
     Install { transfer: u64, pages: u64, vote: Vote, meta: SnapshotMeta },
+    Muster,
 }
 
 /// The encoded reply, or why there is none.

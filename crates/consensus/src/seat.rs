@@ -137,7 +137,7 @@ impl Seat {
     /// Takes part in Raft until something fails, and publishes each tenure that it wins.
     pub async fn run(&self, tenures: &watch::Sender<Option<Tenure>>) -> Result<(), Failure> {
         let raft = self.start().await?;
-        let lead = async { Err::<(), _>(tenure::lead(raft, &self.vault, tenures).await) };
+        let lead = async { Err::<(), _>(tenure::lead(raft, &self.network, &self.vault, tenures).await) };
         let stand = async {
             self.catch_up().await?;
             tracing::debug!(voter = %self.id, "trusts its log");
@@ -198,6 +198,8 @@ impl Seat {
         let raft = self.raft().ok_or(Silence::InDoubt);
         match letter.body {
             Body::Inquire => reply(self.testimony()),
+            // An old disk may have forgotten a later vote, so a voter in doubt does not answer.
+            Body::Muster => raft.and_then(|_| reply(self.vault.lock().get(VOTE, &()))),
             Body::Append(mut request) => {
                 // Only so much is shown to be in this log. `openraft` would remember the rest on trust.
                 request.leader_commit = request.leader_commit.min(request.last_log_id());

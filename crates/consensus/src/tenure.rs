@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy, ServerState};
 use protocol::meta::RequestId;
@@ -15,6 +16,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use vault::{Tables, Vault};
 
+use crate::muster::Muster;
+use crate::network::Network;
 use crate::seat::Failure;
 use crate::tables::{INSTALLING, TENURE};
 use crate::types::{Raft, Step, Vote};
@@ -38,6 +41,7 @@ pub struct Tenure(Arc<Spell>);
 struct Spell {
     raft: Raft,
     vault: Vault,
+    muster: Muster,
     number: u64,
     over: watch::Sender<bool>,
 }
@@ -70,8 +74,11 @@ impl Tenure {
     }
 
     /// Returns once a majority has shown, after the call began, that this node leads. No clock is trusted.
+    /// The tables then hold every command that has been answered, for a command is applied before that.
     pub async fn confirm(&self) -> Result<(), Deposed> {
-        self.persist(|| self.0.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        if !self.0.muster.proves_lead().await {
+            self.persist(|| self.0.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        }
         // Raft may have lost the lead and won it back, unnoticed as yet.
         self.is_current().then_some(()).ok_or(Deposed)
     }
@@ -147,16 +154,23 @@ impl Drop for Holder<'_> {
 }
 
 /// Holds a tenure whenever Raft lets it, until Raft stops.
-pub(crate) async fn lead(raft: &Raft, vault: &Vault, published: &watch::Sender<Option<Tenure>>) -> Failure {
+pub(crate) async fn lead(
+    raft: &Raft,
+    network: &Network,
+    vault: &Vault,
+    published: &watch::Sender<Option<Tenure>>,
+) -> Failure {
     let mut won = None;
     loop {
+        let muster = won.map(|vote| Muster::new(network.clone(), vault.clone(), vote));
+        let held: OptionFuture<_> = muster.map(|muster| hold(raft, vault, muster, published)).into();
         tokio::select! {
             biased;
             change = next_change(raft, won) => match change {
                 Ok(now) => won = now,
                 Err(failure) => return failure,
             },
-            () = hold(raft, vault, published), if won.is_some() => sleep(RETRY).await,
+            Some(()) = held => sleep(RETRY).await,
         }
     }
 }
@@ -177,9 +191,10 @@ async fn next_change(raft: &Raft, won: Option<Vote>) -> Result<Option<Vote>, Fai
     }
 }
 
-async fn hold(raft: &Raft, vault: &Vault, published: &watch::Sender<Option<Tenure>>) {
+async fn hold(raft: &Raft, vault: &Vault, muster: Muster, published: &watch::Sender<Option<Tenure>>) {
     let number = begin(raft).await;
-    let spell = Spell { raft: raft.clone(), vault: vault.clone(), number, over: watch::Sender::new(false) };
+    let spell =
+        Spell { raft: raft.clone(), vault: vault.clone(), muster, number, over: watch::Sender::new(false) };
     let holder = Holder { tenure: Tenure(Arc::new(spell)), published };
     tracing::info!(tenure = number, "leads the metadata service");
     published.send_replace(Some(holder.tenure.clone()));
