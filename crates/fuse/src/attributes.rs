@@ -1,21 +1,17 @@
 //! Reading and changing attributes.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use client::namespace::{Attributes, Changes, Kind, SetTime};
 use fuser::{Errno, FileHandle, INodeNo, SetAttr, TimeOrNow};
 use parking_lot::Mutex;
 use protocol::FileId;
 
-use crate::calls::Call;
+use crate::calls::Glance;
 use crate::files::OpenFile;
-use crate::lanes::file_of;
+use crate::lanes::{file_of, first_lane};
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
-
-/// A request for attributes that comes later than this after their lookup is answered afresh.
-const SAME_CALL: Duration = Duration::from_millis(10);
 
 /// The most files that are remembered as having set-id bits.
 const MAX_SET_ID_FILES: usize = 1 << 20;
@@ -24,15 +20,12 @@ impl Volume {
     /// `handle` is given only for a seek to the end.
     pub(crate) async fn attributes(
         &self,
-        caller: &Caller,
+        (caller, call): (&Caller, Option<Glance>),
         node: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
-        if let Some(attributes) = self.just_found(caller, node) {
-            return Ok(attributes);
-        }
-        let attributes = self.client.stat(file_of(node)).await.map_err(Failure::of_inode)?;
-        self.set_id.observe(&attributes);
+        let attributes = self.current(caller, call, node).await.map_err(Failure::of_inode)?;
+        self.observe(&attributes);
         if let Some(handle) = handle {
             // The kernel drops our reply if it has meanwhile taken another, perhaps measured earlier.
             self.lower_size(caller, node, attributes.size).await;
@@ -45,16 +38,30 @@ impl Volume {
         Ok(attributes)
     }
 
-    /// The kernel follows each lookup by asking for what it was just told. That needs no second trip to the
-    /// cluster, so long as the thread is still in the same system call. Nor must the node be open, for the old
-    /// size would replace one that a write or a seek has since given the kernel.
-    fn just_found(&self, caller: &Caller, node: INodeNo) -> Option<Attributes> {
-        let (Step::Found(attributes, call), at) = caller.previous? else { return None };
-        let is_echo = attributes.id == file_of(node)
-            && at.elapsed() < SAME_CALL
-            && !self.lanes.is_open(node)
-            && Call::at_a_glance(caller.thread?) == Some(call);
-        is_echo.then_some(attributes)
+    /// Attributes that were fetched during the caller's system call. For a node that another has open they are
+    /// fetched now, for an older size would replace one that a write or a seek has since given the kernel.
+    async fn current(
+        &self,
+        caller: &Caller,
+        call: Option<Glance>,
+        node: INodeNo,
+    ) -> client::Result<Attributes> {
+        let (id, route) = (file_of(node), &mut self.routes.of(caller).route);
+        route.enter(call, id);
+        let is_open = self.lanes.is_open(node);
+        let is_own = matches!(caller.previous, Some((Step::Created, _))) && !self.lanes.is_shared(node);
+        if let Some(attributes) = route.attributes(id, &self.told).filter(|_| is_own || !is_open) {
+            return Ok(attributes);
+        }
+        route.begin(id, &self.told);
+        let is_file = is_open || node != first_lane(id);
+        if is_file { self.client.stat(id).await } else { self.fetch_route(route, id).await }
+    }
+
+    /// Takes note of attributes that the kernel is about to be given.
+    pub(crate) fn observe(&self, attributes: &Attributes) {
+        self.set_id.observe(attributes);
+        self.told.note_attributes(attributes);
     }
 
     pub(crate) async fn set_attributes(
@@ -71,7 +78,7 @@ impl Volume {
             return Err(Errno::EIO.into());
         }
         let changed = self.client.set_attributes(file_of(node), changes(wanted)).await;
-        changed.map_err(Failure::of_inode).inspect(|attributes| self.set_id.observe(attributes))
+        changed.map_err(Failure::of_inode).inspect(|attributes| self.observe(attributes))
     }
 
     /// Clears a file's set-id bits, as a write by an ordinary user must.
@@ -122,7 +129,7 @@ fn privileges(mode: u16) -> u16 {
 pub(crate) struct SetIdFiles(Mutex<HashSet<FileId>>);
 
 impl SetIdFiles {
-    pub(crate) fn observe(&self, attributes: &Attributes) {
+    fn observe(&self, attributes: &Attributes) {
         let mut files = self.0.lock();
         if attributes.kind != Kind::File || privileges(attributes.mode) == 0 {
             files.remove(&attributes.id);

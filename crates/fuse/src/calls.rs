@@ -1,16 +1,26 @@
-//! Which system call a request comes from.
+//! Which system call a request comes from, and which path that was given.
 //!
 //! The kernel does not say, but the caller sleeps until it is answered, and `/proc` shows where. That takes the
 //! right to trace the caller: root has it, and so has its own user unless Yama forbids it.
 
+use std::ffi::{CStr, OsStr};
+use std::fs::File;
 use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
+
+use client::namespace::MAX_WALK;
+use tokio::sync::Semaphore;
 
 use crate::trails::Thread;
 
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
 const GLANCE: Duration = Duration::from_millis(1);
 const MAX_GLANCES: usize = 1000;
+
+const LONGEST_PATH: usize = libc::PATH_MAX as usize;
 
 /// A system call that a thread is asleep in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,14 +41,31 @@ impl Call {
         None
     }
 
-    /// Like [`Call::of`], but gives None rather than wait for the thread to go to sleep.
-    pub(crate) fn at_a_glance(thread: Thread) -> Option<Self> {
-        Self::parse(&shown(thread)?)
-    }
-
     /// The argument at this place, as a file descriptor.
     pub(crate) fn descriptor(&self, place: usize) -> RawFd {
         self.arguments[place] as RawFd
+    }
+
+    /// Where the call's first path is, if it has one.
+    #[rustfmt::skip]
+    #[allow(non_upper_case_globals, reason = "they are the kernel's names")]
+    fn path_address(&self) -> Option<u64> {
+        use libc::*;
+        let place = match self.number {
+            SYS_chdir | SYS_execve | SYS_statfs | SYS_truncate | SYS_getxattr | SYS_lgetxattr | SYS_listxattr
+            | SYS_llistxattr | SYS_setxattr | SYS_lsetxattr => 0,
+            SYS_openat | SYS_openat2 | SYS_statx | SYS_newfstatat | SYS_faccessat | SYS_faccessat2
+            | SYS_readlinkat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat | SYS_renameat2 | SYS_linkat
+            | SYS_fchmodat | SYS_fchownat | SYS_utimensat => 1,
+            SYS_symlinkat => 2,
+            #[cfg(target_arch = "x86_64")]
+            SYS_open | SYS_creat | SYS_stat | SYS_lstat | SYS_access | SYS_readlink | SYS_mkdir | SYS_rmdir
+            | SYS_unlink | SYS_rename | SYS_link | SYS_chmod | SYS_chown | SYS_lchown => 0,
+            #[cfg(target_arch = "x86_64")]
+            SYS_symlink | SYS_renameat => 1,
+            _ => return None,
+        };
+        Some(self.arguments[place])
     }
 
     fn parse(line: &str) -> Option<Self> {
@@ -49,6 +76,60 @@ impl Call {
         }
         Some(call)
     }
+}
+
+/// A system call, and its path if it is known to have one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Glance {
+    call: Call,
+    path: Option<PathBuf>,
+}
+
+impl Glance {
+    pub(crate) fn has_path(&self) -> bool {
+        self.path.is_some()
+    }
+
+    /// The names that the kernel will probably look up, if its walk has begun at this mount point or elsewhere.
+    pub(crate) fn names_below(&self, mount_point: Option<&Path>) -> Vec<Vec<u8>> {
+        let Some(path) = &self.path else { return Vec::new() };
+        let path = mount_point.and_then(|top| path.strip_prefix(top).ok()).unwrap_or(path);
+        if path.is_absolute() { Vec::new() } else { names(path).take(MAX_WALK).collect() }
+    }
+
+    /// Those that it will probably look up after this one.
+    pub(crate) fn names_after(&self, name: &[u8]) -> Vec<Vec<u8>> {
+        let all = self.path.iter().flat_map(|path| names(path));
+        all.skip_while(|other| other != name).skip(1).take(MAX_WALK).collect()
+    }
+}
+
+fn names(path: &Path) -> impl Iterator<Item = Vec<u8>> {
+    let names = path.components().filter(|part| matches!(part, Component::Normal(_) | Component::ParentDir));
+    names.map(|name| name.as_os_str().as_bytes().to_vec())
+}
+
+/// Reads paths from callers' memory. A page fault there can wait for anything, even for this mount. So it is
+/// done on the threads that take requests, and never on all of them at once.
+pub(crate) struct PathReader(Semaphore);
+
+impl PathReader {
+    pub(crate) fn among(threads: usize) -> Self {
+        Self(Semaphore::new(threads / 2))
+    }
+
+    /// None if the thread is not yet asleep in a call, or if the mount may not look just now.
+    pub(crate) fn glance(&self, thread: Thread) -> Option<Glance> {
+        let _turn = self.0.try_acquire().ok()?;
+        let call = Call::parse(&shown(thread)?)?;
+        Some(Glance { call, path: call.path_address().and_then(|address| read_path(thread, address)) })
+    }
+}
+
+fn read_path(thread: Thread, address: u64) -> Option<PathBuf> {
+    let mut bytes = [0; LONGEST_PATH];
+    let length = File::open(format!("/proc/{}/mem", thread.0)).ok()?.read_at(&mut bytes, address).ok()?;
+    Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..length]).ok()?.to_bytes()).into())
 }
 
 fn shown(thread: Thread) -> Option<String> {

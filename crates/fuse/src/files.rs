@@ -12,7 +12,7 @@ use protocol::guest::Right;
 
 use crate::lanes::{Place, file_of};
 use crate::names::Found;
-use crate::trails::Caller;
+use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
 /// One open file description.
@@ -109,7 +109,9 @@ impl Volume {
             self.client.truncate(attributes.id, 0).await?;
             attributes.size = 0;
         }
-        self.set_id.observe(&attributes);
+        self.observe(&attributes);
+        self.routes.of(caller).route.remember(attributes);
+        self.trails.leave(caller, Step::Created);
         let place = self.lanes.enter_any(attributes.id, caller.thread, self.wants_own_lane(flags));
         Ok((Found { node: place.node(), attributes }, self.files.insert(created.handle, place, flags)))
     }

@@ -8,6 +8,7 @@
 //! `guests`, and `replies` turns the result into the kernel's terms. These modules make up for what FUSE lacks:
 //!
 //! - `lanes` lets the ranks on one node grow a file side by side;
+//! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `splices` keeps `sendfile` out of the page cache;
 //! - `descriptors` acts for those two on a caller's own open file;
@@ -30,10 +31,12 @@ mod names;
 mod page_limit;
 mod replies;
 mod requests;
+mod routes;
 mod signals;
 mod sizes;
 mod splices;
 pub mod striping;
+mod told;
 mod trails;
 mod unmounted;
 mod volume;

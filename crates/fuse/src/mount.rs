@@ -47,9 +47,10 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         return Err(Error::Occupied(directory.to_owned()));
     }
 
-    let volume = Arc::new(Volume::new(client, options));
+    let volume = Arc::new(Volume::new(client, directory.canonicalize().map_err(failed)?, options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
-    let mut session = Session::new(Door::new(volume.clone()), directory, &config()).map_err(failed)?;
+    let mut session =
+        Session::new(Door::new(volume.clone(), readers()), directory, &config()).map_err(failed)?;
     drop(raised);
     volume.kernel.get_or_init(|| session.notifier());
 
@@ -114,8 +115,11 @@ fn is_mount(directory: &Path) -> io::Result<bool> {
     Ok(is_fuse && directory.metadata()?.dev() != directory.join("..").metadata()?.dev())
 }
 
+fn readers() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get).clamp(2, MAX_READERS)
+}
+
 fn config() -> Config {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let mut config = Config::default();
     config.mount_options = vec![
         MountOption::FSName("stripeline".into()),
@@ -126,6 +130,6 @@ fn config() -> Config {
         MountOption::NoAtime,
     ];
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
-    config.n_threads = Some(cores.clamp(2, MAX_READERS));
+    config.n_threads = Some(readers());
     config
 }

@@ -1,11 +1,10 @@
 //! Lookups, and the requests that make names.
 
-use client::namespace::{Attributes, Kind, Permissions, RenameMode};
+use client::namespace::{Attributes, Kind, Permissions, Place, RenameMode};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
-use crate::calls::Call;
 use crate::lanes::{file_of, first_lane};
-use crate::trails::{Caller, Step};
+use crate::trails::Caller;
 use crate::volume::{Result, Volume};
 
 /// What a name leads to.
@@ -18,24 +17,28 @@ impl Volume {
     /// Measuring a file waits behind its writes, and a creating open holds its directory's lock meanwhile. So
     /// a fresh lane is not measured: no other caller can reach it, and this one asks again before it opens.
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
-        let mut lane = None;
-        let needs_size = |found: &Attributes| {
-            lane = self.lanes.fresh_lane_if_crowded(found.id, caller.thread);
-            lane.is_none()
-        };
-        let attributes = self.client.lookup_measuring_if(file_of(parent), name, needs_size).await?;
-        if let Some(node) = lane {
-            return Ok(Found { node, attributes });
+        let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
+        loop {
+            let step = self.follow(route, &place).await;
+            self.told.note_name(&place, step.as_ref().ok().map(|inode| inode.attributes.id));
+            let inode = step?;
+            if let Some(node) = self.lanes.fresh_lane_if_crowded(inode.attributes.id, caller.thread) {
+                // The kernel lets one thread at a time put a new node under a name, and sends the others round.
+                let attributes = inode.attributes;
+                route.foresee(place, Some(inode));
+                return Ok(Found { node, attributes });
+            }
+            match self.client.measured(inode).await {
+                // A file that is buried before it is measured has lost the name, perhaps to another.
+                Err(client::Error::Stale) => route.clear(),
+                measured => return Ok(self.found(measured.inspect(|&found| route.remember(found))?)),
+            }
         }
-        if let Some(call) = caller.thread.and_then(Call::at_a_glance) {
-            self.trails.leave(caller, Step::Found(attributes, call));
-        }
-        Ok(self.found(attributes))
     }
 
     /// Introduces an inode to the kernel, in its first lane.
     pub(crate) fn found(&self, attributes: Attributes) -> Found {
-        self.set_id.observe(&attributes);
+        self.observe(&attributes);
         Found { node: first_lane(attributes.id), attributes }
     }
 }

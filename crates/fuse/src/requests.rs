@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use client::namespace::{Cookie, Lock, LockFamily};
+use client::namespace::{Cookie, Lock, LockFamily, Place};
 use fuser::*;
 
 use crate::data::Write;
@@ -16,6 +16,8 @@ use crate::locks::LockRequest;
 use crate::names::{kind, permissions, rename_mode};
 use crate::page_limit::max_request;
 use crate::replies::Xattr;
+use crate::told::Changing;
+use crate::trails::Thread;
 use crate::volume::Failure;
 
 /// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
@@ -32,6 +34,12 @@ const SHORT_ENTRY: usize = 32;
 
 fn owned(name: &OsStr) -> Vec<u8> {
     name.as_bytes().to_vec()
+}
+
+impl Door {
+    fn changing(&self, parent: INodeNo, name: &OsStr) -> Changing {
+        self.volume.told.changing(Place::new(file_of(parent), name.as_bytes()))
+    }
 }
 
 #[rustfmt::skip] // One line for each argument would bury the work under the signatures.
@@ -81,7 +89,7 @@ impl Filesystem for Door {
         &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, _: Mode,
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        let (name, permissions) = (owned(name), permissions(mode, owner));
+        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(request, reply, async move |volume, _| {
             let made = volume.client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
             Ok(volume.found(made.await?))
@@ -92,7 +100,7 @@ impl Filesystem for Door {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        let (name, permissions) = (owned(name), permissions(mode, owner));
+        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(request, reply, async move |volume, _| {
             Ok(volume.found(volume.client.mkdir(file_of(parent), &name, permissions).await?))
         });
@@ -102,7 +110,7 @@ impl Filesystem for Door {
         &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
-        let (name, target) = (owned(name), owned(target.as_os_str()));
+        let (name, target) = (self.changing(parent, name), owned(target.as_os_str()));
         let permissions = permissions(Mode::from_bits_retain(0o777), owner);
         self.answer(request, reply, async move |volume, _| {
             let made = volume.client.symlink(file_of(parent), &name, &target, permissions);
@@ -111,21 +119,21 @@ impl Filesystem for Door {
     }
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = owned(name);
+        let name = self.changing(parent, name);
         self.answer(request, reply, async move |volume, _| {
             Ok(volume.found(volume.client.link(file_of(node), file_of(parent), &name).await?))
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = owned(name);
+        let name = self.changing(parent, name);
         self.answer(request, reply, async move |volume, _| {
             Ok(volume.client.unlink(file_of(parent), &name).await?)
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = owned(name);
+        let name = self.changing(parent, name);
         self.answer(request, reply, async move |volume, _| {
             Ok(volume.client.rmdir(file_of(parent), &name).await?)
         });
@@ -135,7 +143,7 @@ impl Filesystem for Door {
         &self, request: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr,
         flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
-        let (name, new_name) = (owned(name), owned(new_name));
+        let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
         self.answer(request, reply, async move |volume, _| {
             let mode = rename_mode(flags)?;
             Ok(volume.client.rename(file_of(parent), &name, file_of(new_parent), &new_name, mode).await?)
@@ -154,7 +162,10 @@ impl Filesystem for Door {
     // Attributes.
 
     fn getattr(&self, request: &Request, node: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        self.answer(request, reply, async move |volume, caller| volume.attributes(&caller, node, file).await);
+        let call = self.paths.glance(Thread(request.pid()));
+        self.answer(request, reply, async move |volume, caller| {
+            volume.attributes((&caller, call), node, file).await
+        });
     }
 
     fn setattr(
@@ -204,7 +215,7 @@ impl Filesystem for Door {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags,
         _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
-        let (name, permissions) = (owned(name), permissions(mode, owner));
+        let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(request, reply, async move |volume, caller| {
             volume.create(&caller, (parent, &name), permissions, flags).await
         });

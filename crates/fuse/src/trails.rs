@@ -6,11 +6,8 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use client::namespace::Attributes;
 use fuser::Request;
 use parking_lot::Mutex;
-
-use crate::calls::Call;
 
 /// Steps of threads that never came back are swept out at this many.
 const SWEEP_AT: usize = 65_536;
@@ -25,8 +22,8 @@ pub(crate) struct Thread(pub u32);
 /// A request that gives the next one its meaning.
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
-    /// A lookup found this. The kernel will ask for it again, to check permissions or to fill in a `stat`.
-    Found(Attributes, Call),
+    /// A file was made and opened. The kernel will ask for its attributes before the descriptor can be used.
+    Created,
     /// The kernel asked for a file's capabilities, as it does before any truncate that a program wants.
     Probed,
 }

@@ -22,7 +22,7 @@ pub struct Unmounted {
 impl Unmounted {
     /// Opens a file, with the flags of `open(2)`.
     pub async fn open(client: Client, file: FileId, flags: i32) -> Option<Self> {
-        let (volume, node) = (Volume::new(client, Options::default()), INodeNo(file.0));
+        let (volume, node) = (Volume::new(client, Default::default(), Options::default()), INodeNo(file.0));
         let file = volume.open(&USER, node, OpenFlags(flags)).await.ok()?;
         Some(Self { volume, node, file })
     }

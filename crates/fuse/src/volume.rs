@@ -1,5 +1,6 @@
 //! What one mount knows. Its methods are in the modules that are named for their duties.
 
+use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use client::Client;
@@ -11,7 +12,9 @@ use crate::attributes::SetIdFiles;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::lanes::Lanes;
+use crate::routes::Routes;
 use crate::sizes::Padding;
+use crate::told::Told;
 use crate::trails::Trails;
 
 /// Encoded bytes of the writes that have not been answered.
@@ -31,13 +34,15 @@ pub(crate) struct Volume {
     pub lanes: Lanes,
     pub padding: Padding,
     pub trails: Trails,
+    pub routes: Routes,
+    pub told: Told,
     pub set_id: SetIdFiles,
     pub writes: Budget,
     pub reads: Budget,
 }
 
 impl Volume {
-    pub(crate) fn new(client: Client, options: Options) -> Self {
+    pub(crate) fn new(client: Client, mount_point: PathBuf, options: Options) -> Self {
         Self {
             client,
             options,
@@ -47,6 +52,8 @@ impl Volume {
             lanes: Lanes::default(),
             padding: Padding::default(),
             trails: Trails::default(),
+            routes: Routes::new(mount_point),
+            told: Told::default(),
             set_id: SetIdFiles::default(),
             writes: Budget::new(WRITE_BUDGET),
             reads: Budget::new(READ_BUDGET),

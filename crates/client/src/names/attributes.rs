@@ -44,9 +44,19 @@ impl Client {
     pub async fn set_attributes(&self, id: FileId, changes: Changes) -> Result<Attributes> {
         // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
         let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
-        let before = if is_chosen { self.inspect(id).await?.1 } else { None };
+        let open = self.session().file(id);
+        let before = match &open {
+            _ if !is_chosen => None,
+            Some(file) => Some(file.measure().await?),
+            None => self.inspect(id).await?.1,
+        };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
-        let inode = self.ask(SetAttributes { id, changes, written }).await?;
+        let change = self.ask(SetAttributes { id, changes, written });
+        if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
+            let (inode, measure) = futures::try_join!(change, file.measure())?;
+            return Ok(combine(&inode, Some(measure)));
+        }
+        let inode = change.await?;
         if changes.size.is_some() {
             self.await_cut(&inode).await?;
         }
@@ -114,7 +124,7 @@ impl Client {
     }
 
     /// The attributes of an inode that has just been fetched.
-    pub(super) async fn measured(&self, inode: Inode) -> Result<Attributes> {
+    pub async fn measured(&self, inode: Inode) -> Result<Attributes> {
         Ok(combine(&inode, self.measure(&inode).await?))
     }
 

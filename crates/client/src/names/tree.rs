@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
 use protocol::namespace::{
     Attributes, Blueprint, Cookie, Entry, Find, Kind, Link, List, ListInodes, Make, Permissions, Place,
-    ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink,
+    ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
 };
 
 use super::Client;
@@ -16,22 +16,9 @@ const MEASURES: usize = 64;
 impl Client {
     /// Looks a name up, and measures it if it is a regular file.
     pub async fn lookup(&self, parent: FileId, name: &[u8]) -> Result<Attributes> {
-        self.lookup_measuring_if(parent, name, |_| true).await
-    }
-
-    /// Looks a name up, and measures it only if the caller, once it knows which file that is, wants it to.
-    pub async fn lookup_measuring_if(
-        &self,
-        parent: FileId,
-        name: &[u8],
-        mut wanted: impl FnMut(&Attributes) -> bool,
-    ) -> Result<Attributes> {
         // A file that is buried before it is measured has lost the name, perhaps to another.
         loop {
             let inode = self.ask(Find(Place::new(parent, name))).await?;
-            if !wanted(&inode.attributes) {
-                return Ok(inode.attributes);
-            }
             match self.measured(inode).await {
                 Err(Error::Stale) => {}
                 found => return found,
@@ -42,6 +29,11 @@ impl Client {
     /// Looks a name up without asking any storage server. See [`Client::describe`].
     pub async fn find(&self, parent: FileId, name: &[u8]) -> Result<Attributes> {
         Ok(self.ask(Find(Place::new(parent, name))).await?.attributes)
+    }
+
+    /// Follows a path, in one request, and measures nothing.
+    pub async fn walk(&self, from: FileId, names: Vec<Vec<u8>>) -> Result<Walked> {
+        self.ask(Walk { from, names }).await
     }
 
     /// The next entries of a directory, starting with `.` and `..`. There are none only at the end.

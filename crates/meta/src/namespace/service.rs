@@ -52,6 +52,7 @@ impl Service {
     pub async fn handle(self: &Arc<Self>, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
         let change = match request {
             Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
+            Request::Walk(call) => return self.ask(|tables| find::walk(tables, call)).await,
             Request::Describe(call) => return self.ask(|tables| find::describe(tables, call.0)).await,
             Request::List(call) => return self.ask(|tables| find::list(tables, &call)).await,
             Request::ListInodes(call) => return self.ask(|tables| find::list_inodes(tables, &call.0)).await,

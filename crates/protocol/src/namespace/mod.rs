@@ -29,6 +29,8 @@ pub const MAX_TARGET: usize = 4095;
 pub const MAX_XATTR: usize = 65536;
 /// The most hard links to one inode.
 pub const MAX_LINKS: u32 = 65000;
+/// The most names that one walk follows.
+pub const MAX_WALK: usize = 32;
 /// The most entries in one page of a directory.
 pub const MAX_PAGE: u32 = 1024;
 
@@ -60,6 +62,7 @@ crate::calls! {
         RenewLease => Result<(), Setback>,
         Declare => Result<Option<Verdict>, Setback>,
         AwaitCut => (),
+        Walk => Answer<Walked>,
     }
 }
 
@@ -79,9 +82,27 @@ impl Place {
     }
 }
 
-/// Looks a name up. Unlike any other request, it understands `.` and `..`.
+/// Looks a name up. It understands `.` and `..`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Find(pub Place);
+
+/// Looks up each name in what the one before leads to, as [`Find`] does, and all at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Walk {
+    /// Where it begins.
+    pub from: FileId,
+    /// Those beyond [`MAX_WALK`] are ignored.
+    pub names: Vec<Vec<u8>>,
+}
+
+/// What a walk met.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Walked {
+    /// Where it began.
+    pub from: Inode,
+    /// What each name led to, up to the first refusal.
+    pub steps: Vec<Answer<Inode>>,
+}
 
 /// Reads an inode.
 #[derive(Clone, Debug, Serialize, Deserialize)]

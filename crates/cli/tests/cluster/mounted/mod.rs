@@ -9,6 +9,7 @@ mod splices;
 mod syscalls;
 mod tools;
 mod trouble;
+mod walks;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};

@@ -142,3 +142,22 @@ pub fn confine_to(core: usize, policy: i32) -> io::Result<()> {
         check(libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }))
     }
 }
+
+/// The mode of whatever a path leads to from a directory.
+pub fn stat_at(directory: &File, path: &std::ffi::CStr) -> io::Result<u32> {
+    // SAFETY: zeros are a valid `stat`.
+    let mut found = unsafe { std::mem::zeroed() };
+    // SAFETY: both pointers outlive the call.
+    check(unsafe { libc::fstatat(directory.as_raw_fd(), path.as_ptr(), &mut found, 0) })?;
+    Ok(found.st_mode)
+}
+
+/// Has the kernel check this thread's access to files as another user's, for the length of `work`.
+pub fn as_user<T>(user: u32, work: impl FnOnce() -> T) -> T {
+    // SAFETY: it takes no pointer, and affects only this thread.
+    let become_user = |user| unsafe { libc::setfsuid(user) } as u32;
+    let own = become_user(user);
+    let outcome = work();
+    become_user(own);
+    outcome
+}

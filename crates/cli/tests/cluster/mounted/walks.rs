@@ -1,0 +1,100 @@
+//! A system call's path costs one request, and what that fetched never serves the next call.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use harness::Cluster;
+use protocol::meta::Counters;
+
+use super::{directories, errno, launch, syscalls};
+use crate::fixture::meta_link;
+
+const ROUNDS: u32 = 100;
+const NOBODY: u32 = 65534;
+
+async fn questions_served(cluster: &Cluster) -> u64 {
+    let counters = meta_link(cluster).call(Counters).await.unwrap();
+    ["Walk", "Find", "Describe"].iter().filter_map(|&kind| counters.get(kind)).sum()
+}
+
+/// The least of several tries, for the mount asks again whenever it has not seen that a call is still the same.
+async fn questions_in(cluster: &Cluster, mut call: impl FnMut(u32)) -> u64 {
+    let mut least = u64::MAX;
+    for round in 0..ROUNDS {
+        let before = questions_served(cluster).await;
+        call(round);
+        least = least.min(questions_served(cluster).await - before);
+    }
+    least
+}
+
+fn set_mode(path: &Path, mode: u32) {
+    fs::set_permissions(path, PermissionsExt::from_mode(mode)).unwrap();
+}
+
+#[tokio::test]
+async fn a_call_on_a_deep_path_asks_the_service_one_question() {
+    let cluster = launch(&[]);
+    let deep = cluster.mount_points()[0].join("a/b/c/d");
+    fs::create_dir_all(&deep).unwrap();
+    let file = |round: u32| deep.join(round.to_string());
+
+    assert_eq!(questions_in(&cluster, |round| assert!(!file(round).exists())).await, 1);
+    assert_eq!(questions_in(&cluster, |round| drop(File::create(file(round)).unwrap())).await, 1);
+    assert_eq!(questions_in(&cluster, |round| assert!(file(round).exists())).await, 1);
+    assert_eq!(questions_in(&cluster, |round| drop(File::open(file(round)).unwrap())).await, 1);
+    assert_eq!(questions_in(&cluster, |round| fs::remove_file(file(round)).unwrap()).await, 1);
+}
+
+#[test]
+fn a_repeated_call_sees_each_change_that_another_mount_makes_along_its_path() {
+    let [here, there] = directories("repeated");
+    fs::create_dir_all(here.join("a/b")).unwrap();
+    let (written, seen) = (here.join("a/b/f"), there.join("a/b/f"));
+    let look = || fs::metadata(&seen).ok().map(|found| found.mode() & 0o777);
+    for round in 0..ROUNDS {
+        assert_eq!(look(), None);
+        File::create(&written).unwrap();
+        assert!(look().is_some());
+        set_mode(&written, round);
+        assert_eq!(look(), Some(round));
+        fs::rename(here.join("a"), here.join("away")).unwrap();
+        assert_eq!(look(), None);
+        fs::rename(here.join("away"), here.join("a")).unwrap();
+        assert_eq!(look(), Some(round));
+        fs::remove_file(&written).unwrap();
+    }
+}
+
+#[test]
+fn a_repeated_call_that_passes_through_its_own_starting_point_sees_that_closed() {
+    let [here, there] = directories("circular");
+    fs::create_dir(here.join("a")).unwrap();
+    std::os::unix::fs::symlink(there.join("a"), here.join("a/link")).unwrap();
+    let start = File::open(there.join("a")).unwrap();
+    for path in [c"../a", c"link"] {
+        for round in 0..ROUNDS {
+            let mode = if round % 2 == 0 { 0o755 } else { 0o700 };
+            set_mode(&here.join("a"), mode);
+            let found = syscalls::as_user(NOBODY, || syscalls::stat_at(&start, path));
+            assert_eq!(errno(found), (mode == 0o700).then_some(libc::EACCES));
+        }
+    }
+}
+
+#[test]
+fn one_buffer_that_holds_a_new_path_is_a_new_call() {
+    let [here, there] = directories("buffer");
+    let start = File::open(&there).unwrap();
+    let mut buffer = [0; 4096];
+    let mut mode_at = |path: &[u8]| {
+        buffer[..=path.len()].copy_from_slice(&[path, b"\0"].concat());
+        syscalls::stat_at(&start, std::ffi::CStr::from_bytes_until_nul(&buffer).unwrap()).unwrap() & 0o777
+    };
+    for round in 0..ROUNDS {
+        mode_at(there.as_os_str().as_encoded_bytes());
+        set_mode(&here, 0o700 | round & 0o77);
+        assert_eq!(mode_at(b"."), 0o700 | round & 0o77);
+    }
+}
