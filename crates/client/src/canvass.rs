@@ -2,7 +2,7 @@
 //!
 //! First each server gets one message for all its groups. A group that this leaves open is asked again alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::Code;
+use parking_lot::Mutex;
 use protocol::quorum::{Doubt, Standing, Tally};
 use protocol::size::{self, Outline};
 use protocol::store::{Announce, Answer, Extent, MAX_ITEMS, Measure, Request};
@@ -32,30 +33,35 @@ const PATIENCE: Duration = Duration::from_secs(2);
 trait Question: Sync {
     type Call: Call<Request = Request, Reply = Vec<Answer<Self::Answer>>>;
     type Answer: Send + Sync;
-    type Outcome: Send;
 
     fn call(&self, items: &[(usize, At)]) -> Self::Call;
-    fn judge(code: Code, answers: &[(Seat, &Self::Answer)]) -> Result<Self::Outcome, Doubt>;
 
-    fn judge_all(roster: &Roster, answers: &BTreeMap<Seat, Self::Answer>) -> Result<Self::Outcome, Doubt> {
+    /// Whether one group has said enough. That may change with what others have said since.
+    fn judge(&self, code: Code, answers: &[(Seat, &Self::Answer)]) -> Result<(), Doubt>;
+
+    fn judge_all(&self, roster: &Roster, answers: &BTreeMap<Seat, Self::Answer>) -> Result<(), Doubt> {
         let answers: Vec<_> = answers.iter().map(|(seat, answer)| (*seat, answer)).collect();
-        Self::judge(roster.group.code, &answers)
+        self.judge(roster.group.code, &answers)
     }
 }
 
-struct HowLong(FileId);
+struct HowLong {
+    file: FileId,
+    /// What the groups that are decided know together.
+    known: Mutex<Outline>,
+}
 
 impl Question for HowLong {
     type Call = Measure;
     type Answer = Extent;
-    type Outcome = Outline;
 
     fn call(&self, items: &[(usize, At)]) -> Measure {
-        Measure { file: self.0, groups: items.iter().map(|(_, at)| *at).collect() }
+        Measure { file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
     }
 
-    fn judge(code: Code, answers: &[(Seat, &Extent)]) -> Result<Outline, Doubt> {
-        size::outline(code, answers)
+    fn judge(&self, code: Code, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
+        let mut known = self.known.lock();
+        size::outline(code, answers, *known).map(|more| *known = more)
     }
 }
 
@@ -64,13 +70,12 @@ struct Remember<'a>(&'a [(GroupId, FileId, Fact)]);
 impl Question for Remember<'_> {
     type Call = Announce;
     type Answer = Standing;
-    type Outcome = ();
 
     fn call(&self, items: &[(usize, At)]) -> Announce {
         Announce(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
     }
 
-    fn judge(code: Code, answers: &[(Seat, &Standing)]) -> Result<(), Doubt> {
+    fn judge(&self, code: Code, answers: &[(Seat, &Standing)]) -> Result<(), Doubt> {
         let tally: Tally = answers.iter().map(|(_, standing)| **standing).collect();
         if tally.completes_write(code) { Ok(()) } else { Err(Doubt::TooFew) }
     }
@@ -88,23 +93,21 @@ impl Servers {
 
     /// What these groups together know of a file's size.
     pub(crate) async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
-        Ok(self.canvass(&HowLong(file), groups).await?.into_iter().fold(Outline::default(), Outline::merge))
+        let question = HowLong { file, known: Mutex::default() };
+        self.canvass(&question, groups).await?;
+        Ok(question.known.into_inner())
     }
 
-    async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<Vec<Q::Outcome>, Error> {
+    async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<(), Error> {
         let rosters = groups.iter().map(|&group| self.roster(group)).collect::<Result<Vec<_>, _>>()?;
-        let outcomes = self.sweep(question, &rosters).await.into_iter().enumerate();
-        let finished = outcomes.map(|(item, outcome)| async move {
-            match outcome {
-                Some(outcome) => Ok(outcome),
-                None => self.insist(question, item, groups[item]).await,
-            }
-        });
-        try_join_all(finished.collect::<Vec<_>>()).await
+        let open = self.sweep(question, &rosters).await;
+        let insisting: Vec<_> =
+            open.into_iter().map(|item| self.insist(question, item, groups[item])).collect();
+        try_join_all(insisting).await.map(drop)
     }
 
-    /// Asks every server once, until each group is decided or the answers stop coming.
-    async fn sweep<Q: Question>(&self, question: &Q, rosters: &[Arc<Roster>]) -> Vec<Option<Q::Outcome>> {
+    /// Asks every server once, until each group is decided or the answers stop coming. Returns the other groups.
+    async fn sweep<Q: Question>(&self, question: &Q, rosters: &[Arc<Roster>]) -> BTreeSet<usize> {
         let mut by_server = BTreeMap::<_, Vec<(usize, Seat)>>::new();
         for (item, roster) in rosters.iter().enumerate() {
             for seat in roster.group.code.seats() {
@@ -120,35 +123,34 @@ impl Servers {
         }
 
         let mut answers: Vec<_> = rosters.iter().map(|_| BTreeMap::new()).collect();
-        let mut outcomes: Vec<_> = rosters.iter().map(|_| None).collect();
+        let mut open: BTreeSet<_> = (0..rosters.len()).collect();
         let (began, asked) = (Instant::now(), calls.len());
-        while outcomes.iter().any(Option::is_none) {
+        while let Some(&first) = open.first() {
+            if question.judge_all(&rosters[first], &answers[first]).is_ok() {
+                open.remove(&first);
+                continue;
+            }
             let patience = if calls.len() * 2 > asked { PATIENCE } else { began.elapsed().min(PATIENCE) };
             let Ok(Some((seats, reply))) = timeout(patience.max(self.hedge()), calls.next()).await else {
                 break;
             };
             for ((item, seat), answer) in seats.into_iter().zip(reply.map(|(all, _)| all).unwrap_or_default())
             {
-                if let (Ok(answer), None) = (answer, &outcomes[item]) {
-                    answers[item].insert(seat, answer);
-                    outcomes[item] = Q::judge_all(&rosters[item], &answers[item]).ok();
+                answers[item].extend(answer.map(|answer| (seat, answer)));
+                if open.contains(&item) && question.judge_all(&rosters[item], &answers[item]).is_ok() {
+                    open.remove(&item);
                 }
             }
         }
-        outcomes
+        open
     }
 
-    async fn insist<Q: Question>(
-        &self,
-        question: &Q,
-        item: usize,
-        group: GroupId,
-    ) -> Result<Q::Outcome, Error> {
+    async fn insist<Q: Question>(&self, question: &Q, item: usize, group: GroupId) -> Result<(), Error> {
         let mut attempts = Attempts::default();
         loop {
             let roster = self.roster(group)?;
             match self.ask_group(question, item, &roster).await {
-                Ok(outcome) => return Ok(outcome),
+                Ok(()) => return Ok(()),
                 Err(stop) => attempts.after(stop, self, &roster).await?,
             }
         }
@@ -159,7 +161,7 @@ impl Servers {
         question: &Q,
         item: usize,
         roster: &Arc<Roster>,
-    ) -> Result<Q::Outcome, Stop> {
+    ) -> Result<(), Stop> {
         let group = &roster.group;
         let mut round = Round::new(self, roster, RETRY);
         let ask = |round: &mut Round<Q::Call>, seat| {
@@ -179,8 +181,8 @@ impl Servers {
                 Event::Told(seat) => ask(&mut round, seat),
                 Event::Missed(..) | Event::Tick => {}
             }
-            match Q::judge_all(roster, &answers) {
-                Ok(outcome) => return Ok(outcome),
+            match question.judge_all(roster, &answers) {
+                Ok(()) => return Ok(()),
                 Err(Doubt::Undecided(header)) if impatient => return Err(Stop::Undecided(header)),
                 Err(_) => {}
             }

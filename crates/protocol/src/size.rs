@@ -61,14 +61,14 @@ impl Outline {
     }
 }
 
-/// Works out a file's outline in one group.
-pub fn outline(code: Code, answers: &[(Seat, &Extent)]) -> Result<Outline, Doubt> {
+/// Adds one group's outline to what is `known` for certain. A record that reaches no further than that need
+/// not be decided, so of all the writes that are under way only the last few in the file are waited for.
+pub fn outline(code: Code, answers: &[(Seat, &Extent)], known: Outline) -> Result<Outline, Doubt> {
     let heard: Vec<_> = answers.iter().map(|(seat, extent)| (*seat, extent.standing)).collect();
     if !heard.iter().map(|(_, standing)| *standing).collect::<Tally>().serves_read(code) {
         return Err(Doubt::TooFew);
     }
-    let mut outline =
-        answers.iter().map(|(_, extent)| extent.outline).fold(Outline::default(), Outline::merge);
+    let mut outline = answers.iter().map(|(_, extent)| extent.outline).fold(known, Outline::merge);
     let sightings =
         answers.iter().flat_map(|(seat, extent)| extent.beyond.iter().map(|record| (*seat, record)));
     let mut records: Vec<_> = weigh(sightings).into_values().collect();
@@ -104,7 +104,22 @@ mod tests {
     }
 
     fn size(answers: &[Extent]) -> Result<Option<u64>, Doubt> {
-        outline(code(), &Vec::from_iter(code().seats().zip(answers))).map(|it| it.size().map(|size| size.end))
+        size_beside(0, answers)
+    }
+
+    /// The size, when another group is known to reach this far.
+    fn size_beside(end: u64, answers: &[Extent]) -> Result<Option<u64>, Doubt> {
+        let answers = Vec::from_iter(code().seats().zip(answers));
+        outline(code(), &answers, sure(0, 0, end).outline).map(|it| it.size().map(|size| size.end))
+    }
+
+    #[test]
+    fn a_record_need_not_be_decided_if_another_group_reaches_as_far() {
+        let record = header(0, 1, 0..50);
+        let answers = [holding(&[&record]), holding(&[&record]), holding(&[])];
+        assert_eq!(size_beside(CHUNK + 49, &answers), Err(Doubt::Undecided(record)));
+        assert_eq!(size_beside(CHUNK + 50, &answers), Ok(Some(CHUNK + 50)));
+        assert_eq!(size_beside(CHUNK + 50, &answers[..2]), Err(Doubt::TooFew));
     }
 
     #[test]
