@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
@@ -15,6 +15,7 @@ use tokio::sync::OnceCell;
 
 use crate::read::{self, Coverage};
 use crate::round::Attempts;
+use crate::survey::Surveys;
 use crate::write::{Draft, Writer};
 use crate::{Error, Result, Servers};
 
@@ -30,7 +31,13 @@ pub struct Measure {
     pub written: Timestamp,
 }
 
-/// A cheap handle on an open file. Nothing that it does involves the metadata service.
+impl From<Outline> for Measure {
+    fn from(outline: Outline) -> Self {
+        Self { size: outline.reach.end, written: outline.written }
+    }
+}
+
+/// A cheap handle on an open file. It sends nothing to the metadata service.
 #[derive(Clone)]
 pub struct File {
     shared: Arc<Shared>,
@@ -54,9 +61,15 @@ struct Shared {
     spill_seen: AtomicBool,
     /// The latest size seen. Within its generation the file never gets shorter.
     reach: Mutex<Reach>,
-    surveys_begun: AtomicU64,
-    /// The last survey's number and result. Holding it is the turn to make the next.
-    last_survey: tokio::sync::Mutex<(u64, Outline)>,
+    /// For each route, so that a read never waits for a proxy.
+    surveys: [Surveys; 2],
+}
+
+/// How a survey reaches the groups.
+#[derive(Clone, Copy)]
+enum Route {
+    Direct,
+    ByProxy,
 }
 
 impl File {
@@ -76,8 +89,7 @@ impl File {
             spill_noted: OnceCell::new(),
             spill_seen: AtomicBool::new(false),
             reach: Mutex::default(),
-            surveys_begun: AtomicU64::new(0),
-            last_survey: tokio::sync::Mutex::default(),
+            surveys: Default::default(),
         };
         Self { shared: Arc::new(shared), guard: None }
     }
@@ -173,7 +185,7 @@ impl File {
                 return Ok(len);
             }
             attempts.pause().await;
-            known = self.survey().await?.reach;
+            known = self.survey(Route::Direct).await?.reach;
             end = known.end.clamp(offset, end);
             if sabotaged(Sabotage::SizeAfterLookup) {
                 return Ok((end - offset) as usize);
@@ -183,8 +195,14 @@ impl File {
 
     /// The size, as the storage servers have it now.
     pub async fn measure(&self) -> Result<Measure> {
-        let outline = self.survey().await?;
-        Ok(Measure { size: outline.reach.end, written: outline.written })
+        self.survey(Route::Direct).await.map(Measure::from)
+    }
+
+    /// The same, but cheaper when many nodes ask at once. It is not for reads and writes: a proxy may have to ask
+    /// the metadata service where the groups are.
+    pub async fn measure_by_proxy(&self) -> Result<Measure> {
+        let is_wide = self.shared.layout.groups.len() > self.shared.servers.options().proxy_above;
+        self.survey(if is_wide { Route::ByProxy } else { Route::Direct }).await.map(Measure::from)
     }
 
     fn draft(&self, piece: &Piece, bytes: &[u8]) -> Draft {
@@ -225,28 +243,22 @@ impl File {
         Ok(all)
     }
 
-    /// Callers share a survey, but only one that began after they asked.
-    async fn survey(&self) -> Result<Outline> {
-        let too_early = self.shared.surveys_begun.load(SeqCst);
-        let shared = async {
-            let mut last = self.shared.last_survey.lock().await;
-            if last.0 <= too_early {
-                *last = (self.shared.surveys_begun.fetch_add(1, SeqCst) + 1, self.ask_groups().await?);
-                let mut reach = self.shared.reach.lock();
-                *reach = last.1.reach.max(*reach);
-            }
-            Ok(last.1)
-        };
-        self.shared.servers.in_time(shared).await
+    async fn survey(&self, route: Route) -> Result<Outline> {
+        let Shared { servers, surveys, reach, .. } = &*self.shared;
+        let outline = servers.in_time(surveys[route as usize].share(self.ask_groups(route))).await?;
+        let mut reach = reach.lock();
+        *reach = outline.reach.max(*reach);
+        Ok(outline)
     }
 
     /// Asks the first group alone, unless the file has gone beyond it.
-    async fn ask_groups(&self) -> Result<Outline> {
+    async fn ask_groups(&self, route: Route) -> Result<Outline> {
         let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
         let mut attempts = Attempts::default();
         loop {
             let (spilled, first) = (spill_seen.load(SeqCst), [layout.first_group()]);
-            let outline = servers.outline(*id, if spilled { &layout.groups } else { &first }).await?;
+            let outline =
+                if spilled { self.ask_all(route).await? } else { servers.outline(*id, &first).await? };
             if outline.spilled && !spilled {
                 spill_seen.store(true, SeqCst);
             } else if outline.size().is_some() {
@@ -255,6 +267,17 @@ impl File {
                 attempts.pause().await;
             }
         }
+    }
+
+    async fn ask_all(&self, route: Route) -> Result<Outline> {
+        let Shared { servers, id, layout, .. } = &*self.shared;
+        if let Route::ByProxy = route {
+            match servers.outline_by_proxy(*id, layout).await {
+                Some(outline) => return Ok(outline),
+                None => tracing::debug!(rare = "no proxy answered", file = %id),
+            }
+        }
+        servers.outline(*id, &layout.groups).await
     }
 }
 

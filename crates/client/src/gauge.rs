@@ -78,6 +78,10 @@ impl Gauge {
         self.outstanding += 1;
     }
 
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.outstanding > 0
+    }
+
     /// The call was answered, failed or was withdrawn.
     pub(crate) fn end(&mut self, now: Instant) {
         self.advance(now);

@@ -20,6 +20,7 @@ mod read;
 mod round;
 mod servers;
 mod session;
+mod survey;
 mod wallet;
 mod write;
 
@@ -31,4 +32,5 @@ pub use peer::Miss;
 pub use protocol::namespace;
 pub use servers::{Options, Servers};
 pub use session::Handle;
+pub use survey::Proxy;
 pub use wallet::Wallet;

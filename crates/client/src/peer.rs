@@ -47,6 +47,8 @@ pub(crate) enum Urgency {
 pub(crate) struct Peer {
     server: ServerId,
     link: Link,
+    /// For questions about a size while `link` is busy, where they would wait for seconds behind fragments.
+    bypass: Link,
     /// A guest's.
     wallet: Option<Arc<Wallet>>,
     gauge: Mutex<Gauge>,
@@ -64,10 +66,11 @@ struct Outbox {
 }
 
 impl Peer {
-    pub(crate) fn new(server: ServerId, link: Link, wallet: Option<Arc<Wallet>>) -> Self {
+    pub(crate) fn new(server: ServerId, link: impl Fn() -> Link, wallet: Option<Arc<Wallet>>) -> Self {
         Self {
             server,
-            link,
+            link: link(),
+            bypass: link(),
             wallet,
             gauge: Mutex::new(Gauge::new(Instant::now())),
             trailing: AtomicUsize::new(0),
@@ -92,19 +95,30 @@ impl Peer {
         urgency: Urgency,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
         let bulk = if bulk.is_empty() { Vec::new() } else { vec![bulk] };
+        let request = call.into();
+        let link = self.link_for(&request);
         let head = match &self.wallet {
-            Some(wallet) => wire::encode(&Envelope { to: self.server, body: wallet.present(call.into()) }),
-            None => wire::encode(&Envelope::<Request> { to: self.server, body: call.into() }),
+            Some(wallet) => wire::encode(&Envelope { to: self.server, body: wallet.present(request) }),
+            None => wire::encode(&Envelope { to: self.server, body: request }),
         };
         let pending = match urgency {
-            Urgency::Ordinary => self.link.call(Message { head, bulk }),
-            Urgency::Urgent => self.link.call_urgently(Message { head, bulk }),
+            Urgency::Ordinary => link.call(Message { head, bulk }),
+            Urgency::Urgent => link.call_urgently(Message { head, bulk }),
         };
         async move {
             let message = pending.await?;
             let reply = wire::decode::<Answer<C::Reply>>(&message.head)??;
             Ok((reply, message.into_bulk()))
         }
+    }
+
+    fn link_for(&self, request: &Request) -> &Link {
+        let is_about_size = matches!(request, Request::Measure(_) | Request::Survey(_));
+        if is_about_size && self.gauge.lock().is_awaited() {
+            tracing::debug!(rare = "size asked past a busy link", server = %self.server);
+            return &self.bypass;
+        }
+        &self.link
     }
 
     /// Like [`Self::call`], for a request whose time says something about the server's speed.
@@ -115,8 +129,8 @@ impl Peer {
         urgency: Urgency,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
         let (sent, began) = (bulk.len(), Instant::now());
-        let waiting = Waiting::begin(self.clone());
         let reply = self.send(call, bulk, urgency);
+        let waiting = Waiting::begin(self.clone());
         async move {
             let reply = reply.await;
             let (mut gauge, now) = (waiting.0.gauge.lock(), Instant::now());

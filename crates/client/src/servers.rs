@@ -39,11 +39,18 @@ pub struct Options {
     pub trailing_budget: usize,
     /// Whether its traffic queues behind that of applications.
     pub priority: Priority,
+    /// A `stat` of a file in more groups than this goes through proxies.
+    pub proxy_above: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { deadline: Duration::from_secs(300), trailing_budget: 1 << 20, priority: Priority::Client }
+        Self {
+            deadline: Duration::from_secs(300),
+            trailing_budget: 1 << 20,
+            priority: Priority::Client,
+            proxy_above: 32,
+        }
     }
 }
 
@@ -61,6 +68,8 @@ struct Shared {
     rosters: RwLock<BTreeMap<GroupId, Arc<Roster>>>,
     /// Held while it is being consulted.
     directory: Arc<tokio::sync::Mutex<Option<MetaLink>>>,
+    /// Held while groups are fetched, so that a burst of opens asks once.
+    fetching: tokio::sync::Mutex<()>,
     /// A moving mean, in microseconds.
     usual_read: AtomicU64,
     skipped: AtomicU64,
@@ -101,6 +110,7 @@ impl Servers {
             peers: Mutex::default(),
             rosters: RwLock::default(),
             directory: Arc::default(),
+            fetching: Default::default(),
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
             unfinished: watch::Sender::new(()),
@@ -136,6 +146,19 @@ impl Servers {
     /// Whether it has learnt a group, in any epoch.
     pub fn knows(&self, group: GroupId) -> bool {
         self.0.rosters.read().contains_key(&group)
+    }
+
+    /// Learns from the metadata service those of these groups that it does not know at all.
+    pub(crate) async fn fetch_unknown(&self, meta: &MetaLink, groups: &[GroupId]) -> Result<()> {
+        let unknown = || groups.iter().copied().filter(|&group| !self.knows(group));
+        if unknown().next().is_some() {
+            let _alone = self.0.fetching.lock().await;
+            let wanted: Vec<_> = unknown().collect();
+            if !wanted.is_empty() {
+                meta.call(FetchGroups(wanted)).await?.into_iter().for_each(|group| self.learn(group));
+            }
+        }
+        Ok(())
     }
 
     /// A group, in the latest epoch that it has learnt.
@@ -251,7 +274,7 @@ impl Servers {
     fn peer(&self, server: ServerId, address: &str) -> Arc<Peer> {
         let (mut peers, name) = (self.0.peers.lock(), (server, address.to_owned()));
         peers.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let link = Link::new(&self.0.host, address, Service::Store, self.0.credential.clone());
+            let link = || Link::new(&self.0.host, address, Service::Store, self.0.credential.clone());
             let peer = Arc::new(Peer::new(server, link, self.0.wallet.clone()));
             peers.retain(|_, peer| peer.strong_count() > 0);
             peers.insert(name, Arc::downgrade(&peer));

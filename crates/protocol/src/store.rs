@@ -34,10 +34,12 @@ crate::calls! {
         Fill => (),
         Discard => (),
         ListChunks => Chunks,
+        Survey => Outline,
     }
 }
 
-/// The most groups in a [`Measure`], which is more than any server is in, and the most facts in an [`Announce`].
+/// The most groups in a [`Measure`], which is more than any server is in, or in a [`Survey`]; and the most facts in
+/// an [`Announce`].
 pub const MAX_ITEMS: usize = 4096;
 
 /// A [`Request`], or a guest's visit, as it travels.
@@ -206,6 +208,15 @@ pub struct Measure {
     pub file: FileId,
     /// The groups, in the order of the answers.
     pub groups: Vec<At>,
+}
+
+/// Has a server measure a file in all these groups, whether or not it is in them.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Survey {
+    /// The file.
+    pub file: FileId,
+    /// Its groups.
+    pub groups: Vec<GroupId>,
 }
 
 /// One member's view of where a file ends.

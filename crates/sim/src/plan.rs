@@ -36,6 +36,7 @@ pub struct Plan {
     /// How long a call waits before it fails.
     pub(crate) deadline: Duration,
     pub(crate) trailing_budget: usize,
+    pub(crate) proxy_above: usize,
     pub(crate) names: usize,
     /// Files stay within about this size.
     pub(crate) span: u64,
@@ -117,6 +118,7 @@ impl Plan {
             workers: dice.range(1..=3),
             deadline: dice.weighted(&[(3, AGES), (1, Duration::from_secs(2))]),
             trailing_budget: dice.pick(&[8 << 10, 1 << 20]),
+            proxy_above: dice.pick(&[0, usize::MAX]),
             names: dice.range(1..=3),
             span: dice.spread(u64::from(chunk) / 2 + 1..=u64::from(chunk) * 6),
             bursts: dice.range(4..=20),

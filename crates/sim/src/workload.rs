@@ -207,8 +207,8 @@ impl Workload {
 
 /// Tries until it succeeds, as a mount does.
 fn connect(cluster: &Cluster, host: &host::Host) -> impl Future<Output = Client> + Send + use<> {
-    let Plan { deadline, trailing_budget, .. } = cluster.plan;
-    let options = client::Options { deadline, trailing_budget, ..Default::default() };
+    let Plan { deadline, trailing_budget, proxy_above, .. } = cluster.plan;
+    let options = client::Options { deadline, trailing_budget, proxy_above, ..Default::default() };
     let (host, contacts, key) = (host.clone(), cluster.contacts(), cluster.key.clone());
     async move {
         loop {
@@ -318,8 +318,8 @@ impl Worker {
 
     pub(crate) async fn stat(&self) -> Option<u64> {
         let (handle, file) = self.file()?;
-        let measure =
-            self.record(Call::Stat { file }, handle.measure(), |measure| Outcome::Size(measure.size));
+        let measure = self
+            .record(Call::Stat { file }, handle.measure_by_proxy(), |measure| Outcome::Size(measure.size));
         Some(measure.await?.size)
     }
 

@@ -42,6 +42,7 @@ impl Handler for Server {
 fn within_limits(request: Request) -> Answer<Request> {
     let items = match &request {
         Request::Measure(call) => call.groups.len(),
+        Request::Survey(call) => call.groups.len(),
         Request::Announce(call) => call.0.len(),
         _ => 0,
     };
@@ -81,6 +82,9 @@ impl Server {
             }
             Request::Fetch(call) => async move { reply_with_bulk(self.fetch(&caller, call).await) }.boxed(),
             Request::Measure(call) => async move { reply(Ok(self.measure(call).await)) }.boxed(),
+            Request::Survey(call) => {
+                async move { reply(self.proxy.survey(call).await.map_err(|_| Refusal::NotReady)) }.boxed()
+            }
             Request::Announce(call) => async move { reply(Ok(self.announce(call).await)) }.boxed(),
             // At once, so that the requests behind it find the member in the new epoch.
             Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),

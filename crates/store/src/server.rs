@@ -1,6 +1,6 @@
 //! The state that requests and chores share, and the one way to reach a seat's book.
 
-use client::Servers;
+use client::{Proxy, Servers};
 use host::Host;
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
@@ -29,6 +29,7 @@ pub(crate) struct Server {
     pub(crate) vault: Vault,
     /// The other servers, for background traffic.
     pub(crate) peers: Servers,
+    pub(crate) proxy: Proxy,
     pub(crate) pace: Pace,
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,
@@ -52,6 +53,7 @@ impl Server {
             seats: Mutex::new(seats),
             vault,
             peers: Servers::new(host, config.key.clone().into(), options),
+            proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
             traffic: Mutex::default(),
             clients: Mutex::default(),

@@ -47,13 +47,13 @@ impl Client {
         let open = self.session().file(id);
         let before = match &open {
             _ if !is_chosen => None,
-            Some(file) => Some(file.measure().await?),
+            Some(file) => Some(file.measure_by_proxy().await?),
             None => self.inspect(id).await?.1,
         };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
         let change = self.ask(SetAttributes { id, changes, written });
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
-            let (inode, measure) = futures::try_join!(change, file.measure())?;
+            let (inode, measure) = futures::try_join!(change, file.measure_by_proxy())?;
             return Ok(combine(&inode, Some(measure)));
         }
         let inode = change.await?;
@@ -131,7 +131,9 @@ impl Client {
     /// Fetches an inode and measures it: both at once, if its layout is at hand because it is open.
     async fn inspect(&self, id: FileId) -> Result<(Inode, Option<Measure>)> {
         if let Some(file) = self.session().file(id) {
-            return futures::try_join!(self.ask(Describe(id)), async { file.measure().await.map(Some) });
+            return futures::try_join!(self.ask(Describe(id)), async {
+                file.measure_by_proxy().await.map(Some)
+            });
         }
         let inode = self.ask(Describe(id)).await?;
         let measure = self.measure(&inode).await?;
@@ -140,7 +142,7 @@ impl Client {
 
     async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
         let Body::File(contents) = &inode.body else { return Ok(None) };
-        self.file(inode.attributes.id, contents).await?.measure().await.map(Some)
+        self.file(inode.attributes.id, contents).await?.measure_by_proxy().await.map(Some)
     }
 }
 

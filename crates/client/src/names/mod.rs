@@ -33,8 +33,6 @@ struct Shared {
     servers: Servers,
     session: Arc<Session>,
     keeper: Mutex<Option<Task>>,
-    /// Held while groups are fetched, so that a burst of opens asks once.
-    fetching: tokio::sync::Mutex<()>,
 }
 
 impl Client {
@@ -54,15 +52,7 @@ impl Client {
         servers.set_directory(meta.clone());
         let kept = session.clone();
         let keeper = Mutex::new(Some(host.spawn(async move { kept.keep().await })));
-        Ok(Self(Arc::new(Shared {
-            host: host.clone(),
-            patron,
-            meta,
-            servers,
-            session,
-            keeper,
-            fetching: Default::default(),
-        })))
+        Ok(Self(Arc::new(Shared { host: host.clone(), patron, meta, servers, session, keeper })))
     }
 
     /// Finishes sending to stragglers, then closes every file and releases every lock. A client that ends

@@ -1,7 +1,6 @@
 //! Opening files: one commit for a client's first descriptor on a file, and nothing for the others.
 
 use protocol::FileId;
-use protocol::cluster::FetchGroups;
 use protocol::namespace::{
     Attributes, Body, Contents, Create, Hold, Inode, Open, OpenOptions, Opened, Permissions, Place, Refusal,
 };
@@ -69,17 +68,8 @@ impl Client {
             return Ok(file);
         }
         layout.check().map_err(|_| Refusal::Invalid)?;
-        let servers = self.servers();
-        let unknown = || layout.groups.iter().copied().filter(|&group| !servers.knows(group));
-        if unknown().next().is_some() {
-            let _alone = self.0.fetching.lock().await;
-            let wanted: Vec<_> = unknown().collect();
-            if !wanted.is_empty() {
-                let groups = self.meta().call(FetchGroups(wanted)).await?;
-                groups.into_iter().for_each(|group| servers.learn(group));
-            }
-        }
-        Ok(File::new(servers, id, layout.clone(), *generation, *mtime_order))
+        self.servers().fetch_unknown(self.meta(), &layout.groups).await?;
+        Ok(File::new(self.servers(), id, layout.clone(), *generation, *mtime_order))
     }
 
     /// Sends an open with a fresh hold, and again under the next lease if this one turns out to have lapsed.
