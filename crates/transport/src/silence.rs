@@ -9,6 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use host::Host;
 use tokio::time::{Sleep, sleep};
 
 pub(crate) const TICK: Duration = Duration::from_secs(1);
@@ -20,19 +21,32 @@ pub(crate) fn no_answer() -> io::Error {
 }
 
 /// A timer that runs only while there is something to watch.
-#[derive(Default)]
-pub(crate) struct Ticker(Option<Pin<Box<Sleep>>>);
+pub(crate) struct Ticker {
+    host: Host,
+    timer: Option<Pin<Box<Sleep>>>,
+}
 
 impl Ticker {
+    pub(crate) fn new(host: &Host) -> Self {
+        Self { host: host.clone(), timer: None }
+    }
+
     pub(crate) fn poll(&mut self, context: &mut Context<'_>, busy: bool) -> Poll<()> {
-        if busy && self.0.is_none() {
-            self.0 = Some(Box::pin(sleep(TICK)));
+        if busy && self.timer.is_none() {
+            self.timer = Some(Box::pin(sleep(until_tick(self.host.wall_nanos()))));
         }
-        let Some(timer) = &mut self.0 else { return Poll::Pending };
+        let Some(timer) = &mut self.timer else { return Poll::Pending };
         ready!(timer.as_mut().poll(context));
-        self.0 = None;
+        self.timer = None;
         Poll::Ready(())
     }
+}
+
+/// Ticks fall on the clock's whole seconds, so that a node with a hundred long polls wakes once for them all, and
+/// their signs of life arrive together. Whatever the clock does, one lasts at least half its usual time.
+fn until_tick(wall_nanos: u64) -> Duration {
+    let left = TICK - Duration::from_nanos(wall_nanos % TICK.as_nanos() as u64);
+    if left < TICK / 2 { left + TICK } else { left }
 }
 
 /// For how many ticks something that is awaited has not moved.

@@ -1,18 +1,22 @@
 //! The scrubber reads everything slowly, so that rot is healed before it meets a second fault.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, stream};
 use host::BLOCK;
 use protocol::store::Priority;
 use tokio::time::{Instant, sleep};
 
-use crate::book::{self, Result};
+use crate::book::{self, Entry, Result};
 use crate::server::Server;
 
-const PAGE: usize = 64;
-/// It sleeps off what it has read once that comes to this long.
-const NAP: Duration = Duration::from_millis(100);
+/// Its place is written to the disk after this many records.
+const PAGE: usize = 512;
+/// The bytes that it reads between two sleeps, and how many reads it has under way.
+const BATCH: usize = 2 << 20;
+const READS: usize = 16;
 
 pub(super) async fn run(server: Arc<Server>) {
     let mut last_pass = Duration::ZERO;
@@ -28,24 +32,31 @@ pub(super) async fn run(server: Arc<Server>) {
 }
 
 async fn pass(server: &Server) -> Result<()> {
-    let mut owed = Duration::ZERO;
     loop {
         let page = book::next_to_scrub(&server.vault.lock(), PAGE)?;
-        for (key, entry) in &page {
-            let Some(fragment) = entry.fragment else { continue };
-            server.pace.admit(Priority::Background, fragment.len()).await;
-            let blocks = entry.header.stripe.all_blocks(key.tenure().seat);
-            server.read_blocks(key.tenure(), &entry.header, fragment, blocks).await;
-            owed += Duration::from_secs_f64(
-                (fragment.len() + BLOCK) as f64 / server.config.tuning.scrub_rate as f64,
+        let (mut batch, mut cost) = (Vec::new(), 0);
+        for (key, Entry { header, fragment, .. }) in &page {
+            let Some(fragment) = *fragment else { continue };
+            let tenure = key.tenure();
+            batch.push(
+                server.read_blocks(tenure, header, fragment, header.stripe.all_blocks(tenure.seat)).map(drop),
             );
-            if owed >= NAP {
-                sleep(std::mem::take(&mut owed)).await;
+            cost += fragment.len() + BLOCK;
+            if cost >= BATCH {
+                read(server, take(&mut batch), take(&mut cost)).await;
             }
         }
+        read(server, batch, cost).await;
         book::note_scrubbed(&mut server.vault.lock(), page.last().map(|(key, _)| *key))?;
         if page.is_empty() {
             return Ok(());
         }
     }
+}
+
+/// Reads a batch at once, and sleeps it off. Waking for each fragment would cost more than checking it.
+async fn read(server: &Server, batch: Vec<impl Future<Output = ()>>, cost: usize) {
+    server.pace.admit(Priority::Background, cost).await;
+    stream::iter(batch).for_each_concurrent(READS, |read| read).await;
+    sleep(Duration::from_secs_f64(cost as f64 / server.config.tuning.scrub_rate as f64)).await;
 }

@@ -6,7 +6,7 @@ use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
 
-use host::Stream;
+use host::{Host, Stream};
 use parking_lot::Mutex;
 
 use super::{Answer, Queue, fail, lost};
@@ -30,13 +30,13 @@ pub(super) struct Connection<'a> {
 }
 
 impl<'a> Connection<'a> {
-    pub(super) fn new(stream: Stream, queue: &'a Mutex<Queue>) -> Self {
+    pub(super) fn new(host: &Host, stream: Stream, queue: &'a Mutex<Queue>) -> Self {
         Self {
             queue,
             inbox: Inbox::new(stream.reader),
             outbox: Outbox::new(stream.writer),
             sent: BTreeMap::new(),
-            ticker: Ticker::default(),
+            ticker: Ticker::new(host),
             unheard: Silence::default(),
         }
     }

@@ -36,7 +36,7 @@ impl Dialer {
                 Ok(stream) => {
                     queue.lock().back_off = None;
                     back_off = LEAST_BACK_OFF;
-                    Connection::new(stream, &queue).run(&self.address).await
+                    Connection::new(&self.host, stream, &queue).run(&self.address).await
                 }
                 Err(refusal) => {
                     let error = refusal.into_error(&self.address, self.service);

@@ -133,7 +133,7 @@ impl Port {
             _ = evicted => return,
         };
         match greeted {
-            Ok(Ok((chosen, claim))) => converse(stream, self.offers[chosen].clone(), claim).await,
+            Ok(Ok((chosen, claim))) => converse(&self.host, stream, self.offers[chosen].clone(), claim).await,
             Ok(Err(Refusal::Io(_))) | Err(_) => {
                 tracing::trace!(peer = stream.peer, "left before proving the key")
             }
@@ -153,11 +153,11 @@ fn line_up(strangers: &mut VecDeque<oneshot::Sender<()>>) -> oneshot::Receiver<(
     evicted
 }
 
-async fn converse(stream: Stream, offer: Offer, claim: Option<Bytes>) {
+async fn converse(host: &Host, stream: Stream, offer: Offer, claim: Option<Bytes>) {
     let peer = stream.peer.clone();
     let own_replies = Budget::new(REPLIES_PER_CONNECTION);
     let caller = Caller { peer: peer.clone(), claim, own_replies, all_replies: offer.replies.clone() };
-    let error = Session::new(stream, offer, caller).run().await;
+    let error = Session::new(host, stream, offer, caller).run().await;
     match error.kind() {
         io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => {
             tracing::warn!(peer, "dropped a connection: {error}")

@@ -14,7 +14,7 @@ use std::task::{Context, Poll, ready};
 use futures::StreamExt;
 use futures::future::{self, BoxFuture, Join, Ready};
 use futures::stream::FuturesUnordered;
-use host::Stream;
+use host::{Host, Stream};
 
 use super::Offer;
 use super::budget::Budget;
@@ -45,7 +45,7 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(stream: Stream, offer: Offer, caller: Caller) -> Self {
+    pub(crate) fn new(host: &Host, stream: Stream, offer: Offer, caller: Caller) -> Self {
         Self {
             ledger: Ledger::new(offer.requests.clone()),
             offer,
@@ -54,7 +54,7 @@ impl Session {
             outbox: Outbox::new(stream.writer),
             admitted: None,
             running: FuturesUnordered::new(),
-            ticker: Ticker::default(),
+            ticker: Ticker::new(host),
             unheard: Silence::default(),
             unread: Silence::default(),
             unspoken: Silence::default(),
