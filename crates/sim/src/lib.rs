@@ -10,6 +10,8 @@
 //! ```
 
 mod cluster;
+#[cfg(test)]
+mod crowds;
 mod faults;
 #[cfg(test)]
 mod handovers;

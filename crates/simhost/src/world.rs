@@ -80,7 +80,13 @@ pub struct World {
 impl World {
     fn new(seed: u64) -> Self {
         let dice = Dice::new(seed);
-        let score = Mutex::new(Score { now: Instant::now(), polls: 0, fingerprint: 0, abort: None });
+        let score = Mutex::new(Score {
+            now: Instant::now(),
+            polls: 0,
+            wakes: BTreeMap::new(),
+            fingerprint: 0,
+            abort: None,
+        });
         let referee = Arc::new(Referee { start: Instant::now(), score, whistle: Notify::new() });
         Self { network: Arc::new(Network::new(dice.fork())), dice, referee, nodes: Arc::default() }
     }
@@ -104,6 +110,11 @@ impl World {
     /// How often this `rare` event has been logged so far.
     pub fn count_rare(&self, path: &str) -> u64 {
         trace::count_rare(path)
+    }
+
+    /// At how many different instants this machine has run anything, so far.
+    pub fn count_wakes(&self, node: &Node) -> u64 {
+        self.referee.score.lock().wakes.get(&node.station().0).map_or(0, |(_, count)| *count)
     }
 
     /// Waits until some machine logs this `rare` event, so that a fault can strike just then.
@@ -147,6 +158,8 @@ struct Score {
     now: Instant,
     /// Since time last moved.
     polls: u64,
+    /// When each station last ran, and at how many instants it has.
+    wakes: BTreeMap<usize, (Instant, u64)>,
     fingerprint: u64,
     abort: Option<Abort>,
 }
@@ -160,6 +173,8 @@ impl Referee {
             score.mix((now - self.start).as_millis() as u64);
         }
         score.mix(station as u64);
+        let (last, wakes) = score.wakes.entry(station).or_insert((now, 1));
+        *wakes += u64::from(std::mem::replace(last, now) != now);
         score.polls += 1;
         if score.polls == SPIN_LIMIT {
             drop(score);
