@@ -7,7 +7,7 @@
 //!
 //! A lookup usually gives the first lane. When a thread opens a lane for writing that another is writing
 //! through, the open is answered with `ESTALE`. The kernel then walks the path once more, and this time finds a
-//! fresh lane. So does every other lookup, for as long as the file is open in more lanes than the first.
+//! fresh lane. So does every other lookup, for as long as the file has more writers than one.
 //! The kernel retries only once, so a thread that has been told `ESTALE` is always let in.
 
 use std::collections::HashMap;
@@ -75,9 +75,7 @@ impl Lanes {
     pub(crate) fn fresh_lane_if_crowded(&self, file: FileId, thread: Option<Thread>) -> Option<INodeNo> {
         let mut state = self.0.lock();
         let was_sent_round = thread.and_then(|thread| state.retries.get(&thread)?.crowded) == Some(file);
-        let has_many_writers =
-            state.opens_of(file).any(|open| open.node != first_lane(file) && open.writer.is_some());
-        (was_sent_round || has_many_writers).then(|| state.fresh_lane(file))?
+        (was_sent_round || state.has_many_writers(file)).then(|| state.fresh_lane(file))?
     }
 
     /// Admits a thread's open, or sends it round to another lane if it wants to be `alone` and would not be.
@@ -133,6 +131,13 @@ impl State {
 
     fn is_open(&self, node: INodeNo) -> bool {
         self.opens_of(file_of(node)).any(|open| open.node == node)
+    }
+
+    /// One that is on its way to a lane counts, for it may stand behind all the others at the directory's lock.
+    fn has_many_writers(&self, file: FileId) -> bool {
+        let is_expected = || self.retries.values().any(|retry| retry.crowded == Some(file));
+        let mut writers = self.opens_of(file).filter(|open| open.writer.is_some());
+        writers.any(|open| open.node != first_lane(file) || is_expected())
     }
 
     fn is_taken(&self, node: INodeNo, writer: Thread) -> bool {
@@ -199,9 +204,10 @@ mod tests {
         let lane = lanes.fresh_lane_if_crowded(FILE, BOB).unwrap();
         assert_ne!(lane, FIRST);
         assert_eq!(file_of(lane), FILE);
-        assert_eq!(lanes.fresh_lane_if_crowded(FILE, ANN), None);
+        assert!(lanes.fresh_lane_if_crowded(FILE, None).is_some_and(|other| other != lane));
         assert_eq!(lanes.fresh_lane_if_crowded(FileId(8), BOB), None);
         assert!(lanes.enter(lane, BOB, true).is_ok());
+        assert_eq!(lanes.fresh_lane_if_crowded(FILE, ANN), None);
     }
 
     #[test]
