@@ -180,14 +180,15 @@ impl File {
             let coverage = self.read_pieces(offset, &mut out[..len]).await?;
             // A hole is zeros only below a size that was known before the lookup. Otherwise a write
             // could fill it and a later one extend the file, both between the lookup and the size.
-            let is_inside = |hole_end| hole_end <= known.end && coverage.generation <= known.generation;
-            if coverage.holes_end.is_none_or(is_inside) {
+            let is_inside =
+                |holes: &Range<u64>| holes.end <= known.end && coverage.generation <= known.generation;
+            if coverage.holes.as_ref().is_none_or(is_inside) {
                 return Ok(len);
             }
             attempts.pause().await;
             known = self.survey(Route::Direct).await?.reach;
             end = known.end.clamp(offset, end);
-            if sabotaged(Sabotage::SizeAfterLookup) {
+            if coverage.reaches(known) || sabotaged(Sabotage::SizeAfterLookup) {
                 return Ok((end - offset) as usize);
             }
         }
@@ -234,8 +235,7 @@ impl File {
         let mut reads = stream::iter(reads).buffer_unordered(PIPELINE);
         let mut all = Coverage::default();
         while let Some(coverage) = reads.try_next().await? {
-            all.generation = all.generation.max(coverage.generation);
-            all.holes_end = all.holes_end.max(coverage.holes_end);
+            all.include(coverage);
         }
         if let Some(guard) = &self.guard {
             guard.admit().await?;

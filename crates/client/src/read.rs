@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use layout::{Piece, Stripe};
 use protocol::quorum::{Doubt, read_quorum};
 use protocol::resolve::{Plan, Source, resolve};
+use protocol::size::Reach;
 use protocol::store::{Found, Lookup};
 use protocol::{FileId, Generation, Ranges, Seat, Seats, Timestamp, Version};
 use tokio::time::Instant;
@@ -35,12 +36,39 @@ pub(crate) struct Coverage {
     pub(crate) generation: Generation,
     /// The least that this was in any one lookup, if the range took several.
     pub(crate) oldest_generation: Option<Generation>,
-    /// The file offset at which the last hole ends. Holes were filled with zeros.
-    pub(crate) holes_end: Option<u64>,
+    /// From the first hole's file offset to the last one's end. Holes were filled with zeros.
+    pub(crate) holes: Option<Range<u64>>,
     /// From the first byte that a record covers to the last, in the chunk.
     pub(crate) live: Option<Range<u32>>,
     /// The latest time of those records.
     pub(crate) written: Timestamp,
+}
+
+impl Coverage {
+    /// Takes in another piece's holes and generations.
+    pub(crate) fn include(&mut self, other: Self) {
+        other.holes.into_iter().for_each(|holes| self.note_holes(holes));
+        self.note_generation(other.generation);
+        other.oldest_generation.into_iter().for_each(|oldest| self.note_generation(oldest));
+    }
+
+    /// Whether records covered all that was read below the end of the file, and no truncate came between
+    /// any lookup and this later measure. The file has only grown since, so the read reached its end.
+    pub(crate) fn reaches(&self, later: Reach) -> bool {
+        self.oldest_generation == Some(later.generation)
+            && self.generation == later.generation
+            && self.holes.as_ref().is_some_and(|holes| holes.start == later.end)
+    }
+
+    fn note_holes(&mut self, more: Range<u64>) {
+        let holes = self.holes.get_or_insert(more.clone());
+        *holes = holes.start.min(more.start)..holes.end.max(more.end);
+    }
+
+    fn note_generation(&mut self, generation: Generation) {
+        self.generation = self.generation.max(generation);
+        self.oldest_generation = Some(self.oldest_generation.unwrap_or(generation).min(generation));
+    }
 }
 
 /// Reads a piece of a file into `out`, which is as long as the piece. Many small records take many lookups, so each
@@ -252,11 +280,10 @@ impl Reading<'_> {
         }
         for hole in holes.take(&(start..plan.end)) {
             out[(hole.start - start) as usize..(hole.end - start) as usize].fill(0);
-            coverage.holes_end = Some(self.piece.chunk.start + u64::from(hole.end));
+            let in_file = |offset| self.piece.chunk.start + u64::from(offset);
+            coverage.note_holes(in_file(hole.start)..in_file(hole.end));
         }
-        coverage.generation = coverage.generation.max(plan.generation);
-        coverage.oldest_generation =
-            Some(coverage.oldest_generation.unwrap_or(plan.generation).min(plan.generation));
+        coverage.note_generation(plan.generation);
     }
 }
 
