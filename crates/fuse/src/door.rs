@@ -5,6 +5,8 @@
 use std::sync::Arc;
 
 use fuser::{Errno, LockType, ReplyEmpty, ReplyWrite, Request};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
 use crate::calls::PathReader;
@@ -37,16 +39,45 @@ impl Door {
     ) where
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.runtime.spawn(self.answering(request, reply, work));
+    }
+
+    /// The same for work that is brief until it first waits, and often need not wait. It starts on this
+    /// thread, so that no other has to be woken.
+    pub(crate) fn answer_here<T, F>(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        work: impl FnOnce(Arc<Volume>, Caller) -> F,
+    ) where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let _entered = self.runtime.enter();
+        let mut answering = self.answering(request, reply, work);
+        if answering.as_mut().now_or_never().is_none() {
+            self.runtime.spawn(answering);
+        }
+    }
+
+    fn answering<T, F>(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        work: impl FnOnce(Arc<Volume>, Caller) -> F,
+    ) -> BoxFuture<'static, ()>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
         let caller = self.volume.trails.caller(request);
         let (work, give_up) = (work(self.volume.clone(), caller), self.on_death(request, &caller));
         let volume = self.volume.clone();
-        self.runtime.spawn(async move {
+        Box::pin(async move {
             let outcome = unless(give_up, work).await;
             if let (Err(Errno::ESTALE), Some(thread)) = (&outcome, caller.thread) {
                 volume.lanes.note_stale(thread);
             }
             reply.send(outcome);
-        });
+        })
     }
 
     /// Answers a request to lock or unlock. A wait for a lock ends at any signal, as POSIX requires.

@@ -69,7 +69,9 @@ impl Filesystem for Door {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = owned(name);
-        self.answer(request, reply, async move |volume, caller| volume.lookup(&caller, parent, &name).await);
+        self.answer_here(request, reply, async move |volume, caller| {
+            volume.lookup(&caller, parent, &name).await
+        });
     }
 
     fn readdir(&self, request: &Request, node: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
@@ -163,7 +165,7 @@ impl Filesystem for Door {
 
     fn getattr(&self, request: &Request, node: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
         let call = self.paths.glance(Thread(request.pid()));
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer_here(request, reply, async move |volume, caller| {
             volume.attributes((&caller, call), node, file).await
         });
     }
@@ -179,7 +181,7 @@ impl Filesystem for Door {
 
     fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         let name = owned(name);
-        self.answer(request, reply, async move |volume, caller| {
+        self.answer_here(request, reply, async move |volume, caller| {
             Ok(Xattr(volume.get_xattr(&caller, node, &name).await?, room))
         });
     }
@@ -284,7 +286,7 @@ impl Filesystem for Door {
 
     fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         let unlock = LockRequest::on_close(file, owner);
-        self.answer(request, reply, async move |volume, _| volume.set_lock(unlock, false).await);
+        self.answer_here(request, reply, async move |volume, _| volume.set_lock(unlock, false).await);
     }
 
     fn release(
