@@ -143,12 +143,15 @@ pub fn confine_to(core: usize, policy: i32) -> io::Result<()> {
     }
 }
 
-/// The mode of whatever a path leads to from a directory.
+/// The mode of whatever a path leads to from a directory. Even the unused arguments are the same each time.
 pub fn stat_at(directory: &File, path: &std::ffi::CStr) -> io::Result<u32> {
     // SAFETY: zeros are a valid `stat`.
-    let mut found = unsafe { std::mem::zeroed() };
+    let mut found: libc::stat = unsafe { std::mem::zeroed() };
+    let (from, none) = (i64::from(directory.as_raw_fd()), 0_i64);
     // SAFETY: both pointers outlive the call.
-    check(unsafe { libc::fstatat(directory.as_raw_fd(), path.as_ptr(), &mut found, 0) })?;
+    check(unsafe {
+        libc::syscall(libc::SYS_newfstatat, from, path.as_ptr(), &raw mut found, none, none, none)
+    })?;
     Ok(found.st_mode)
 }
 

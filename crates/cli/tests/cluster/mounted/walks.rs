@@ -1,5 +1,6 @@
 //! A system call's path costs one request, and what that fetched never serves the next call.
 
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
@@ -88,13 +89,11 @@ fn one_buffer_that_holds_a_new_path_is_a_new_call() {
     let [here, there] = directories("buffer");
     let start = File::open(&there).unwrap();
     let mut buffer = [0; 4096];
-    let mut mode_at = |path: &[u8]| {
-        buffer[..=path.len()].copy_from_slice(&[path, b"\0"].concat());
-        syscalls::stat_at(&start, std::ffi::CStr::from_bytes_until_nul(&buffer).unwrap()).unwrap() & 0o777
-    };
     for round in 0..ROUNDS {
-        mode_at(there.as_os_str().as_encoded_bytes());
-        set_mode(&here, 0o700 | round & 0o77);
-        assert_eq!(mode_at(b"."), 0o700 | round & 0o77);
+        let path = if round % 2 == 0 { there.as_os_str().as_encoded_bytes() } else { b"." };
+        buffer[..=path.len()].copy_from_slice(&[path, b"\0"].concat());
+        set_mode(&here, round);
+        let found = syscalls::stat_at(&start, CStr::from_bytes_until_nul(&buffer).unwrap());
+        assert_eq!(found.unwrap() & 0o777, round);
     }
 }
