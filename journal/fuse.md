@@ -78,16 +78,13 @@ for a second, writes wait in temporary files. Failing them instead would turn a 
 
 ## No caching of names
 
-Names and attributes expire at once, so each step of a path is a request to the metadata service. The kernel follows each
-lookup with a `getattr` of the same inode, and the mount answers that from the lookup. A short time-out in the kernel
-would have saved the same trip, but it opens the race above to `stat` as well. The price is in
-`docs/CONFORMANCE.md`: work on many small files is several times slower than on a peer that caches for a second. Leases
-on directories would be the next step.
+Names and attributes expire at once, so the kernel asks about each step of a path. A short time-out would save trips, but it
+opens the race above to `stat` as well. At first each step was a request to the metadata service, and only the `getattr` that
+follows a lookup was answered from that. [small-files.md](small-files.md) tells how a whole path became one request.
 
 We counted requests in search of waste. `ls -l` of 500 files made 503 lookups, 1,007 `getattr` and 2 `getxattr` from inside
 the directory, and 1,004, 1,507 and 2 through a path one directory deep. Our guess had been ACLs and labels, but the mount
-refuses those without asking anyone, and `ls` stops at the first refusal. Nothing is fetched twice, so we changed nothing.
-One trip of the three could go if the mount checked permissions itself, with the directory's mode in the lookup's reply.
+refuses those without asking anyone, and `ls` stops at the first refusal.
 
 ## Calls that the kernel answers by itself
 

@@ -69,7 +69,7 @@ to 3.8 s, nearly the whole checkpoint. Two cures were built. Answering an open's
 
 A directory of 100,000 files is made in 6.1 s with 256 calls in flight, and listed through a mount in 0.24 s. The
 library lists and measures 10,000 small files in 0.9 s, but `ls -l` takes 22 s: the kernel may cache nothing, so each
-`lstat` is three linearizable reads and a measure, one after another.
+`lstat` is three linearizable reads and a measure, one after another. (It is now [one](small-files.md) and a measure.)
 
 Reading under Raft's lease instead of by read-index, a change of one word, took `ls -l` of 1,000 files from 2.5-3.3 s to
 0.75-1.1 s, and 512 opens on 2 mounts from 2.5-3.3 s to 1.5-2.1 s. It is not switched on: a clock would then decide what

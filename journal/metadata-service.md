@@ -35,7 +35,8 @@ after 2.2 s without a majority. Commands carry its number and are ignored under 
 whenever its lease lapses; if that came back as an error, a background task would end while its node still led. So
 a tenure retries inside, and `Deposed` means only that it is over.
 
-Reads use read-index, never the lease, so no clock decides what a reader sees.
+Reads wait for a majority, never trusting the lease, so no clock decides what a reader sees. That was Raft's read-index,
+and is now usually [a cheaper round](small-files.md#a-cheaper-proof-of-leadership).
 
 ## A voter that restarts
 

@@ -1,0 +1,74 @@
+# Small files
+
+Unpacking, building, `git clone` and `ls -l` were many times slower than on MooseFS. No clock may decide what a reader
+sees, so the kernel can cache nothing. [docs/CONFORMANCE.md](../docs/CONFORMANCE.md) has the times. The machine was
+too busy for fine timing, so the choices below were made by counting.
+
+## Where the trips went
+
+A trace of the kernel's requests showed that it asks for each directory's attributes before each lookup, and again before
+it makes or removes a name. Questions to the service, one after another, for a path of d names:
+
+| | before | now |
+|---|---|---|
+| `stat`, `open` | d + 1 | 1 |
+| create | d + 3 | 1 |
+| `unlink`, `mkdir` | d + 2 | 1 |
+| the whole of `bench/everyday`, with 2,000 files | 71,683 | 31,276 |
+
+A call that makes or removes a name in the very directory where its walk began takes two. `mounted/walks.rs` pins the single question.
+
+## One request for a call
+
+Whatever the service says after a system call has begun is fresh enough for that call. So the mount reads the path from
+the caller's memory, and fetches all its steps at once (`fuse/src/routes.rs`). These were weighed on paper, and not built:
+
+| Option | Questions for a `stat` | Why not |
+|---|---|---|
+| The mount checks permissions, and the kernel stops asking | d | It would need each caller's groups and capabilities, and a slip is a hole. |
+| Guess the path from the thread's last one | 2 | A new name always misses, and two calls cannot be told apart. |
+| Cache names, and ask once in each call what has changed | 1 or 2 | The service must keep a log of changes, and it gains nothing over reading the path. |
+| Leases on directories | 0 | See below. |
+
+The kernel does not say where one call ends. Three things that we first overlooked:
+
+- **A call's arguments do not identify it.** Programs reuse one buffer for many paths, so the path is compared too.
+- **A repeated call is alike in everything**, but it begins where it began before. That inode is always fetched afresh, even if
+  the path comes back to it, as `../a` does from `a`. Each of these two rules has a test that fails without it.
+- **The kernel shares what one caller is told.** An old "no such name" would unhook a directory that another process has just
+  made. Hence `fuse/src/told.rs`. That race is from reading the kernel's rules: we have not seen it happen.
+
+One gap is left. A call may be repeated to the letter from another directory, which lay on its path the time before, with no
+request in between: that takes `dup2`, or a `chdir` by another thread. That directory's attributes can then be a second old.
+
+A read of another process's memory can wait for a page fault, even one on this mount. So at most half of the threads that take
+requests do it at once. A mount that may not trace its callers takes two trips for each name.
+
+## A cheaper proof of leadership
+
+Raft's read-index sends a heartbeat to every voter, through the core task at each end. The leader now asks the two
+quickest of four for their stored votes, and falls back on Raft if that fails (`consensus/src/muster.rs`). No clock is trusted.
+With the count of answers broken on purpose, `a_leader_that_is_cut_off_answers_nothing` fails. The rule that a voter in doubt does
+not answer rests on argument: in our tests the old leader's tenure ends before it could matter.
+
+## Smaller things
+
+- Most requests are now answered from the route, so they are answered on the thread that took them. Over `ls -l` of 2,000 files the
+  mount's threads slept 37,000 to 38,000 times, against 55,000 to 61,000 (three runs each, in turn).
+- A read that crossed the end of the file looked up, measured, and looked up again. If the records end exactly at the size, with
+  no truncate between, the first lookup stands.
+- `chmod` and `chown` of an open file measure it while they commit.
+- Wrong guess: that group commit held small writes back. A change that somebody waits for is written at once.
+
+## What is left
+
+A `stat` is one question and then one measure, which asks all ten members of a group, and that is most of its processor time.
+Asking three would wait for a slow one, and would need a second trip for a file that has just been written. Measuring while
+the question is out needs the layouts from a listing, which would slow every listing. Neither was built.
+
+A first open is a commit, each `write` waits for disks, and each `read` is a trip: the clone makes about 5,600 reads and 900 writes.
+
+Leases on directories would remove the one question that is left, and nothing else. To spare the measure they would have to
+cover files, and be recalled by every open for writing. And a holder that is frozen cannot be recalled: a rename, or the create of
+a checkpoint, would wait 15 s for its lease to lapse because somebody once listed that directory. After that only the
+holder's clock would keep it from giving stale names. We did not build them.
