@@ -7,6 +7,7 @@ mod disk;
 mod real;
 mod ring;
 mod task;
+mod window;
 
 use std::io;
 use std::path::Path;

@@ -18,6 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
 use crate::ring::Ring;
+use crate::window::Windowed;
 use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
 
 /// How long a connection is idle before the kernel asks whether its peer has vanished.
@@ -98,7 +99,7 @@ fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEP_ALIVE)?;
     let (reader, writer) = socket.into_split();
-    Ok(Stream { peer: peer.to_string(), reader: Box::new(reader), writer: Box::new(writer) })
+    Ok(Stream { peer: peer.to_string(), reader: Box::new(reader), writer: Box::new(Windowed::new(writer)) })
 }
 
 struct Directory {
