@@ -78,6 +78,11 @@ impl Pace {
         }
     }
 
+    /// If the clients are in a burst, how many more bytes they can move before it counts as a steady load.
+    pub(crate) fn rest_of_burst(&self) -> Option<u64> {
+        self.meter.lock().rest_of_burst(Instant::now())
+    }
+
     /// Yields to clients, but stands in neither line.
     pub(crate) async fn await_allowance(&self, bytes: usize) {
         loop {
@@ -104,6 +109,12 @@ impl Meter {
             self.last_busy = now;
         }
         self.rate += bytes / MEMORY;
+    }
+
+    fn rest_of_burst(&mut self, now: Instant) -> Option<u64> {
+        self.note(now, 0.0);
+        let left = BURST.checked_sub(now - self.load_began).filter(|_| self.rate >= QUIET)?;
+        Some((self.rate * left.as_secs_f64()) as u64)
     }
 
     /// Admits the bytes, or says how long to wait.
@@ -143,6 +154,18 @@ mod tests {
         assert_eq!(admitted(|_| 0.1, 5), 1250.0, "all that was offered");
         assert!((19.0..22.0).contains(&admitted(|_| 96.0, 5)));
         assert!((310.0..330.0).contains(&admitted(|_| 96.0, 100)));
+    }
+
+    #[test]
+    fn a_burst_ends_when_clients_go_quiet_or_never_do() {
+        let rest_at = |busy_for: u64, second: u64| {
+            let began = Instant::now();
+            let mut meter = Meter::new(began);
+            (0..busy_for * 1000).for_each(|ms| meter.note(began + Duration::from_millis(ms), MIB / 10.0));
+            meter.rest_of_burst(began + Duration::from_secs(second)).map(|bytes| bytes >> 20)
+        };
+        assert!(rest_at(5, 5).is_some_and(|mib| (3900..4100).contains(&mib)));
+        assert_eq!((rest_at(0, 5), rest_at(5, 8), rest_at(50, 50)), (None, None, None));
     }
 
     #[test]

@@ -1,4 +1,7 @@
 //! Frees the records of files that were deleted or cut, a few at a time.
+//!
+//! Giving space back keeps a disk busy, most of all one that is told of each block. So it waits for the end
+//! of a burst, such as the checkpoint that replaces the deleted one, unless the burst may need the room.
 
 use std::sync::Arc;
 
@@ -9,9 +12,16 @@ use crate::server::Server;
 
 /// Between steps, so that clients get the lock. It still frees some 50,000 records a second.
 const PAUSE: Duration = Duration::from_millis(1);
+/// How often it looks whether it must still wait.
+const RECHECK: Duration = Duration::from_millis(250);
+/// Room beyond what a burst may take, for others may be filling the same disk.
+const MARGIN: u64 = 4 << 30;
 
 pub(super) async fn run(server: Arc<Server>) {
     loop {
+        while can_wait(&server) {
+            sleep(RECHECK).await;
+        }
         server.vault.room().await;
         let freed = book::free_some(&mut server.vault.lock(), &server.config.tuning);
         match freed {
@@ -20,4 +30,8 @@ pub(super) async fn run(server: Arc<Server>) {
             Err(_) => return,
         }
     }
+}
+
+fn can_wait(server: &Server) -> bool {
+    server.pace.rest_of_burst().is_some_and(|bytes| server.vault.space().free.saturating_sub(bytes) > MARGIN)
 }
