@@ -144,7 +144,7 @@ impl Gathering<'_> {
         sources.extend(self.roster.formers.iter().map(|(other, peer)| {
             let reading = peer.reading(now);
             (
-                *other != seat || reading.down || reading.is_outlier(f64::INFINITY, Proof::TO_SKIP),
+                *other != seat || reading.down || reading.is_outlier(f64::INFINITY, Proof::TO_LEAVE),
                 *other,
                 peer,
             )

@@ -29,11 +29,8 @@ pub(crate) struct Proof {
 impl Proof {
     /// Reading around a server costs only some decoding.
     pub(crate) const TO_AVOID: Self = Self { waited: 0.15, factor: 4.0 };
-    /// Not waiting for one lets its backlog grow. An unlucky connection to a healthy server often falls
-    /// behind by a factor of ten.
-    pub(crate) const TO_LEAVE: Self = Self { waited: 0.55, factor: 16.0 };
-    /// Skipping one costs k reads to heal, but it is considered only once that backlog has grown.
-    pub(crate) const TO_SKIP: Self = Self { waited: 0.55, factor: 4.0 };
+    /// Not waiting for one lets its backlog grow, until it is skipped. That costs k reads to heal.
+    pub(crate) const TO_LEAVE: Self = Self { waited: 0.55, factor: 4.0 };
 }
 
 pub(crate) struct Gauge {
@@ -169,13 +166,13 @@ mod tests {
     #[test]
     fn a_long_queue_does_not_make_an_outlier() {
         let median = Reading::median(&[reading(50, 30)]);
-        assert!(!reading(50, 900).is_outlier(median, Proof::TO_SKIP));
+        assert!(!reading(50, 900).is_outlier(median, Proof::TO_LEAVE));
     }
 
     #[test]
     fn a_server_that_sets_everyones_pace_is_an_outlier() {
         let median = Reading::median(&[reading(100, 5)]);
-        assert!(reading(100, 100).is_outlier(median, Proof::TO_SKIP));
-        assert!(reading(100, 5000).is_outlier(median, Proof::TO_SKIP));
+        assert!(reading(100, 100).is_outlier(median, Proof::TO_LEAVE));
+        assert!(reading(100, 5000).is_outlier(median, Proof::TO_LEAVE));
     }
 }

@@ -47,7 +47,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             deadline: Duration::from_secs(300),
-            trailing_budget: 1 << 20,
+            trailing_budget: 4 << 20,
             priority: Priority::Client,
             proxy_above: 32,
         }

@@ -27,6 +27,8 @@ use crate::{Error, Result, Servers};
 const RETRY: Duration = Duration::from_millis(100);
 /// Trailing fragments may queue for this long. Only an urgent write overtakes them.
 const BACKLOG: Duration = Duration::from_millis(250);
+/// Only an outlier may use more than one part in this many of its budget. The rest lets it recover unskipped.
+const HEALTHY_SHARE: usize = 4;
 /// The longest that a complete write waits for its stragglers.
 const PATIENCE: Duration = Duration::from_millis(600);
 /// How often a writer that waits for a straggler looks whether it has become an outlier.
@@ -171,7 +173,7 @@ struct Sending<'a> {
 impl Sending<'_> {
     async fn reach_quorum(&mut self) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
-        let outliers = self.roster.outliers(Proof::TO_SKIP);
+        let outliers = self.roster.outliers(Proof::TO_LEAVE);
         let (mut skipped, urgency) = (self.skippable(outliers), self.urgency(outliers));
         let mut full = Seats::default();
         code.seats().filter(|&seat| !skipped.contains(seat)).for_each(|seat| self.offer(seat, urgency));
@@ -218,7 +220,7 @@ impl Sending<'_> {
     fn offer_again(&mut self, skipped: &mut Seats) {
         let waiting = self.round.waiting();
         if !skipped.is_empty() {
-            let outliers = self.roster.outliers(Proof::TO_SKIP);
+            let outliers = self.roster.outliers(Proof::TO_LEAVE);
             if waiting.is_empty() || waiting.iter().any(|seat| outliers.contains(seat)) {
                 *skipped = Seats::default();
             }
@@ -257,13 +259,13 @@ impl Sending<'_> {
         let calls = round.into_stragglers();
         let mut tail = Tail { servers: servers.clone(), roster: roster.clone(), mark, calls, waiting };
 
+        let share = servers.options().trailing_budget / HEALTHY_SHARE;
         let (mut trailing, patience) = (Vec::new(), Instant::now() + PATIENCE);
         for seat in waiting.iter() {
             let (peer, cost) = (roster.peer(seat), fragments[seat.index()].len().max(LEAST_COST));
             while tail.waiting.contains(seat) {
                 let relieved = peer.relieved.notified();
-                let has_room =
-                    peer.trailing() < peer.delivers_in(BACKLOG).min(servers.options().trailing_budget);
+                let has_room = peer.trailing() < peer.delivers_in(BACKLOG).min(share);
                 if has_room || Instant::now() >= patience || roster.outliers(Proof::TO_LEAVE).contains(seat) {
                     trailing.push(peer.trail(cost));
                     break;
