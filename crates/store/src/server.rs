@@ -18,7 +18,8 @@ use crate::seats::{Member, Seats};
 /// How many reads the disk is given at a time.
 const DISK_READS: usize = 32;
 /// The bytes of fragments that may be gathered at a time to decode for peers, and as much again for rescues.
-pub(crate) const DECODING: usize = 24 << 20;
+/// Those that are on their way when a checkpoint begins can no longer yield to it.
+pub(crate) const DECODING: usize = 4 << 20;
 
 pub(crate) struct Server {
     pub(crate) host: Host,
