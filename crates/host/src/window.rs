@@ -5,7 +5,7 @@
 //! send buffer of a few packets more than its path holds. The sum of those does not grow with the work that
 //! waits, which stays in this process, where it can still be reordered or withdrawn.
 //!
-//! A connection that has lost nothing lately, or is fast, has the buffer that the kernel chooses.
+//! A connection that has lost nothing lately, or is fast or long, has the buffer that the kernel chooses.
 
 #![allow(unsafe_code, reason = "rustix has neither TCP_INFO nor SO_BUF_LOCK")]
 
@@ -26,8 +26,12 @@ const REVIEW: Duration = Duration::from_millis(100);
 const MEMORY: Duration = Duration::from_secs(60);
 /// A round trip is taken to last this much longer than twice the shortest, for busy machines answer late.
 const SLACK: Duration = Duration::from_millis(2);
-/// What each connection may add to the queue. Less would wait for delayed acknowledgements.
-const SPARE_PACKETS: usize = 3;
+/// What each connection may add to the queue, if that is enough packets not to wait for a delayed
+/// acknowledgement.
+const SPARE: usize = 24 << 10;
+const LEAST_PACKETS: usize = 3;
+/// On a longer path, a review sees too few round trips to tell the rate.
+const LONGEST_TRIP: Duration = Duration::from_millis(10);
 /// A connection that needs more than this is left to the kernel, which may grant no more on request.
 const WIDEST: usize = 256 << 10;
 
@@ -64,12 +68,12 @@ impl Window {
         if totals.resent != before.resent {
             self.lost = Some(now);
         }
-        self.lost.filter(|&lost| now < lost + MEMORY)?;
+        self.lost.filter(|&lost| now < lost + MEMORY && totals.shortest_trip <= LONGEST_TRIP)?;
         // A short burst may pass a slow link at any speed.
         let busy = totals.busy.saturating_sub(before.busy).max(REVIEW);
         let trips = busy.div_duration_f64(totals.shortest_trip * 2 + SLACK);
         let on_path = totals.delivered.saturating_sub(before.delivered) as f64 / trips;
-        Some(on_path as usize + SPARE_PACKETS * totals.packet).filter(|&bytes| bytes <= WIDEST)
+        Some(on_path as usize + SPARE.max(LEAST_PACKETS * totals.packet)).filter(|&bytes| bytes <= WIDEST)
     }
 }
 
@@ -207,13 +211,14 @@ mod tests {
     fn a_connection_that_has_lost_nothing_lately_is_left_alone() {
         assert_eq!(Window::default().review(Totals::default(), Instant::now()), None);
         let mut windows = windows(1e6, Duration::from_micros(100));
-        assert!(windows.nth(100).flatten().is_some_and(|bytes| bytes < 5 * PACKET));
+        assert!(windows.nth(100).flatten().is_some_and(|bytes| bytes < SPARE + 2 * PACKET));
         assert_eq!(windows.nth(600), Some(None));
     }
 
     #[test]
-    fn a_window_grows_until_it_fills_a_long_or_fast_path() {
-        assert!(windows(1e6, Duration::from_millis(80)).nth(10).is_some_and(|bytes| bytes > Some(80_000)));
-        assert_eq!(windows(1e9, Duration::from_micros(100)).nth(10), Some(None));
+    fn a_window_never_holds_back_a_long_or_fast_path() {
+        let settled = |rate, micros| windows(rate, Duration::from_micros(micros)).nth(10).flatten();
+        assert!(settled(1e7, 8000).is_some_and(|bytes| bytes > 80_000));
+        assert_eq!((settled(1e6, 80_000), settled(1e9, 100)), (None, None));
     }
 }
