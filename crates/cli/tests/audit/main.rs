@@ -1,0 +1,13 @@
+//! The audit: workloads and a judge that share no logic with the product, nor with its checker.
+//!
+//! `stories` are things that change step by step, and `contests` are things that all mounts fight over.
+//! A `hearing` runs them all at once while the tests in `mounted` overlap one fault with another.
+//! `docs/AUDIT.md` maps the promises to them.
+
+mod contests;
+mod doors;
+mod forgeries;
+mod hearing;
+mod mounted;
+mod stories;
+mod storm;

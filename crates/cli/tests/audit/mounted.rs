@@ -1,0 +1,145 @@
+//! Hearings on real mounts, each with faults that overlap.
+
+use std::env;
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use harness::{Cluster, Node, Plan, wait_until};
+use soak::{Cut, Hardware};
+
+use crate::hearing::Hearing;
+use crate::storm::Storm;
+
+const META: Node = Node::Meta(0);
+const PLAIN: Hardware = Hardware { links: false, disks: None };
+
+/// The default code for so many servers.
+fn plan(servers: usize, grace: &str) -> Plan {
+    Plan { daemon_flags: vec![format!("--grace={grace}")], ..Plan::servers(servers) }
+}
+
+pub fn leader(cluster: &Cluster) -> Result<Node> {
+    let address = cluster.status()?["leader"].clone();
+    cluster.plan().daemons().find(|&node| address == cluster.address(node)).context("no leader")
+}
+
+fn storage_voter(cluster: &Cluster) -> Result<Node> {
+    let voters = cluster.status()?["voters"].as_array().cloned().unwrap_or_default();
+    let mut servers = (0..cluster.plan().servers).map(Node::Store);
+    servers.find(|&node| voters.contains(&cluster.address(node).into())).context("no server votes")
+}
+
+fn await_voters(cluster: &Cluster, count: usize) -> Result<()> {
+    let voters = || cluster.status().ok().and_then(|status| status["voters"].as_array().map(Vec::len));
+    Ok(wait_until("every voter", || Ok(voters() == Some(count)))?)
+}
+
+/// The command ends when the server is drained.
+pub fn drain(cluster: &Cluster, node: Node) -> Result<Child> {
+    Ok(cluster.command().args(["server", "drain", &cluster.address(node)]).stdout(Stdio::null()).spawn()?)
+}
+
+pub fn cancel_drain(cluster: &Cluster, node: Node, mut draining: Child) -> Result<()> {
+    draining.kill().and(draining.wait())?;
+    Ok(cluster.run(&["server", "drain", "--cancel", &cluster.address(node)]).map(drop)?)
+}
+
+fn await_drained(mut draining: Child) -> Result<()> {
+    wait_until("the drain", || Ok(!matches!(draining.try_wait(), Ok(None))))?;
+    ensure!(draining.wait()?.success(), "the drain failed");
+    Ok(())
+}
+
+#[test]
+fn the_default_code_outlives_its_metadata_node_and_a_voter_and_then_the_next_leader() -> Result<()> {
+    let hearing = Hearing::open(plan(12, "3s"), PLAIN)?;
+    let (trial, cluster) = (&hearing.trial, &hearing.trial.cluster);
+    hearing.hold(|| {
+        await_voters(cluster, 5)?;
+        let lost = [META, storage_voter(cluster)?];
+        cluster.kill_all(lost)?;
+        lost.into_iter().try_for_each(|node| trial.wipe(node))?;
+        hearing.await_progress()?;
+        cluster.restart(leader(cluster)?)?;
+        hearing.await_progress()?;
+        Ok(cluster.start(META)?)
+    })?;
+    cluster.kill_all([Node::Store(10), Node::Store(11)])?;
+    hearing.review()
+}
+
+#[test]
+fn three_servers_outlive_an_old_disk_a_frozen_leader_and_a_crash_of_all() -> Result<()> {
+    let hearing = Hearing::open(plan(3, "1h"), PLAIN)?;
+    let (trial, cluster) = (&hearing.trial, &hearing.trial.cluster);
+    hearing.hold(|| {
+        trial.copy_disk(Node::Store(0))?;
+        hearing.await_recovery()?;
+        let frozen = leader(cluster)?;
+        cluster.pause(frozen)?;
+        hearing.await_progress()?;
+        cluster.resume(frozen);
+        hearing.await_recovery()?;
+        cluster.kill_all(cluster.plan().daemons())?;
+        trial.restore_disk(Node::Store(0))?;
+        Ok(cluster.plan().daemons().try_for_each(|node| cluster.start(node))?)
+    })?;
+    cluster.wipe(Node::Store(1))?;
+    hearing.review()
+}
+
+#[test]
+fn growth_and_a_drain_meet_an_old_disk_and_a_dead_leader() -> Result<()> {
+    let hearing = Hearing::open(plan(5, "1h"), PLAIN)?;
+    let (trial, cluster) = (&hearing.trial, &hearing.trial.cluster);
+    hearing.hold(|| {
+        trial.copy_disk(Node::Store(1))?;
+        hearing.await_recovery()?;
+        [5, 6].into_iter().try_for_each(|server| cluster.start(Node::Store(server)))?;
+        let draining = drain(cluster, Node::Store(4))?;
+        hearing.await_progress()?;
+        trial.restore_disk(Node::Store(1))?;
+        cluster.restart(META)?;
+        cluster.start(Node::Store(1))?;
+        await_drained(draining)?;
+        trial.wipe(Node::Store(4))?;
+        Ok(cluster.run(&["server", "remove", &cluster.address(Node::Store(4))]).map(drop)?)
+    })?;
+    cluster.kill_all([Node::Store(2), Node::Store(3)])?;
+    hearing.review()
+}
+
+#[test]
+fn a_leader_that_is_cut_off_during_a_drain_gives_no_stale_answer_as_root() -> Result<()> {
+    let hearing = Hearing::open(plan(7, "3s"), Hardware { links: true, disks: None })?;
+    let (cluster, wiring) = (&hearing.trial.cluster, hearing.trial.wiring());
+    hearing.hold(|| {
+        await_voters(cluster, 5)?;
+        let draining = drain(cluster, Node::Store(6))?;
+        for cut in [Cut::Both, Cut::Deaf] {
+            wiring.cut(leader(cluster)?, cut)?;
+            hearing.await_progress()?;
+            wiring.mend()?;
+            hearing.await_progress()?;
+        }
+        await_drained(draining)
+    })
+}
+
+/// `SERVERS`, `SEED` and `MINUTES` may be set.
+#[test]
+#[ignore = "long: cargo test --release -p stripeline --test audit -- --ignored --nocapture"]
+fn faults_that_overlap_at_random_break_no_promise_as_root() -> Result<()> {
+    let setting = |name, default| env::var(name).map_or(Ok(default), |text| text.parse::<u64>());
+    let (servers, seed) = (setting("SERVERS", 12)?, setting("SEED", rand::random())?);
+    let end = Instant::now() + Duration::from_secs(60 * setting("MINUTES", 10)?);
+    let hearing =
+        Hearing::open(plan(servers as usize, "4s"), Hardware { links: true, disks: Some(2 << 30) })?;
+    hearing.note(format!("seed {seed}, in {}", hearing.trial.cluster.dir().display()));
+    let mut storm = Storm::new(&hearing, seed);
+    while Instant::now() < end {
+        hearing.hold(|| storm.round())?;
+    }
+    Ok(())
+}
