@@ -24,12 +24,10 @@ impl Volume {
         node: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
-        let attributes = self.current(caller, call, node).await.map_err(Failure::of_inode)?;
+        let mut attributes = self.current(caller, call, node).await.map_err(Failure::of_inode)?;
         self.observe(&attributes);
         if let Some(handle) = handle {
-            // The kernel drops our reply if it has meanwhile taken another, perhaps measured earlier.
-            self.lower_size(caller, node, attributes.size).await;
-            self.insist_on_size(&*self.files.get(handle)?, attributes.size).await?;
+            attributes.size = self.settle_size(caller, &*self.files.get(handle)?, attributes.size).await?;
         }
         if let Some((probe @ Step::Probed, _)) = caller.previous {
             // The kernel reads a set-id file's mode between its probe and its truncate.

@@ -30,11 +30,24 @@ impl Volume {
 
     /// Makes the kernel's size cover every write that has returned, on any node.
     pub(crate) async fn catch_up_size(&self, file: &OpenFile) -> Result<()> {
-        self.insist_on_size(file, file.handle.measure().await?.size).await
+        while !self.insist_on_size(file, file.handle.measure().await?.size).await? {}
+        Ok(())
     }
 
-    /// For a seek to the end. No message lowers the kernel's size for certain, but a `stat` can be repeated.
-    pub(crate) async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) {
+    /// Prepares for a seek to the end, and returns the size. The kernel drops our reply if it has meanwhile taken
+    /// another, perhaps measured earlier, or a store. So its own size must be right already.
+    pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, mut size: u64) -> Result<u64> {
+        loop {
+            self.lower_size(caller, file.node(), size).await;
+            if self.insist_on_size(file, size).await? {
+                return Ok(size);
+            }
+            size = file.handle.measure().await?.size;
+        }
+    }
+
+    /// No message lowers the kernel's size for certain, but a `stat` can be repeated.
+    async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) {
         let Some(thread) = caller.thread else { return };
         let seek = Call::of(thread).await.filter(|call| call.number == libc::SYS_lseek);
         let sought = seek.and_then(|seek| self.descriptor(thread, seek.descriptor(0), node));
@@ -45,19 +58,22 @@ impl Volume {
         }
     }
 
+    /// False if a truncate has taken the last byte since the size was measured, so that there is none to store.
     /// Does nothing if shared mappings are allowed, for the store could overwrite a byte of one.
-    pub(crate) async fn insist_on_size(&self, file: &OpenFile, size: u64) -> Result<()> {
-        if let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) {
-            self.raise_size(file, last, file.handle.read(last, 1).await?).await?;
+    async fn insist_on_size(&self, file: &OpenFile, size: u64) -> Result<bool> {
+        let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) else { return Ok(true) };
+        let byte = file.handle.read(last, 1).await?;
+        if byte.is_empty() {
+            return Ok(false);
         }
-        Ok(())
+        self.raise_size(file, last, byte).await.map(|()| true)
     }
 
     /// Makes the kernel's size cover the byte at `last`.
     pub(crate) async fn raise_size(&self, file: &OpenFile, last: u64, byte: Bytes) -> Result<()> {
         let exposed = self.padding.of(file.node()).filter(|zeros| zeros.start < last);
         if let Some(zeros) = exposed.filter(|_| !self.options.shared_maps) {
-            let bytes = file.handle.read(zeros.start, (zeros.end - zeros.start) as usize).await?;
+            let bytes = file.handle.read(zeros.start, (zeros.end.min(last) - zeros.start) as usize).await?;
             let left = zeros.start + bytes.len() as u64..zeros.end;
             self.store(file.node(), zeros.start, bytes).await;
             self.padding.shrink(file.node(), &zeros, left);

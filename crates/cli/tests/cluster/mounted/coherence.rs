@@ -78,6 +78,20 @@ fn a_seek_finds_a_truncated_end_while_starved_threads_stat_the_file() {
 }
 
 #[test]
+fn a_seek_that_races_a_truncate_gives_the_size_from_just_before_it_or_after() {
+    let [here, there] = files("seek-race");
+    for size in (1..=200).map(|round| round * 10) {
+        here.set_len(size).unwrap();
+        let found = thread::scope(|scope| {
+            scope.spawn(|| here.set_len(size - 1).unwrap());
+            thread::sleep(std::time::Duration::from_micros(rand::random_range(0..5000)));
+            (&there).seek(SeekFrom::End(0)).unwrap()
+        });
+        assert!(found == size || found == size - 1, "{found}, as {size} lost a byte");
+    }
+}
+
+#[test]
 fn names_and_modes_change_at_once_on_every_mount() {
     let [here, there] = directories("names");
     assert!(!there.join("a").exists());
