@@ -50,8 +50,8 @@ impl Hearing {
         Ok(Hearing { stories, contests, trial, site, records: Mutex::default(), opened: Instant::now() })
     }
 
-    /// Runs the load around `faults`, waits for full health, and looks at everything through every mount.
-    pub fn hold(&self, faults: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// Runs the load around `faults`, and then looks at everything through every mount.
+    pub fn hold<T>(&self, faults: impl FnOnce() -> Result<T>) -> Result<T> {
         let (actors, parts): (Vec<_>, Vec<_>) = self.cast().into_iter().unzip();
         let records = actors.into_iter().map(|actor| Record { actor, ..Record::default() });
         *self.records.lock().unwrap() = records.collect();
@@ -60,17 +60,19 @@ impl Hearing {
             for (index, part) in parts.into_iter().enumerate() {
                 scope.spawn(move || while !adjourned.load(SeqCst) && self.act(index, &part) {});
             }
-            let outcome = self.await_progress().and_then(|()| faults()).and_then(|()| self.await_recovery());
+            let outcome = self.await_progress().and_then(|()| faults());
+            let outcome = outcome.and_then(|result| self.await_progress().map(|()| result));
             adjourned.store(true, SeqCst);
             outcome.with_context(|| self.describe()).inspect_err(|_| self.end_the_mounts())
         });
-        outcome.and_then(|()| self.objections())?;
+        let result = outcome?;
+        self.objections()?;
         println!("{}", self.summary());
-        self.review()
+        self.review().map(|()| result)
     }
 
     /// Looks at everything through every mount, with nothing under way.
-    pub fn review(&self) -> Result<()> {
+    fn review(&self) -> Result<()> {
         for mount in self.site.mounts() {
             for (story, progress) in &self.stories {
                 self.inspect(&**story, progress, mount).with_context(|| story.title())?;
@@ -98,6 +100,13 @@ impl Hearing {
     pub fn await_recovery(&self) -> Result<()> {
         self.trial.cluster.wait_healthy()?;
         self.await_progress()
+    }
+
+    /// Ends a test. Health must return, and everything must then be there without these servers.
+    pub fn close_without(&self, servers: &[usize]) -> Result<()> {
+        self.trial.cluster.wait_healthy().with_context(|| self.describe())?;
+        self.trial.cluster.kill_all(servers.iter().copied().map(Node::Store))?;
+        self.review()
     }
 
     pub fn note(&self, news: impl std::fmt::Display) {

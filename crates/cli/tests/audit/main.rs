@@ -4,6 +4,8 @@
 //! A `hearing` runs them all at once while the tests in `mounted` overlap one fault with another.
 //! `docs/AUDIT.md` maps the promises to them.
 
+#![allow(clippy::unwrap_used, reason = "the parts of a test may panic")]
+
 mod contests;
 mod doors;
 mod forgeries;

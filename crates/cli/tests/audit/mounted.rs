@@ -35,9 +35,14 @@ fn await_voters(cluster: &Cluster, count: usize) -> Result<()> {
     Ok(wait_until("every voter", || Ok(voters() == Some(count)))?)
 }
 
-/// The command ends when the server is drained.
+/// Returns once the drain has begun, or was refused. The command ends when the server is drained.
 pub fn drain(cluster: &Cluster, node: Node) -> Result<Child> {
-    Ok(cluster.command().args(["server", "drain", &cluster.address(node)]).stdout(Stdio::null()).spawn()?)
+    let mut command = cluster.command();
+    let mut draining =
+        command.args(["server", "drain", &cluster.address(node)]).stdout(Stdio::null()).spawn()?;
+    let has_begun = || cluster.run(&["status"]).is_ok_and(|status| status.contains("drain"));
+    wait_until("the drain to begin", || Ok(has_begun() || !matches!(draining.try_wait(), Ok(None))))?;
+    Ok(draining)
 }
 
 pub fn cancel_drain(cluster: &Cluster, node: Node, mut draining: Child) -> Result<()> {
@@ -65,57 +70,58 @@ fn the_default_code_outlives_its_metadata_node_and_a_voter_and_then_the_next_lea
         hearing.await_progress()?;
         Ok(cluster.start(META)?)
     })?;
-    cluster.kill_all([Node::Store(10), Node::Store(11)])?;
-    hearing.review()
+    hearing.close_without(&[10, 11])
 }
 
 #[test]
-fn three_servers_outlive_an_old_disk_a_frozen_leader_and_a_crash_of_all() -> Result<()> {
+fn three_servers_outlive_a_frozen_leader_and_then_a_crash_of_all_with_an_old_disk() -> Result<()> {
     let hearing = Hearing::open(plan(3, "1h"), PLAIN)?;
     let (trial, cluster) = (&hearing.trial, &hearing.trial.cluster);
     hearing.hold(|| {
         trial.copy_disk(Node::Store(0))?;
-        hearing.await_recovery()?;
+        hearing.await_progress()?;
         let frozen = leader(cluster)?;
         cluster.pause(frozen)?;
         hearing.await_progress()?;
         cluster.resume(frozen);
-        hearing.await_recovery()?;
+        Ok(())
+    })?;
+    cluster.wait_healthy()?;
+    hearing.hold(|| {
         cluster.kill_all(cluster.plan().daemons())?;
         trial.restore_disk(Node::Store(0))?;
         Ok(cluster.plan().daemons().try_for_each(|node| cluster.start(node))?)
     })?;
-    cluster.wipe(Node::Store(1))?;
-    hearing.review()
+    hearing.close_without(&[1])
 }
 
 #[test]
 fn growth_and_a_drain_meet_an_old_disk_and_a_dead_leader() -> Result<()> {
-    let hearing = Hearing::open(plan(5, "1h"), PLAIN)?;
+    let hearing = Hearing::open(plan(6, "1h"), PLAIN)?;
     let (trial, cluster) = (&hearing.trial, &hearing.trial.cluster);
-    hearing.hold(|| {
-        trial.copy_disk(Node::Store(1))?;
-        hearing.await_recovery()?;
-        [5, 6].into_iter().try_for_each(|server| cluster.start(Node::Store(server)))?;
-        let draining = drain(cluster, Node::Store(4))?;
-        hearing.await_progress()?;
-        trial.restore_disk(Node::Store(1))?;
+    let (forgetful, leaver) = (Node::Store(1), Node::Store(4));
+    hearing.hold(|| trial.copy_disk(forgetful))?;
+    cluster.wait_healthy()?;
+    let draining = hearing.hold(|| {
+        [6, 7].into_iter().try_for_each(|server| cluster.start(Node::Store(server)))?;
+        let draining = drain(cluster, leaver)?;
+        trial.restore_disk(forgetful)?;
         cluster.restart(META)?;
-        cluster.start(Node::Store(1))?;
-        await_drained(draining)?;
-        trial.wipe(Node::Store(4))?;
-        Ok(cluster.run(&["server", "remove", &cluster.address(Node::Store(4))]).map(drop)?)
+        cluster.start(forgetful)?;
+        hearing.await_progress().map(|()| draining)
     })?;
-    cluster.kill_all([Node::Store(2), Node::Store(3)])?;
-    hearing.review()
+    await_drained(draining)?;
+    trial.wipe(leaver)?;
+    cluster.run(&["server", "remove", &cluster.address(leaver)])?;
+    hearing.close_without(&[2, 3])
 }
 
 #[test]
 fn a_leader_that_is_cut_off_during_a_drain_gives_no_stale_answer_as_root() -> Result<()> {
     let hearing = Hearing::open(plan(7, "3s"), Hardware { links: true, disks: None })?;
     let (cluster, wiring) = (&hearing.trial.cluster, hearing.trial.wiring());
-    hearing.hold(|| {
-        await_voters(cluster, 5)?;
+    await_voters(cluster, 5)?;
+    let draining = hearing.hold(|| {
         let draining = drain(cluster, Node::Store(6))?;
         for cut in [Cut::Both, Cut::Deaf] {
             wiring.cut(leader(cluster)?, cut)?;
@@ -123,8 +129,10 @@ fn a_leader_that_is_cut_off_during_a_drain_gives_no_stale_answer_as_root() -> Re
             wiring.mend()?;
             hearing.await_progress()?;
         }
-        await_drained(draining)
-    })
+        Ok(draining)
+    })?;
+    await_drained(draining)?;
+    hearing.close_without(&[5, 6])
 }
 
 /// `SERVERS`, `SEED` and `MINUTES` may be set.
