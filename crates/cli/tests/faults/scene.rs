@@ -136,6 +136,11 @@ pub fn process_figure(trial: &Trial, node: Node, file: &str, key: &str) -> Resul
     Ok(figure.with_context(|| format!("no {key}"))?.parse()?)
 }
 
+/// Two counts of the bytes that a node has read. One leaves out `io_uring`, and the other whatever was in memory.
+pub fn bytes_read(trial: &Trial, node: Node) -> Result<[u64; 2]> {
+    Ok([process_figure(trial, node, "io", "rchar")?, process_figure(trial, node, "io", "read_bytes")?])
+}
+
 /// Waits until every client of the load is stuck in a call.
 pub fn await_stalled(trial: &Trial) -> Result<()> {
     let mut last = (0, Instant::now());

@@ -126,8 +126,8 @@ fn memory_stays_bounded_while_a_peer_is_stuck_and_a_restart_reads_little() -> Re
     await_status(&trial, "the restarted server to catch up", |status| {
         status["health"] == "ok" && traffic(&trial, status, others[0], "writes") == 0
     })?;
-    let (read, held) =
-        (process_figure(&trial, others[0], "io", "rchar")?, disk_use(&trial.cluster.home(others[0])));
+    let [by_calls, from_disk] = bytes_read(&trial, others[0])?;
+    let (read, held) = (by_calls.max(from_disk), disk_use(&trial.cluster.home(others[0])));
     println!("caught up in {:.1?}, having read {} of its {} MiB", start.elapsed(), read / MIB, held / MIB);
     ensure!(read < held / 4, "a restart read {read} of {held} bytes");
     Ok(())

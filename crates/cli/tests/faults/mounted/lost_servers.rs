@@ -22,14 +22,15 @@ fn a_lost_servers_share_is_rebuilt_from_many_onto_many_and_then_any_two_can_be_l
 
     // With the load and the scrubber at rest, what the survivors read is for the rebuild.
     let survivors = || voters[1..].iter().chain(&others[2..]);
-    let read = |trial: &Trial| -> Result<Vec<u64>> {
-        survivors().map(|&node| process_figure(trial, node, "io", "rchar")).collect()
-    };
+    let read = |trial: &Trial| survivors().map(|&node| bytes_read(trial, node)).collect::<Result<Vec<_>>>();
     let before = read(&trial)?;
     trial.cluster.kill_all([others[0], others[1]])?;
     await_rebuilt(&trial, others[0])?;
     await_rebuilt(&trial, others[1])?;
-    let sources = read(&trial)?.into_iter().zip(before).filter(|&(after, before)| after > before + MIB);
+    let sources = read(&trial)?
+        .into_iter()
+        .zip(before)
+        .filter(|(after, before)| after.iter().zip(before).any(|(after, before)| *after > before + MIB));
     assert!(sources.count() >= 6, "too few of the seven survivors were sources");
     trial.start_load()?;
     trial.conclude()?;
