@@ -49,6 +49,8 @@ struct HowLong {
     file: FileId,
     /// What the groups that are decided know together.
     known: Mutex<Outline>,
+    /// Whether it is enough to hear that the file has spilled, since all its groups must then be asked.
+    stops_at_spill: bool,
 }
 
 impl Question for HowLong {
@@ -61,6 +63,10 @@ impl Question for HowLong {
 
     fn judge(&self, code: Code, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
         let mut known = self.known.lock();
+        if self.stops_at_spill && answers.iter().any(|(_, extent)| extent.outline.spilled) {
+            known.spilled = true;
+            return Ok(());
+        }
         size::outline(code, answers, *known).map(|more| *known = more)
     }
 }
@@ -93,7 +99,20 @@ impl Servers {
 
     /// What these groups together know of a file's size.
     pub(crate) async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
-        let question = HowLong { file, known: Mutex::default() };
+        self.how_long(HowLong { file, known: Mutex::default(), stops_at_spill: false }, groups).await
+    }
+
+    /// What a file's first group knows of its size. `None` as soon as one member says that it has spilled.
+    pub(crate) async fn outline_if_small(
+        &self,
+        file: FileId,
+        first: GroupId,
+    ) -> Result<Option<Outline>, Error> {
+        let question = HowLong { file, known: Mutex::default(), stops_at_spill: true };
+        Ok(Some(self.how_long(question, &[first]).await?).filter(|outline| !outline.spilled))
+    }
+
+    async fn how_long(&self, question: HowLong, groups: &[GroupId]) -> Result<Outline, Error> {
         self.canvass(&question, groups).await?;
         Ok(question.known.into_inner())
     }

@@ -256,15 +256,15 @@ impl File {
         let Shared { servers, id, layout, spill_seen, .. } = &*self.shared;
         let mut attempts = Attempts::default();
         loop {
-            let (spilled, first) = (spill_seen.load(SeqCst), [layout.first_group()]);
-            let outline =
-                if spilled { self.ask_all(route).await? } else { servers.outline(*id, &first).await? };
-            if outline.spilled && !spilled {
-                spill_seen.store(true, SeqCst);
-            } else if outline.size().is_some() {
-                return Ok(outline);
+            let outline = if spill_seen.load(SeqCst) {
+                Some(self.ask_all(route).await?)
             } else {
-                attempts.pause().await;
+                servers.outline_if_small(*id, layout.first_group()).await?
+            };
+            match outline {
+                None => spill_seen.store(true, SeqCst),
+                Some(outline) if outline.size().is_some() => return Ok(outline),
+                Some(_) => attempts.pause().await,
             }
         }
     }
