@@ -39,7 +39,7 @@ pub struct Options {
     pub trailing_budget: usize,
     /// Whether its traffic queues behind that of applications.
     pub priority: Priority,
-    /// A `stat` of a file in more groups than this goes through proxies.
+    /// A `stat` of a file in more groups than this goes through proxies: fewer messages, but more in a row.
     pub proxy_above: usize,
 }
 
@@ -49,7 +49,7 @@ impl Default for Options {
             deadline: Duration::from_secs(300),
             trailing_budget: 4 << 20,
             priority: Priority::Client,
-            proxy_above: 32,
+            proxy_above: 64,
         }
     }
 }
