@@ -63,7 +63,8 @@ impl<'a> Source<'a> {
 #[derive(Clone)]
 struct Candidate<'a> {
     source: Source<'a>,
-    lost: Option<Defeat<'a>>,
+    /// At most one for each fill that it lost to.
+    defeats: Vec<Defeat<'a>>,
 }
 
 /// Reads that start at or after `since` must not see a candidate, because `read` found `fill` there.
@@ -74,14 +75,26 @@ struct Defeat<'a> {
     fill: Fill,
 }
 
-impl Candidate<'_> {
-    fn is_open_to(&self, read: &Event) -> bool {
-        self.lost.is_none_or(|lost| read.start < lost.since)
+impl<'a> Candidate<'a> {
+    fn defeats_before(&self, read: &Event) -> impl Iterator<Item = &Defeat<'a>> {
+        self.defeats.iter().filter(|defeat| defeat.since <= read.start)
     }
 
-    /// It loses a run at a time, but the winner may have the same byte here, and then nothing told them apart.
-    fn tied_at(&self, at: u64) -> bool {
-        self.lost.is_some_and(|lost| self.source.gives(at, lost.fill))
+    fn is_open_to(&self, read: &Event) -> bool {
+        self.defeats_before(read).next().is_none()
+    }
+
+    /// It loses a run at a time, but the winners may have the same byte here, and then nothing told them apart.
+    fn is_open_at(&self, at: u64, read: &Event) -> bool {
+        self.defeats_before(read).all(|defeat| self.source.gives(at, defeat.fill))
+    }
+
+    fn suffer(&mut self, defeat: Defeat<'a>) {
+        match self.defeats.iter_mut().find(|known| known.fill == defeat.fill) {
+            Some(known) if known.since <= defeat.since => {}
+            Some(known) => *known = defeat,
+            None => self.defeats.push(defeat),
+        }
     }
 }
 
@@ -91,7 +104,7 @@ struct Candidates<'a>(BTreeMap<u64, Vec<Candidate<'a>>>);
 impl<'a> Candidates<'a> {
     fn of_empty_file() -> Self {
         let source = Source { event: None, range: 0..u64::MAX, fill: Fill::Zeros };
-        Candidates(BTreeMap::from([(0, vec![Candidate { source, lost: None }])]))
+        Candidates(BTreeMap::from([(0, vec![Candidate { source, defeats: Vec::new() }])]))
     }
 
     fn at(&self, offset: u64) -> &[Candidate<'a>] {
@@ -115,7 +128,7 @@ impl<'a> Candidates<'a> {
         for (&key, candidates) in self.edit(source.range.clone()) {
             candidates.retain(|old| !overwriter.is_some_and(|new| old.source.precedes(new)));
             let is_alone = candidates.is_empty();
-            candidates.push(Candidate { source: source.clone(), lost: None });
+            candidates.push(Candidate { source: source.clone(), defeats: Vec::new() });
             if is_alone && previous_is_alone {
                 redundant.push(key);
             }
@@ -150,8 +163,8 @@ impl<'a> Candidates<'a> {
         let beside = || beside.iter().filter(|source| source.range.contains(&at));
         let open = || self.at(at).iter().filter(|it| it.is_open_to(read)).map(|it| &it.source);
         let is_whole = open().chain(beside()).any(|source| source.fill == fill);
-        let tied = self.at(at).iter().filter(|it| it.tied_at(at)).map(|it| &it.source);
-        if !is_whole && !open().chain(beside()).chain(tied).any(|source| source.gives(at, fill)) {
+        let open_here = || self.at(at).iter().filter(|it| it.is_open_at(at, read)).map(|it| &it.source);
+        if !is_whole && !open_here().chain(beside()).any(|source| source.gives(at, fill)) {
             return Err(at);
         }
         let end = if is_whole { piece.end } else { at + 1 };
@@ -160,16 +173,12 @@ impl<'a> Candidates<'a> {
         };
         // A truncate beside the read cannot be where its data came from.
         let is_quiet = beside().all(|source| source.fill == Fill::Zeros && fill != Fill::Zeros);
-        if is_quiet && open().any(loses) {
+        if is_quiet && open_here().any(loses) {
             // A failed write may have landed only just before this read ended.
             let since = if open().all(Source::succeeded) { read.start } else { read.end.saturating_add(1) };
             let candidates = self.edit(at..end).flat_map(|(_, candidates)| candidates);
             for loser in candidates.filter(|candidate| loses(&candidate.source)) {
-                loser.lost = loser.lost.filter(|earlier| earlier.since <= since).or(Some(Defeat {
-                    since,
-                    read,
-                    fill,
-                }));
+                loser.suffer(Defeat { since, read, fill });
             }
         }
         Ok(end)
@@ -201,7 +210,7 @@ fn explain(
     let open = held.iter().filter(|candidate| candidate.is_open_to(read));
     Violation::new(kind, read, format!("the byte at {at} is {:#04x}", fill.byte(at)))
         .citing("it is from", origin.and_then(|source| source.event))
-        .citing("unlike", loser.and_then(|loser| loser.lost).map(|lost| lost.read))
+        .citing("unlike", loser.and_then(|loser| loser.defeats_before(read).next()).map(|defeat| defeat.read))
         .citing("expected", open.filter_map(|candidate| candidate.source.event))
         .citing("or", beside.iter().filter(|source| source.range.contains(&at)).filter_map(|it| it.event))
 }

@@ -210,3 +210,18 @@ fn a_byte_that_two_racing_writes_share_is_no_disagreement() {
     assert_eq!(then(read(10..11, &[(1, 20), (twin, 40)])), None);
     assert_eq!(then(read(10..11, &[(1, 22), (twin, 40)])), Some(Kind::Disagreement));
 }
+
+#[test]
+fn a_tie_does_not_let_a_failed_write_show_and_then_vanish() {
+    let twin = (3..).find(|&stamp| Stamp(stamp).bytes(20, 1) == Stamp(1).bytes(20, 1)).expect("bytes repeat");
+    let that_byte = Outcome::Data(Contents::new(20, &Stamp(1).bytes(20, 1)));
+    let history = [
+        write(1..4, 0..40, 1),
+        write(2..3, 0..40, twin),
+        failed(write(1..2, 0..40, 2)),
+        read(5..6, &[(1, 40)]),
+        read(7..8, &[(2, 40)]),
+        event(9..10, Call::Read { file: FILE, offset: 20, len: 1 }, that_byte),
+    ];
+    assert_eq!(verdict(history), Some(Kind::Disagreement));
+}
