@@ -6,7 +6,7 @@ use rand::Rng;
 use simhost::{Node, Stop};
 use stripeline_vault::{Error, Options, Vault};
 
-use crate::machine::{DIRECTORY, commit, open, simulate, while_running};
+use crate::machine::{DIRECTORY, commit, open, settle, simulate, while_running};
 use crate::model::{Contents, Model, ROWS};
 
 /// Checks the vault and runs the workload in a new process. Returns whether that reached its end.
@@ -124,5 +124,29 @@ fn a_change_that_nobody_waits_for_is_soon_durable() {
         tokio::time::sleep(2 * Options::tiny().commit_delay).await;
         node.power_off();
         assert_eq!(open(&node).await.unwrap().lock().get(ROWS, &1).unwrap(), Some(vec![1]));
+    });
+}
+
+#[test]
+fn a_vault_that_has_stopped_reads_no_page_that_the_next_has_reused() {
+    simulate(0, async |node| {
+        let host = node.boot();
+        let open = async || Vault::open(&host, Path::new(DIRECTORY), Options::tiny()).await.unwrap();
+        let fill = async |byte| {
+            let vault = open().await;
+            (0..1000).for_each(|key| vault.lock().put(ROWS, &key, &vec![byte; 300]));
+            settle().await;
+            vault.close().await.unwrap();
+        };
+        fill(1).await;
+        let stopped = open().await;
+        stopped.close().await.unwrap();
+        for byte in 2..5 {
+            fill(byte).await;
+        }
+        for key in 0..1000 {
+            let row = stopped.lock().get(ROWS, &key);
+            assert!(row.is_err() || row.is_ok_and(|row| row == Some(vec![1; 300])), "row {key}");
+        }
     });
 }
