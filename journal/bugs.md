@@ -108,8 +108,8 @@ with that count, so health never returned. 1 in 20,000. It has no test of its ow
 writing it itself. With two other voters lost its vote was needed, and it withheld it for ever. 1 in 36,000.
 
 **redb panicked on a page that another vault had reused.** A request still held a store that had failed, and let go of it after
-the directory was open again; redb reads as it closes. A vault that has stopped now reads nothing. 1 in 39,000, and no test
-of its own.
+the directory was open again; redb reads as it closes. A vault that has stopped now reads nothing. 1 in 39,000:
+`a_vault_that_has_stopped_reads_no_page_that_the_next_has_reused`.
 
 **An old disk while a seat changed hands lost an acknowledged write.** 43 in 100,000, and long excused. A replacement counted
 as blank, and so as the group's one loss, though its former was alive. See [handovers.md](handovers.md). Pinned by the two
@@ -123,8 +123,9 @@ successor went through its unmarked records a page at a time, from the first in 
 without a third member, and stalled writes brought a new epoch every ten seconds. Such records now skip the queue.
 `a_former_can_follow_a_lost_member_though_pages_of_records_await_a_third`.
 
-**A successor read its former's book again and again,** and so inherited anew what the settler had just dropped. It now reads
-each once in a run, unless it is fenced. This has no test of its own.
+## A successor gave up on a former that had answered, and a write was lost
+
+Found by reading. See [handovers.md](handovers.md): `an_old_disk_loses_no_write_though_a_successor_and_its_former_were_long_alone`.
 
 ## A former vouched for a fragment that had rotted on its successor
 
@@ -200,7 +201,7 @@ Pinned by `a_write_that_two_losses_leave_in_doubt_is_reported_and_unreadable_unt
 ## Dropped records came back from a former every second
 
 *Found by seed 1082913.* A replacement read its former's book, failed to reach the former before that, and started over. Each time
-it inherited again what the settler had just dropped, so it never finished. A book is now read once. Pinned by
+it inherited again what the settler had just dropped, so it never finished. A book is now read once in a run, unless the reader is fenced. Pinned by
 `a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_gone`.
 
 ## A dead settler was never replaced
@@ -294,7 +295,8 @@ formers are still kept, and the group then needs another server.
 
 *Found by seed 1979 on `e32fc3f`.* Two racing writes had the same byte where they met. A read from the left credited it to one, a read
 that began there to the other, and each was counted as having lost. Every read had returned the same bytes. A write that lost now
-stays good for a byte that the winner shares: `a_byte_that_two_racing_writes_share_is_no_disagreement`.
+stays good for a byte that the winner shares: `a_byte_that_two_racing_writes_share_is_no_disagreement`. At first it stayed good
+there even after a third write had been read: `a_tie_does_not_let_a_failed_write_show_and_then_vanish`.
 
 ## A load that stuttered starved healing
 

@@ -23,6 +23,13 @@ rest are caught up, nor, with k of 2 or more, when they have all restarted, but 
 end unaided and the second must wait, so only time can tell them apart. It is a minute, the default grace, and does not shrink
 with the grace. The successor keeps it, from the last page that a former gave it. A restart starts it again.
 
+**The timer also ran against a former that had answered.** A successor asks nothing more once it has read the book, so a minute later it
+counted as blank for the unmarked records in it, with the former up. If the rest of the group had been away for that minute, and one came
+back with an old disk, an acknowledged write was dropped. Found by reading, and then staged. Now the minute starts again whenever such a
+successor hears too few members for a read. It cannot simply last while the former answers: with one member dead, and the former the only spare,
+the record must become absent. So an old disk, a change of hands and a third member that is silent for a minute can still lose a write
+whose marks were never sent.
+
 **The check.** With the simulator's plans bent toward old disks, drains, partitions and short graces, 10 of 1,500 seeds gave a wrong
 answer with no wait, and none of 4,000 failed with it.
 

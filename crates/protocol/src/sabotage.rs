@@ -38,6 +38,10 @@ rules! {
     SizeAfterLookup,
     /// A server that restarts counts itself caught up at once.
     TrustOldDisk,
+    /// A replacement counts as blank at once, though its former may yet answer.
+    WaitForNoFormer,
+    /// A member takes a settler's fill beneath a compaction, and stays open to that compaction.
+    FillUnderCompaction,
     /// A member takes requests of an earlier epoch.
     AcceptOldEpoch,
     /// A member drops a record that higher ones cover, though they are not marked.

@@ -1,76 +1,31 @@
 //! Staged like the [`crate::regressions`]: what must hold while a seat changes hands.
 
-use futures::future::{join_all, join3};
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use protocol::cluster::{Retire, Retirement};
 use simhost::{Dice, Node};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Role};
-use crate::regressions::{SECOND, fill, passes, servers};
+use crate::regressions::{fill, passes};
 use crate::scenario::demand;
-use crate::workload::Workload;
+use crate::traps::{self, SECOND, servers, set_paths};
+use crate::workload::Worker;
 use crate::{Plan, inspection};
 
-/// Cuts or mends every path between two sets of machines, both ways.
-fn set_paths(cluster: &Cluster, open: bool, these: &[Node], those: &[Node]) {
-    let set = |from, to| if open { cluster.world.mend(from, to) } else { cluster.world.cut(from, to) };
-    for this in these {
-        for that in those {
-            set(this, that);
-            set(that, this);
-        }
-    }
-}
-
-/// The first server acknowledges a write and then goes back in time. The second misses the write. The last is the
-/// spare of their group, and `unseat` gives it the seat of one of the others, who alone remember.
 fn forget_while(unseat: impl AsyncFn(&Cluster, &[Node])) {
     for (code, count) in [("1+2", 4), ("2+2", 5)] {
-        let plan = |dice: &Dice| Plan { span: 20_000, ..Plan::quiet(dice, code, count) };
-        passes(3, plan, async |cluster: &Cluster, workload: &Workload| {
-            let (client, all) = ([cluster.world.node("admin")], servers(cluster));
-            let (traitor, absent, spare) = (&all[..1], &all[1..2], &all[count - 1..]);
-            let (keepers, span) = (&all[2..count - 1], cluster.plan.span);
-            let mut worker = workload.worker(cluster).await;
-            worker.create("a", false).await.expect("all is well");
-            worker.write(0, span).await.expect("all is well");
-            // By then the metadata node leads, so the cuts below leave the service at work.
-            sleep(SECOND * 30).await;
-
-            let image = traitor[0].snapshot();
-            let informers = [traitor, keepers, spare, &client].concat();
-            set_paths(cluster, false, absent, &informers);
-            worker.write(0, span).await.expect("one server may be silent");
-            client[0].reset_connections(1.0);
-            set_paths(cluster, false, &[traitor, spare].concat(), keepers);
-            set_paths(cluster, false, traitor, spare);
-
-            let faults = async {
-                sleep(SECOND).await;
-                traitor[0].restore(image);
-                sleep(SECOND * 2).await;
-                set_paths(cluster, false, &client, keepers);
-                set_paths(cluster, true, absent, &[traitor, spare, &client].concat());
-                set_paths(cluster, true, traitor, spare);
-                sleep(SECOND * 30).await;
-                let machines: Vec<_> = cluster.daemons().iter().map(|daemon| daemon.node.clone()).collect();
-                set_paths(cluster, true, &[&machines[..], &client].concat(), keepers);
-            };
-            let read = async {
-                sleep(SECOND * 20).await;
-                worker.read(0, span).await.expect("it outwaits the partition");
-            };
-            join3(unseat(cluster, keepers), faults, read).await;
-            Ok(())
-        });
+        passes(
+            3,
+            |dice| traps::forgetful(dice, code, count),
+            async |cluster, workload| traps::forget_while(cluster, workload, &unseat).await,
+        );
     }
 }
 
 #[test]
 fn an_old_disk_loses_no_write_while_a_server_that_is_only_out_of_reach_is_replaced() {
-    forget_while(async |cluster, keepers| {
-        set_paths(cluster, false, &keepers[..1], &[cluster.with_role(Role::Meta)[0].node.clone()]);
-    });
+    forget_while(traps::estrange);
 }
 
 #[test]
@@ -83,6 +38,60 @@ fn an_old_disk_loses_no_write_while_a_server_is_drained() {
         assert_eq!(retire(Retirement::Drain).await, Ok(Ok(())));
         sleep(SECOND * 40).await;
         assert_eq!(retire(Retirement::Cancel).await, Ok(Ok(())));
+    });
+}
+
+/// The servers, with the members of the open file's first group first.
+fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Node> {
+    let layout = worker.open.as_ref().expect("it is open").file().layout();
+    let group = layout
+        .pieces(0..1)
+        .find_map(|piece| worker.client.servers().group(piece.group))
+        .expect("it came with the open");
+    let mut servers = servers(cluster);
+    servers.sort_by_key(|server| group.server_at(&format!("{}:1", server.name())).is_none());
+    servers
+}
+
+#[test]
+fn an_old_disk_loses_no_write_though_a_successor_and_its_former_were_long_alone() {
+    let plan = |dice: &Dice| Plan { span: 512, ..Plan::quiet(dice, "2+2", 5) };
+    passes(3, plan, async |cluster, workload| {
+        let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
+        worker.create("a", false).await.expect("all is well");
+        worker.write(0, span).await.expect("all is well");
+        let (client, all) = ([cluster.world.node("admin")], members_then_spares(cluster, &worker));
+        let [traitor, absent, former, keeper, successor] = [0, 1, 2, 3, 4].map(|nth| &all[nth..=nth]);
+        sleep(SECOND * 30).await;
+
+        let (image, pair) = (traitor[0].snapshot(), [former, successor].concat());
+        let set_inner_paths = |open| {
+            set_paths(cluster, open, &[traitor, absent].concat(), &pair);
+            set_paths(cluster, open, traitor, absent);
+            set_paths(cluster, open, absent, &client);
+        };
+        let set_keepers_paths = |open| set_paths(cluster, open, keeper, &[traitor, absent, &pair].concat());
+        set_inner_paths(false);
+        set_keepers_paths(false);
+        // The write returns, but nobody gets its mark.
+        let hush = sleep(SECOND / 10).map(|()| set_paths(cluster, false, &all, &client));
+        join(worker.write(0, span), hush).await.0.expect("one server may be silent");
+        sleep(SECOND * 5).await;
+        client[0].reset_connections(1.0);
+        traitor[0].restore(image);
+        traps::estrange(cluster, former).await;
+        sleep(SECOND * 120).await;
+
+        set_inner_paths(true);
+        set_paths(cluster, true, &[traitor, absent, &pair].concat(), &client);
+        let keeper_returns = async {
+            sleep(SECOND * 30).await;
+            set_keepers_paths(true);
+            set_paths(cluster, true, keeper, &client);
+            set_paths(cluster, true, former, &[cluster.with_role(Role::Meta)[0].node.clone()]);
+        };
+        join(worker.read(0, span), keeper_returns).await.0.expect("it outwaits the partition");
+        Ok(())
     });
 }
 

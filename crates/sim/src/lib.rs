@@ -22,7 +22,9 @@ mod regressions;
 mod scenario;
 #[cfg(test)]
 mod stragglers;
+mod traps;
 mod workload;
 
 pub use plan::Plan;
 pub use scenario::{Failure, Report, simulate};
+pub use traps::spring;

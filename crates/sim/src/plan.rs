@@ -63,7 +63,6 @@ impl Plan {
     }
 
     /// A drawn workload on a given cluster, with sound hardware and no faults, for a test to add its own.
-    #[cfg(test)]
     pub(crate) fn quiet(dice: &Dice, code: &str, servers: usize) -> Self {
         let code: Code = code.parse().expect("a valid code");
         Self {

@@ -3,20 +3,15 @@
 //! A seed's run changes with any change to the code, so each of these stages its bug's conditions instead.
 //! All end in the same calm, with the same demands, as any seed.
 
-use std::time::Duration;
-
-use futures::FutureExt;
 use futures::future::{join, join_all};
 use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
-use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
+pub(crate) use crate::traps::{SECOND, servers};
 use crate::workload::Workload;
-use crate::{Failure, Plan, inspection};
-
-pub(crate) const SECOND: Duration = Duration::from_secs(1);
+use crate::{Failure, Plan, inspection, traps};
 
 pub(crate) fn passes(
     seeds: u64,
@@ -52,10 +47,6 @@ async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unreached: &[No
     assert!(stalled || !too_few, "a write returned without k + 1 servers");
     writer.reset_connections(1.0);
     unreached.iter().for_each(|server| cluster.world.mend(&writer, server));
-}
-
-pub(crate) fn servers(cluster: &Cluster) -> Vec<Node> {
-    cluster.with_role(Role::Store).iter().map(|daemon| daemon.node.clone()).collect()
 }
 
 #[test]
@@ -108,84 +99,12 @@ fn a_page_full_of_covered_records_does_not_hide_the_record_that_covers_them() {
 
 #[test]
 fn a_failed_write_that_was_read_is_not_undone_by_a_compaction() {
-    let plan = |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, "2+2", 4) };
-    passes(4, plan, async |cluster, workload| {
-        let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
-        let (writer, mut late) = (world.node("admin"), workload.worker(cluster).await);
-        worker.create("a", false).await.expect("all is well");
-        late.create("a", false).await.expect("all is well");
-        for offset in 0..40 {
-            worker.write(offset * 2, 1).await.expect("all is well");
-        }
-        // The compaction's record misses one member, and a write with a slow clock fills the holes in it
-        // and gets no second round.
-        let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
-        let unreached =
-            servers(cluster).into_iter().find(|server| *server != compactor).expect("there are four");
-        world.cut(&compactor, &unreached);
-        writer.set_clock_error(-HOUR_MILLIS * 2);
-        writer.set_link_latency(Some(Latency { usual: 100, ..Latency::QUICK }));
-        tokio::select! {
-            biased;
-            _ = world.next_rare("second round") => writer.reset_connections(1.0),
-            _ = late.write(0, 40) => panic!("it is below the floor"),
-        }
-        writer.set_link_latency(None);
-        // A new client on the same machine tells the checker that the write has failed.
-        workload.worker(cluster).await;
-        worker.read(0, 40).await.expect("all is well");
-        world.mend(&compactor, &unreached);
-        Ok(())
-    });
+    passes(4, |dice| traps::compacting(dice, "2+2"), traps::write_late);
 }
 
 #[test]
 fn a_failed_write_that_a_settler_could_fill_in_is_not_read_and_then_undone_by_a_compaction() {
-    let plan = |dice: &Dice| Plan {
-        compact_after: SECOND,
-        compact_slack: 0,
-        page: 1024,
-        ..Plan::quiet(dice, "1+2", 4)
-    };
-    passes(6, plan, async |cluster, workload| {
-        let (world, servers, mut worker) = (&cluster.world, servers(cluster), workload.worker(cluster).await);
-        let (writer, mut late) = (world.node("admin"), workload.worker(cluster).await);
-        worker.create("a", false).await.expect("all is well");
-        late.create("a", false).await.expect("all is well");
-        let images: Vec<_> = servers.iter().map(Node::snapshot).collect();
-        for offset in 0..40 {
-            worker.write(offset * 2, 1).await.expect("all is well");
-        }
-        // The compactor comes back with a disk that has no floor, and alone takes a write from a slow clock.
-        let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
-        let (own, others): (Vec<_>, Vec<_>) = servers.iter().zip(images).partition(|it| *it.0 == compactor);
-        let others: Vec<_> = others.into_iter().map(|(server, _)| server).collect();
-        others.iter().for_each(|other| world.cut(other, &compactor));
-        others.iter().for_each(|other| world.cut(&writer, other));
-        sleep(SECOND / 10).await;
-        own.into_iter().for_each(|(server, image)| server.restore(image));
-        writer.set_clock_error(-HOUR_MILLIS * 2);
-        assert!(
-            timeout(world.dice().millis(1000..=2000), late.write(0, 40)).await.is_err(),
-            "it reaches one member"
-        );
-        writer.reset_connections(1.0);
-        others.iter().for_each(|other| world.mend(&writer, other));
-        others.iter().for_each(|other| world.mend(other, &compactor));
-        // With a member silent and no spare, the write is not absent and the compaction is not complete.
-        world.next_rare("inherited a header").await;
-        sleep(SECOND / 4).await;
-        let silent = &others[..2];
-        silent.iter().for_each(|server| server.pause());
-        // A new client on the same machine tells the checker that the write has failed.
-        workload.worker(cluster).await;
-        join(
-            worker.read(0, 40),
-            sleep(SECOND * 20).map(|()| silent.iter().for_each(|server| server.resume())),
-        )
-        .await;
-        Ok(())
-    });
+    passes(6, traps::compacting_at_once, traps::fill_in_late);
 }
 
 #[test]

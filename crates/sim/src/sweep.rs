@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use protocol::Sabotage;
 use simhost::Tracing;
-use stripeline_sim::{Report, simulate};
+use stripeline_sim::{Report, simulate, spring};
 
 use crate::rare::RarePaths;
 
@@ -40,7 +40,8 @@ impl Sweep {
             #[cfg(feature = "sabotage")]
             protocol::SABOTAGE.set(self.sabotage);
             for seed in std::iter::from_fn(|| seeds.lock().next()) {
-                let report = simulate(seed, Tracing::Off);
+                let report =
+                    self.sabotage.map_or_else(|| simulate(seed, Tracing::Off), |rule| spring(rule, seed));
                 if let (Err(failure), None) = (&report.outcome, self.sabotage) {
                     progress.suspend(|| println!("seed {seed}: {failure}"));
                 }

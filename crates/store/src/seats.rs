@@ -45,8 +45,8 @@ pub(crate) struct Member {
     pub(crate) heir: bool,
     /// How many of its formers, the latest first, this run has no more to learn from.
     pub(crate) formers_read: usize,
-    /// When one of the others last answered it, or else when this run took up the seat.
-    pub(crate) formers_heard: Instant,
+    /// When one of the others last answered it, or else when this run took up the seat. See [`Self::note_isolation`].
+    pub(crate) waiting_since: Instant,
     /// The first epoch of this run, and where the log then ended. No peer can have read anything between.
     pub(crate) started: (Epoch, Cursor),
     /// Unmarked records that were inherited or abandoned, at the last count.
@@ -186,7 +186,8 @@ impl Member {
     pub(crate) fn awaits_formers(&self) -> bool {
         let formers = &self.group.member(self.tenure.seat).formers;
         let may_answer = !formers.is_empty() && formers.iter().all(|former| !former.address.is_empty());
-        self.heir && may_answer && self.formers_heard.elapsed() < LOST_AFTER
+        let is_patient = self.waiting_since.elapsed() < LOST_AFTER && !sabotaged(Sabotage::WaitForNoFormer);
+        self.heir && may_answer && is_patient
     }
 
     pub(crate) fn trust(&self) -> Trust {
@@ -319,7 +320,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         fenced: trust.fenced,
         heir: trust.heir,
         formers_read: 0,
-        formers_heard: Instant::now(),
+        waiting_since: Instant::now(),
         started,
         undecided: 0,
         stranded: false,

@@ -53,6 +53,9 @@ impl Book<'_, '_> {
     /// loses instead: the floor is raised above it.
     pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
         let around = self.surroundings(header)?;
+        if sabotaged(Sabotage::FillUnderCompaction) && !around.covered {
+            return self.keep(header, fragment);
+        }
         if around.compactions(header).next().is_some() {
             tracing::debug!(rare = "fill refused under a compaction", ?header);
             return Ok(());

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
-use protocol::quorum::{Evidence, Standing, Verdict, is_stranded};
+use protocol::quorum::{Evidence, Standing, Verdict, is_stranded, read_quorum};
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::{Epoch, Header, Seat, Seats, Version};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -98,6 +98,9 @@ pub(super) async fn run(post: Post) {
         post.update(|member| {
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
             member.stranded = stranded || member.stranded && !is_first;
+            if heard.len() < read_quorum(post.group.code) {
+                member.note_isolation();
+            }
         });
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);

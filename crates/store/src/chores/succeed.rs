@@ -111,16 +111,27 @@ async fn read_book(post: &Post, nth: usize, former: &Former) -> Option<(Page, Ve
 impl Member {
     fn hear_former(&mut self, nth: usize) {
         if nth >= self.formers_read {
-            self.formers_heard = Instant::now();
+            self.waiting_since = Instant::now();
         }
+    }
+
+    /// Formers that have been read are asked nothing more, so their silence is no loss. What then runs out is the
+    /// settler's time to make use of them, and it has none while too few members answer.
+    pub(super) fn note_isolation(&mut self) {
+        if !self.has_unread_formers() {
+            self.waiting_since = Instant::now();
+        }
+    }
+
+    fn has_unread_formers(&self) -> bool {
+        self.formers_read < self.group.member(self.tenure.seat).formers.len()
     }
 
     /// To read a book again would bring back the headers that the settler has dropped since.
     fn needs_formers(&self, book: &Book) -> Result<bool> {
         let is_unsure = self.standing != Standing::CaughtUp
             || !book::inherited_blank(book.tables, self.tenure)?.is_empty();
-        let has_unread = self.formers_read < self.group.member(self.tenure.seat).formers.len();
-        Ok(self.fenced || self.heir && is_unsure && has_unread)
+        Ok(self.fenced || self.heir && is_unsure && self.has_unread_formers())
     }
 }
 

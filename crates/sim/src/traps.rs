@@ -1,0 +1,177 @@
+//! Troubles that are staged, because only one drawn seed in thousands meets them.
+//!
+//! The tests demand that each passes, and `--sabotage` that it fails once its rule is broken.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join, join3};
+use protocol::Sabotage;
+use simhost::{Dice, Latency, Node, Tracing};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, Role};
+use crate::faults::HOUR_MILLIS;
+use crate::scenario::stage;
+use crate::workload::Workload;
+use crate::{Failure, Plan, Report, simulate};
+
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
+
+/// Runs one seed of the trouble that is set for this rule, or else a drawn one.
+pub fn spring(rule: Sabotage, seed: u64) -> Report {
+    match rule {
+        Sabotage::WaitForNoFormer => {
+            let trouble = async |cluster: &_, workload: &_| forget_while(cluster, workload, estrange).await;
+            stage(seed, Tracing::Off, |dice| forgetful(dice, "1+2", 4), trouble)
+        }
+        Sabotage::FillUnderCompaction => stage(seed, Tracing::Off, compacting_at_once, fill_in_late),
+        Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
+        _ => simulate(seed, Tracing::Off),
+    }
+}
+
+pub(crate) fn servers(cluster: &Cluster) -> Vec<Node> {
+    cluster.with_role(Role::Store).iter().map(|daemon| daemon.node.clone()).collect()
+}
+
+/// Cuts or mends every path between two sets of machines, both ways.
+pub(crate) fn set_paths(cluster: &Cluster, open: bool, these: &[Node], those: &[Node]) {
+    let set = |from, to| if open { cluster.world.mend(from, to) } else { cluster.world.cut(from, to) };
+    for this in these {
+        for that in those {
+            set(this, that);
+            set(that, this);
+        }
+    }
+}
+
+/// A file that spans every group.
+pub(crate) fn forgetful(dice: &Dice, code: &str, servers: usize) -> Plan {
+    Plan { span: 20_000, ..Plan::quiet(dice, code, servers) }
+}
+
+/// Has the service replace the first of these servers, which lives on.
+pub(crate) async fn estrange(cluster: &Cluster, servers: &[Node]) {
+    set_paths(cluster, false, &servers[..1], &[cluster.with_role(Role::Meta)[0].node.clone()]);
+}
+
+/// The first server acknowledges a write and then goes back in time. The second misses the write. The last is the
+/// spare of their group, and `unseat` gives it the seat of one of the others, who alone remember.
+pub(crate) async fn forget_while(
+    cluster: &Cluster,
+    workload: &Workload,
+    unseat: impl AsyncFn(&Cluster, &[Node]),
+) -> Result<(), Failure> {
+    let (client, all) = ([cluster.world.node("admin")], servers(cluster));
+    let count = all.len();
+    let (traitor, absent, spare) = (&all[..1], &all[1..2], &all[count - 1..]);
+    let (keepers, span) = (&all[2..count - 1], cluster.plan.span);
+    let mut worker = workload.worker(cluster).await;
+    worker.create("a", false).await.expect("all is well");
+    worker.write(0, span).await.expect("all is well");
+    // By then the metadata node leads, so the cuts below leave the service at work.
+    sleep(SECOND * 30).await;
+
+    let image = traitor[0].snapshot();
+    let informers = [traitor, keepers, spare, &client].concat();
+    set_paths(cluster, false, absent, &informers);
+    worker.write(0, span).await.expect("one server may be silent");
+    client[0].reset_connections(1.0);
+    set_paths(cluster, false, &[traitor, spare].concat(), keepers);
+    set_paths(cluster, false, traitor, spare);
+
+    let faults = async {
+        sleep(SECOND).await;
+        traitor[0].restore(image);
+        sleep(SECOND * 2).await;
+        set_paths(cluster, false, &client, keepers);
+        set_paths(cluster, true, absent, &[traitor, spare, &client].concat());
+        set_paths(cluster, true, traitor, spare);
+        sleep(SECOND * 30).await;
+        let machines: Vec<_> = cluster.daemons().iter().map(|daemon| daemon.node.clone()).collect();
+        set_paths(cluster, true, &[&machines[..], &client].concat(), keepers);
+    };
+    let read = async {
+        sleep(SECOND * 20).await;
+        worker.read(0, span).await.expect("it outwaits the partition");
+    };
+    join3(unseat(cluster, keepers), faults, read).await;
+    Ok(())
+}
+
+pub(crate) fn compacting(dice: &Dice, code: &str) -> Plan {
+    Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, code, 4) }
+}
+
+/// With pages that hold all the records.
+pub(crate) fn compacting_at_once(dice: &Dice) -> Plan {
+    Plan { page: 1024, ..compacting(dice, "1+2") }
+}
+
+/// Sends a write beneath a compaction that has read, and is not yet complete.
+pub(crate) async fn write_late(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
+    let (writer, mut late) = (world.node("admin"), workload.worker(cluster).await);
+    worker.create("a", false).await.expect("all is well");
+    late.create("a", false).await.expect("all is well");
+    for offset in 0..40 {
+        worker.write(offset * 2, 1).await.expect("all is well");
+    }
+    // The compaction's record misses one member, and a write with a slow clock fills the holes in it
+    // and gets no second round.
+    let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+    let unreached = servers(cluster).into_iter().find(|server| *server != compactor).expect("there are four");
+    world.cut(&compactor, &unreached);
+    writer.set_clock_error(-HOUR_MILLIS * 2);
+    writer.set_link_latency(Some(Latency { usual: 100, ..Latency::QUICK }));
+    tokio::select! {
+        biased;
+        _ = world.next_rare("second round") => writer.reset_connections(1.0),
+        _ = late.write(0, 40) => panic!("it is below the floor"),
+    }
+    writer.set_link_latency(None);
+    // A new client on the same machine tells the checker that the write has failed.
+    workload.worker(cluster).await;
+    worker.read(0, 40).await.expect("all is well");
+    world.mend(&compactor, &unreached);
+    Ok(())
+}
+
+/// Brings a failed write to the settler, and to a reader, while a compaction above it is undecided.
+pub(crate) async fn fill_in_late(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (world, servers, mut worker) = (&cluster.world, servers(cluster), workload.worker(cluster).await);
+    let (writer, mut late) = (world.node("admin"), workload.worker(cluster).await);
+    worker.create("a", false).await.expect("all is well");
+    late.create("a", false).await.expect("all is well");
+    let images: Vec<_> = servers.iter().map(Node::snapshot).collect();
+    for offset in 0..40 {
+        worker.write(offset * 2, 1).await.expect("all is well");
+    }
+    // The compactor comes back with a disk that has no floor, and alone takes a write from a slow clock.
+    let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+    let (own, others): (Vec<_>, Vec<_>) = servers.iter().zip(images).partition(|it| *it.0 == compactor);
+    let others: Vec<_> = others.into_iter().map(|(server, _)| server).collect();
+    others.iter().for_each(|other| world.cut(other, &compactor));
+    others.iter().for_each(|other| world.cut(&writer, other));
+    sleep(SECOND / 10).await;
+    own.into_iter().for_each(|(server, image)| server.restore(image));
+    writer.set_clock_error(-HOUR_MILLIS * 2);
+    assert!(
+        timeout(world.dice().millis(1000..=2000), late.write(0, 40)).await.is_err(),
+        "it reaches one member"
+    );
+    writer.reset_connections(1.0);
+    others.iter().for_each(|other| world.mend(&writer, other));
+    others.iter().for_each(|other| world.mend(other, &compactor));
+    // With a member silent and no spare, the write is not absent and the compaction is not complete.
+    world.next_rare("inherited a header").await;
+    sleep(SECOND / 4).await;
+    let silent = &others[..2];
+    silent.iter().for_each(|server| server.pause());
+    // A new client on the same machine tells the checker that the write has failed.
+    workload.worker(cluster).await;
+    join(worker.read(0, 40), sleep(SECOND * 20).map(|()| silent.iter().for_each(|server| server.resume())))
+        .await;
+    Ok(())
+}
