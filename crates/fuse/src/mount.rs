@@ -24,7 +24,7 @@ use crate::volume::Volume;
 use crate::{Error, Options};
 
 /// Each reader encodes the writes that it takes, and keeps a buffer for the largest.
-const MAX_READERS: usize = 8;
+const MAX_READERS: usize = 4;
 
 /// How long files that are still open are served after their mount is gone.
 const LINGER: Duration = Duration::from_secs(2);
