@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
@@ -21,6 +21,9 @@ use crate::{Error, Result, Servers};
 
 /// How many chunks of one large call are under way at a time.
 const PIPELINE: usize = 8;
+
+/// Gives an empty buffer with room for so many bytes.
+type Allocate<'a> = &'a dyn Fn(usize) -> BytesMut;
 
 /// A file's size and the time of its last write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -123,11 +126,21 @@ impl File {
     ///
     /// The bytes are encoded before this returns its future, which therefore does not borrow them.
     pub fn write(&self, offset: u64, bytes: &[u8]) -> impl Future<Output = Result<()>> + Send + use<> {
+        self.write_in(offset, bytes, &BytesMut::with_capacity)
+    }
+
+    /// Like [`Self::write`], with the fragments in memory of the caller's.
+    pub fn write_in(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        allocate: Allocate,
+    ) -> impl Future<Output = Result<()>> + Send + use<> {
         let drafts = span(offset, bytes.len()).map(|span| {
             self.shared
                 .layout
                 .pieces(span)
-                .map(|piece| self.draft(&piece, part(bytes, offset, &piece)))
+                .map(|piece| self.draft(&piece, part(bytes, offset, &piece), allocate))
                 .collect::<Vec<_>>()
         });
         let file = self.clone();
@@ -139,7 +152,7 @@ impl File {
         let pieces = stream::iter(self.shared.layout.pieces(span(offset, bytes.len())?)).map(Ok);
         pieces
             .try_for_each_concurrent(PIPELINE, |piece| {
-                self.store(self.draft(&piece, part(bytes, offset, &piece)))
+                self.store(self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity))
             })
             .await
     }
@@ -154,7 +167,7 @@ impl File {
         }
         let mut piece = self.shared.layout.piece_at(size - 1);
         piece.range = piece.range.end + 1..piece.range.end + 1;
-        self.store(self.draft(&piece, &[])).await
+        self.store(self.draft(&piece, &[], &BytesMut::with_capacity)).await
     }
 
     /// There is nothing to flush: every write that has returned is on disk.
@@ -206,11 +219,11 @@ impl File {
         self.survey(if is_wide { Route::ByProxy } else { Route::Direct }).await.map(Measure::from)
     }
 
-    fn draft(&self, piece: &Piece, bytes: &[u8]) -> Draft {
+    fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate) -> Draft {
         let salt = self.shared.servers.host().random() as u32;
         let stripe =
             Stripe { code: self.shared.layout.code, chunk: piece.chunk, range: piece.range.clone(), salt };
-        Draft { group: piece.group, fragments: stripe.encode(bytes), stripe }
+        Draft { group: piece.group, fragments: stripe.encode_in(bytes, allocate), stripe }
     }
 
     async fn store(&self, draft: Draft) -> Result<()> {

@@ -17,6 +17,8 @@ use std::{io, mem, ptr, thread};
 use host::Host;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::pool::Pool;
+
 /// Enough for one rank to encode while it sends. A rank that is bound to one core gets one.
 const MAX_WORKERS: usize = 4;
 /// How often a thread that waits gets a turn to do its chores.
@@ -29,6 +31,7 @@ type Job = Box<dyn FnOnce() + Send>;
 /// The way in.
 pub(crate) struct Annex {
     pub(crate) host: Host,
+    pub(crate) pool: Pool,
     porter: SyncSender<Job>,
 }
 
@@ -51,7 +54,7 @@ impl Annex {
             Err(error) => drop(opened.send(Err(error))),
         };
         without_signals(|| thread::Builder::new().name("stripeline".into()).spawn(work))?;
-        Ok(Self { host: outcome.recv().map_err(io::Error::other)??, porter })
+        Ok(Self { host: outcome.recv().map_err(io::Error::other)??, pool: Pool::default(), porter })
     }
 
     /// Runs `work` inside, and waits until it and its errand are over. Meanwhile it calls `chores` now and then.

@@ -12,6 +12,7 @@
 
 mod annex;
 mod descriptor;
+mod pool;
 mod process;
 mod stay;
 mod transfer;

@@ -90,7 +90,7 @@ impl Plan {
                 let (_errand, began) = (errand, Instant::now());
                 let end = match right {
                     Right::Read => batch.read(&visit.file, size).await?,
-                    Right::Write => batch.write(&visit.file).await.map(|()| None)?,
+                    Right::Write => batch.write(&visit).await.map(|()| None)?,
                 };
                 visit.window.note(cost, began.elapsed());
                 Ok((cost, end))
@@ -157,13 +157,14 @@ impl Batch {
         (self.end() - self.offset()) as usize
     }
 
-    async fn write(self, file: &File) -> client::Result<()> {
+    async fn write(self, Visit { file, annex, .. }: &Visit) -> client::Result<()> {
         // SAFETY: the task's errand keeps the caller, whose memory this is, waiting.
         let parts =
             Vec::from_iter(self.0.iter().map(|part| unsafe { slice::from_raw_parts(part.base, part.len) }));
+        let allocate = |length| annex.pool.lend(length);
         let sent = match parts[..] {
-            [only] => file.write(self.offset(), only),
-            _ => file.write(self.offset(), &parts.concat()),
+            [only] => file.write_in(self.offset(), only, &allocate),
+            _ => file.write_in(self.offset(), &parts.concat(), &allocate),
         };
         sent.await
     }

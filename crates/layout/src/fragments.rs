@@ -17,10 +17,15 @@ impl Stripe {
     /// # Panics
     /// If `bytes` is not as long as the stripe's range.
     pub fn encode(&self, bytes: &[u8]) -> Vec<Bytes> {
+        self.encode_in(bytes, BytesMut::with_capacity)
+    }
+
+    /// Like [`Self::encode`], in the empty buffer that `allocate` gives for so many bytes.
+    pub fn encode_in(&self, bytes: &[u8], allocate: impl FnOnce(usize) -> BytesMut) -> Vec<Bytes> {
         assert_eq!(bytes.len(), self.range.len(), "a record's bytes fill its range");
         let k = self.code.k();
         let coder = Coder::parity(self.code);
-        let mut drafts = self.drafts();
+        let mut drafts = self.drafts(allocate);
         for block in self.all_blocks(self.seat(k)) {
             let (data, parity) = drafts.split_at_mut(k);
             for (column, draft) in data.iter_mut().enumerate() {
@@ -82,9 +87,9 @@ impl Stripe {
     }
 
     /// An empty draft for each column, with just the room that it will need.
-    fn drafts(&self) -> Vec<Draft> {
+    fn drafts(&self, allocate: impl FnOnce(usize) -> BytesMut) -> Vec<Draft> {
         let mut drafts: Vec<Draft> = (0..self.code.n()).map(|at| self.draft(at, BytesMut::new())).collect();
-        let mut room = BytesMut::with_capacity(drafts.iter().map(|draft| seal::sealed_len(draft.len)).sum());
+        let mut room = allocate(drafts.iter().map(|draft| seal::sealed_len(draft.len)).sum());
         for draft in &mut drafts {
             let rest = room.split_off(seal::sealed_len(draft.len));
             draft.sealed = std::mem::replace(&mut room, rest);
