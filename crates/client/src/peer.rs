@@ -200,7 +200,7 @@ impl Peer {
 
     async fn post_marks(self: Arc<Self>) {
         loop {
-            static NOW: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("MARKNOW").is_ok()); if !*NOW { sleep(MARK_DELAY).await; }
+            sleep(MARK_DELAY).await;
             self.flush_marks().await;
             let mut outbox = self.outbox.lock();
             if outbox.marks.is_empty() {

@@ -115,7 +115,7 @@ impl Disk for Directory {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         // A file system that refuses direct I/O is used through the cache.
-        let direct = std::env::var("BUFFERED").is_err() && access == Access::Direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+        let direct = access == Access::Direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         Ok(Arc::new(OpenFile { file: Arc::new(file), direct, ring: self.ring.clone() }))
     }
 

@@ -184,7 +184,7 @@ impl<'a> Tables<'a> {
 impl Drop for Tables<'_> {
     fn drop(&mut self) {
         let Some((commit_before, checkpoint_before)) = self.before else { return };
-        static ONE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NOBATCH").is_ok()); if (*ONE && !self.state.filling.outline.blobs().is_empty()) || self.state.filling.outline.length() >= self.shared.options.batch_bytes {
+        if self.state.filling.outline.length() >= self.shared.options.batch_bytes {
             self.state.seal(&self.shared.options);
         }
         // Work can turn urgent between guards too, as when the disk fills, so `Now` is always signalled.
