@@ -46,9 +46,9 @@ the other: on the scratch file system, 186 MiB/s where aligned buffers gave 365.
 join the two, for we cannot know that a second is coming. So root raises `fs.fuse.max_pages_limit` while it mounts.
 
 It is the default because `malloc` gives such buffers, and because each stray tail is a record of its own, with three
-copies and a header on every member. But we have not yet seen it pay on the real system. With capped links it gave 183
+copies and a header on every member. On a busy machine we could not see it pay. With capped links it gave 183
 MiB/s against 199 without, and uncapped 252 against 236 (medians of three and of five), where runs of one setting
-differed by up to two to one. Measure it again on a quiet machine.
+differed by up to two to one. On a quiet one it saves a fifth of the CPU: see [cpu.md](cpu.md).
 
 ## A seek to the end gave an old size
 

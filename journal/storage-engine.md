@@ -46,7 +46,7 @@ The log's pattern alone (copy, write, sync), one thread to a log:
 
 Buffered writes were faster with many logs of large batches, at five or more times the CPU. Many servers on one
 machine run out of CPU first, so the log is direct. With small batches the sync is the cost either way. Blobs are read
-directly too, so there is no read-ahead and no cache for them; that choice was not measured.
+directly too, so there is no read-ahead and no cache for them. [cpu.md](cpu.md) measures both choices in the whole system.
 
 ## Holes, rather than segments for each large file
 
