@@ -1,9 +1,10 @@
 //! The service goes on, and mends itself, when its nodes are lost.
 
 use futures::future::join_all;
-use protocol::cluster::{Retire, Retirement};
+use protocol::cluster::{GetStatus, Retire, Retirement};
 use protocol::meta::Counters;
 use protocol::namespace::ROOT;
+use protocol::status::Health;
 use simhost::{Latency, World};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -214,4 +215,22 @@ fn a_metadata_node_whose_disk_crawls_or_hangs_does_not_hold_up_the_service() {
             assert!(stalled < seconds(15), "stalled for {stalled:?}");
         });
     }
+}
+
+#[test]
+fn health_is_not_ok_while_a_removed_server_is_still_a_voter() {
+    scenario(async |site| {
+        let link = site.cluster(8).await;
+        await_voters(&link, |voters| voters.len() == 5).await;
+        let lost = voters(&link).await.remove(1);
+        let remove = Retire { server: site.nodes[&lost].id(), how: Retirement::Remove };
+        site.power_off(&lost);
+        while link.call(remove.clone()).await.unwrap().is_err() {
+            sleep(seconds(1) / 10).await;
+        }
+        while link.call(GetStatus).await.unwrap().health != Health::Ok {
+            sleep(seconds(1) / 100).await;
+        }
+        assert!(!voters(&link).await.contains(&lost));
+    });
 }
