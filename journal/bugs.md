@@ -102,7 +102,7 @@ book to show; or it knew a header only because it was blank. Either way the last
 33,000. Only the first has a test, which then showed that a former with no book must still count toward the fence.
 
 **A member counted a record as undecided after it had gone.** A reader had asked about it, and the member then went to sleep
-with that count, so health never returned. 1 in 20,000. It has no test of its own.
+with that count, so health never returned. 1 in 20,000: `a_record_that_is_demanded_just_as_it_is_dropped_is_not_counted_as_undecided_for_ever`.
 
 **A voter that restarted waited for a log that only a learner had.** As leader it had sent the learner an entry, and died before
 writing it itself. With two other voters lost its vote was needed, and it withheld it for ever. 1 in 36,000.
@@ -189,6 +189,13 @@ then undone. [compaction.md](compaction.md) has the mend. Pinned by
 
 That test passed at first with the bug in place. The checker gave a dead client's calls the same end as the start of the
 next call, so the read counted as racing with the write and proved nothing. They now end strictly before it.
+
+## A fenced replacement took the settler's fills
+
+*Found by the model,* once it had S6. At 3+2, two seats change hands while their servers live on. The settler fills a failed write in on both
+replacements, and a reader sees it. Only two members have left the old epoch, so the other three still serve a read, which misses it. A fenced
+member now refuses a fill, as it did a write. Only the model has a test of this, `without-fenced-fills-not`: in the code, the former that
+supplies the fragment would have to stay ignorant of the new epoch.
 
 ## A record that can be neither filled in nor dropped went unreported
 
@@ -320,4 +327,5 @@ that must be tried again no longer starts the chunk over: `a_read_that_keeps_adv
 ## Health was `ok` with a dead server among the voters
 
 *Found by `a_removed_server_is_rebuilt_without_waiting_for_its_grace`,* once in four runs. The rebuild ended before the removed server's vote
-had passed to another, and the test's next two kills took the majority. Health is now `degraded` until the vote has passed.
+had passed to another, and the test's next two kills took the majority. Health is now `degraded` until the vote has passed:
+`health_is_not_ok_while_a_removed_server_is_still_a_voter`.

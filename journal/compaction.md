@@ -21,5 +21,9 @@ rule has a switch in [the model](../model/README.md). Three came from counter-ex
    them: a witness set that counts a blank member also lets the others catch up.
 
 S5 used to forbid any late record once the compaction had *read*. The late record may now win, so S5 forbids that both be complete.
+That alone says too little, since a compaction that never completes can still sweep away a record that was read. With `floorOnAll` or
+`floorSettled` removed, the new S5 holds. So S6 was added, which asks of readers what the promise does, and fails in 10 and 12 steps.
+My first S6 was that every read finds the highest complete record. That is false, and need not be true: k + 1 members can hold a record
+in an epoch that can serve no read yet.
 
 **The cost.** 600 simulator seeds made 2,721 compactions, against 2,746 before. Eight of them filled in a record under a floor.

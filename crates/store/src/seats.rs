@@ -173,6 +173,12 @@ impl Member {
         !self.group.member(self.tenure.seat).formers.is_empty()
     }
 
+    /// Whether it takes unmarked records, from a writer or a settler. With a fenced member among its holders, a
+    /// record could be read here and then missed in an earlier epoch.
+    pub(crate) fn takes_records(&self) -> bool {
+        !self.fenced && self.standing.takes_records(self.group.code)
+    }
+
     /// The standing that its answers carry.
     pub(crate) fn word(&self) -> Standing {
         if self.standing == Standing::Blank && self.awaits_formers() {

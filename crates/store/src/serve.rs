@@ -108,7 +108,7 @@ impl Server {
         let at = At { group: write.group, epoch: write.header.epoch };
         self.check_fragment(at, &write.header, &fragment)?;
         let stored = self.on_file(at, write.header.file, |member, book| {
-            if member.fenced || !member.standing.takes_records(member.group.code) {
+            if !member.takes_records() {
                 return Ok(Err(Refusal::NotReady));
             }
             let (highest, floor) = book.write(&write.header, fragment)?;

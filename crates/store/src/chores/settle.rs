@@ -85,7 +85,7 @@ impl Server {
         self.check_fragment(at, &header, &fragment)?;
         self.vault.room().await;
         let filled = self.on_file(at, header.file, |member, book| {
-            if !member.standing.takes_records(member.group.code) {
+            if !member.takes_records() {
                 return Ok(Err(Refusal::NotReady));
             }
             book.fill(&header, fragment).map(Ok)
