@@ -127,7 +127,7 @@ fn memory_stays_bounded_while_a_peer_is_stuck_and_a_restart_reads_little() -> Re
         status["health"] == "ok" && traffic(&trial, status, others[0], "writes") == 0
     })?;
     let [by_calls, from_disk] = bytes_read(&trial, others[0])?;
-    let (read, held) = (by_calls.max(from_disk), disk_use(&trial.cluster.home(others[0])));
+    let (read, held) = (by_calls + from_disk, disk_use(&trial.cluster.home(others[0])));
     println!("caught up in {:.1?}, having read {} of its {} MiB", start.elapsed(), read / MIB, held / MIB);
     ensure!(read < held / 4, "a restart read {read} of {held} bytes");
     Ok(())
