@@ -41,7 +41,7 @@ through the preload library spent over a third of its time in page faults.
 |---|---|
 | Fat link-time optimisation, one codegen unit | About a tenth less user time, and 3% in all. The build took 220 s instead of 60. |
 | Thin link-time optimisation | CPU 5.6; 5.4; 6.8 against 5.9; 5.2; 7.4: within the noise. |
-| Huge pages for the whole heap | No gain that we could see. Servers peaked at 55-81 MiB instead of 32-41, and mounts at 99-117 instead of 43-59. A kernel whose setting is `always` may do this unasked. |
+| Huge pages for the whole heap | No gain that we could see. Servers peaked at 55-81 MiB instead of 32-41, and mounts at 99-117 instead of 43-59. A kernel whose setting is `always` does this unasked, so there the daemons refuse huge pages altogether. |
 
 Next would be the books. They are a third of the cost of small records, and the test for a deleted file alone is 5%.
 

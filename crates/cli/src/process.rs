@@ -38,6 +38,7 @@ impl Threads {
     pub fn serve(self, usual: usize, daemon: impl Future<Output = Result<()>>) -> Result<()> {
         log_to_stderr("info,openraft=off,fuser=error");
         abort_on_panic();
+        refuse_unasked_huge_pages();
         let runtime = self.runtime(usual)?;
         let outcome = runtime.block_on(daemon);
         // A disk that has stopped answering must not keep the process alive.
@@ -84,6 +85,15 @@ pub fn log_to_stderr(usual: &str) {
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     // Reporting that stderr has failed, on stderr, would be a panic.
     let _ = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).try_init();
+}
+
+/// Some kernels back the whole heap with huge pages, which doubles a daemon's memory. To refuse those is also to
+/// refuse the few that it asks for, so it does this only there.
+fn refuse_unasked_huge_pages() {
+    let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    if setting.is_ok_and(|setting| setting.contains("[always]")) {
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
 }
 
 /// A daemon that has lost a task is worse than a dead one, which the cluster knows how to survive.
