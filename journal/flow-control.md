@@ -22,7 +22,7 @@ and compares that with the group's median.
 | Only 250 ms of work may trail | 71-74% | 0.9-1.5 s, once 4.3 s; 2.5 s with a slow server | about 7 |
 | **The same, and a complete write waits 600 ms at most** | 67-74%, median 72% | 0.9-1.3 s; 1.5 s with a slow server | about 8 |
 
-The last is kept: it is the only one that held every call under 2 s in every fault. With one server stopped a
+The last was kept, until the window below: it is the only one that held every call under 2 s in every fault. With one server stopped a
 checkpoint then took 11.8-12.2 s, with one killed and restarted 11.7-12.4 s, and with one at a tenth of its speed
 11.8-12.6 s, against 11.5-12.8 s healthy. Waiting for all is `trailing_budget: 0`. It costs about two points.
 
@@ -35,6 +35,75 @@ machines do not allow another congestion control, so none was tried.
 **Wrong guess:** that some of the healing was skipping. Marks went out after 1 s whether or not the straggler had
 answered, and it then healed a fragment that was still on its way. Marks now wait for any straggler but an outlier.
 
+## A window, so that links do not overflow
+
+The skips in a healthy cluster and the calls of over 2 s had one cause. 64 ranks keep about 4 MiB in flight toward each server, whose link
+queues 1.4 MB. Dropped packets waste none of the link, but they stall single connections. So the rest should wait in the client.
+
+A window of whole messages is too coarse: one fragment from each of 16 mounts is already 2 MB. Credits from the server would need a receipt for
+each part of a fragment, which TCP has already. Neither was built. Instead a connection that has lost a packet within a minute gets a small send
+buffer: what its path holds at its recent rate, and 24 KiB or three packets more (`host/src/window.rs`). The congestion control is still the machine's.
+
+| healthy, two runs each, on a shared machine | time | longest call |
+|---|---|---|
+| The kernel's buffers | 11.72, 11.63 s | 0.97, 1.08 s |
+| **A window after a loss** | 11.52, 11.46 s | 0.68, 0.63 s |
+| A window from the start | 11.45, 11.61 s | 0.59, 0.60 s |
+| After a loss, and each write to the socket cut to half the window | 11.68, 11.52 s | 0.74, 0.69 s |
+
+Waiting for a loss costs nothing that could be measured, and a network that loses nothing is never touched.
+
+The window alone made a server at a tenth of its speed dearer: 11.9 to 12.5 s, from 11.7 to 11.8. It was seldom 16 times slower than the median,
+so writes kept waiting their 600 ms for it. That factor was there for stalled connections, and could now go.
+
+| with a slow server, four runs each | time | 99th percentile of calls |
+|---|---|---|
+| Stop waiting at a factor of 16, skip at 1 MiB | 11.9-12.4 s | 0.74 s |
+| At 8, and 2 MiB; 500 ms of work may trail | 11.7-12.0 s | 0.73 s |
+| At 4, and 1 MiB | 11.7-11.8 s | 0.41-0.48 s |
+| **At 4, and 4 MiB** (five runs) | 11.6-11.8 s | 0.39-0.60 s |
+
+The larger budget lets a connection stall for a while and lose nothing. Its price is a queue four times as long at a slow server, which a write must
+sit out if a second member of the group fails. That was not measured. Letting 500 ms of work trail gained 0.05 s at most, and was not kept.
+
+Before is `39db1c3` or near it, and after is `d0a6548`, which has other changes too. Each run had a machine of 8 cores to itself.
+
+| | before | after |
+|---|---|---|
+| Slabs | 11.54-11.65 s in 3 runs, two of which skipped 36 and 37 fragments | 11.43-11.61 s in 8 runs |
+| Saturated for 60 s: skipped; longest call | 13; 1.66 s | 0 in each of 6 runs; 0.72 s |
+| A server stopped, killed, restarted or slowed: time; longest call | 11.65-11.79 s; 0.92-2.11 s in 4 runs | 11.53-11.80 s; 0.60-1.20 s in 20 runs |
+| MTU 1500 | 12.04, 12.08 s; 17 and 27 skipped | 11.87, 11.88 s; none |
+| 64 mounts | 12.4, 14.5 s; a call of 3.2 s | 11.7, 11.6 s; 0.87 s |
+| Restart: healthy, stopped, dead, in MiB/s | 446, 421, 424 | 446-449, 424-427, 423-426 |
+
+With 512 ranks on 32 mounts at 100 Mbit/s, one build with its window turned off and on:
+
+| MiB/s, three runs or more | off | on | the links allow |
+|---|---|---|---|
+| 16 servers | 125-138 | 139-145 | 153 |
+| 64 servers | 433-438 | 551-562 | 610 |
+
+Calls there still take up to 5 s at 64 servers and 10 s at 16, where 512 MiB in flight is itself 3.4 s of work. The kernel sends 64 KiB at a time whatever
+the buffer, so 32 busy mounts can still overflow those links. A limit on each mount's writes was not tried.
+
+Between two machines that lost 0.5% of packets at random, the window made no difference that showed through the noise: 249-400 MiB/s against 292-373, and with
+4 ms of delay 236-259 against 243-267.
+
+**Wrong guess:** that less loss would raise the rate much. The bytes on a link, with all headers, take 10.88 s, which is 79% of raw, and resent
+packets add nothing to that. The rest is idle time. Links are about 96% full in mid-run, since ranks pick groups independently and a server's queue
+now and then runs dry; the start and the tail cost about 0.2 s. The window shortened only the tail.
+
+## Deleting the previous checkpoint
+
+The links went idle together about 4.5 s after the unlink, which is when the servers removed their segments. The file system beneath is mounted
+with `discard`. With no Stripeline at all, removing 60 files of 64 MiB from it took 0.96 s, and for that time 20 writers got a sixth of their usual
+synced writes through. That is 9% of a checkpoint.
+
+Freeing now waits for the end of a burst, 45 s at most, while there is room for the rest of the burst and 4 GiB more. A checkpoint then took
+11.39-11.45 s in five runs. Without the wait it took 11.39 and 11.58 s on one such machine, and the old code 12.41 s on another: disks differ.
+On a disk that is short of room, and under a load that never pauses, deleting costs what it did.
+
 ## Background traffic
 
 A server cannot see the queue on its link. The first design guessed at spare capacity from the peak rate that it had
@@ -46,6 +115,10 @@ Now background traffic is free while clients are quiet, gets a 48th during a bur
 lasted 45 s with no lull of 3 s. (It was 90 s at first; under a soak's endless load, full health then took up to 113 s to return.) Checkpoints during a rebuild took 13.7 and 12.7 s. Most of what remains is not the rebuild: 200 seats on
 19 servers leave ten servers with 11, and after the rebuild a checkpoint still took 12.95 s. An idle cluster rebuilt
 one server's share of a checkpoint in 10 s.
+
+Later, counters on the links showed the busiest one full from start to end, so only fewer bytes could help. Its 11 seats take 11.97 s. Half a second
+more went to decodes that were under way when the checkpoint began, and could no longer yield. With 4 MiB of those at each server instead of 24, a
+checkpoint took 12.6-12.9 s in seven runs, against 12.8-13.1 s, and an idle rebuild 9.0-9.4 s against 7.5 s. Against a healthy 11.46 s that is 1.11 times.
 
 ## What is least protected goes first
 
@@ -101,7 +174,7 @@ runs of each, in turn, with a server stopped, killed or slowed, on a machine at 
 | two | 1.13 s, 3.23 s | 12.0 s, 15.4 s |
 
 The usual call gained a little, and the worst run was worse. Without the change of connection, 5 of 18 runs took over 13 s. So a call of
-over 2 s is still possible on links that drop packets: it came once in the 25 runs with one connection and a bad server.
+over 2 s was still possible on links that drop packets: it came once in the 25 runs with one connection and a bad server. The window mended that.
 
 ## Hedging under deep queues
 

@@ -64,7 +64,7 @@ Before is `c7619b6`, and after is that with these changes and no proxies. They w
 3 s. In very short checkpoints the slow opens even helped, by letting ranks in a few at a time. The old code with O_TRUNC, where all start together, took
 17.7 s for slabs of 2 MiB, and the new code 15.6 s. With 16 writes in flight from each mount, single connections resent a third of their bytes, and fell a
 megabyte behind. We kept the quick opens, since in a long checkpoint all ranks write at once in any case. To undo them, have `Peer::link_for` always give the first link. The lesson is for flow
-control: when ranks came in one by one, the same links gave about 90% of their ceiling. A window on each mount's writes is the next thing to try.
+control: when ranks came in one by one, the same links gave about 90% of their ceiling. A window on each connection has since won that back ([flow-control.md](flow-control.md)).
 
 ## What an idle server did
 
