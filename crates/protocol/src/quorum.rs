@@ -104,8 +104,10 @@ impl Header {
     }
 }
 
-/// Whether an undecided record can be neither decoded nor ruled out, when so many members have answered. It takes two
-/// losses. The write may have returned, so its bytes are unreadable until a former supplies them or they are overwritten.
+/// Whether an undecided record can be neither decoded nor ruled out, when so many members have answered.
+///
+/// It takes two losses. The write may have returned, so its bytes are unreadable until a former supplies them or they
+/// are overwritten.
 pub fn is_stranded(code: Code, heard: usize, holders: usize) -> bool {
     heard == code.n() && holders < code.k()
 }

@@ -1,4 +1,4 @@
-//! Troubles that are staged, because only one drawn seed in thousands meets them.
+//! Troubles that are staged, because drawn seeds seldom meet them.
 //!
 //! The tests demand that each passes, and `--sabotage` that it fails once its rule is broken.
 
@@ -21,7 +21,7 @@ pub(crate) const SECOND: Duration = Duration::from_secs(1);
 /// Runs one seed of the trouble that is set for this rule, or else a drawn one.
 pub fn spring(rule: Sabotage, seed: u64) -> Report {
     match rule {
-        Sabotage::WaitForNoFormer => {
+        Sabotage::WaitForNoFormer | Sabotage::TrustOldDisk => {
             let trouble = async |cluster: &_, workload: &_| forget_while(cluster, workload, estrange).await;
             stage(seed, Tracing::Off, |dice| forgetful(dice, "1+2", 4), trouble)
         }

@@ -113,8 +113,10 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
     })
 }
 
-/// A compaction cannot be decided until a lost member is replaced, and a former may be the only spare. It merely repeats
-/// the records beneath it. So once the seat counts as a loss for it, it keeps no former, if the code can bear one loss more.
+/// Whether a former may hold an unmarked record that this member lacks.
+///
+/// Compactions are let off once the wait for the formers is over, if the code can bear one loss more. They only repeat
+/// other records, and cannot be decided until a lost member is replaced, for which a former may be the only spare.
 fn leans_on_formers(tables: &Tables, member: &Member) -> Result<bool> {
     let changing = member.group.members.iter().filter(|other| !other.formers.is_empty()).count();
     let is_bearable = !member.awaits_formers() && changing < member.group.code.m();

@@ -6,7 +6,8 @@
 //! with two blank members and no witness set, for good.
 //!
 //! Until then it is *waiting*, and no witness: a move is no loss, so another member's disk may be old. It counts as
-//! blank only once its formers have told it nothing for [`protocol::quorum::LOST_AFTER`].
+//! blank only once its formers have told it nothing for [`protocol::quorum::LOST_AFTER`]. Once they are all read,
+//! that time runs only while it is in touch with its group.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
