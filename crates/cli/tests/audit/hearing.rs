@@ -176,6 +176,7 @@ impl Hearing {
     fn describe(&self) -> String {
         let cluster = &self.trial.cluster;
         let mut text = cluster.run(&["status"]).unwrap_or_else(|error| error.to_string());
+        text.extend(self.objections().err().map(|objections| format!("\nBy now: {objections}")));
         for node in cluster.plan().nodes() {
             let log = cluster.log(node);
             let last = log.lines().skip(log.lines().count().saturating_sub(12));

@@ -4,7 +4,7 @@
 //! A `hearing` runs them all at once while the tests in `mounted` overlap one fault with another.
 //! `docs/AUDIT.md` maps the promises to them.
 
-#![allow(clippy::unwrap_used, reason = "the parts of a test may panic")]
+#![allow(clippy::unwrap_used, reason = "the functions that tests share fail as tests do")]
 
 mod contests;
 mod doors;

@@ -1,8 +1,8 @@
 //! Hearings on real mounts, each with faults that overlap.
 
-use std::env;
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
 use harness::{Cluster, Node, Plan, wait_until};
@@ -133,6 +133,25 @@ fn a_leader_that_is_cut_off_during_a_drain_gives_no_stale_answer_as_root() -> Re
     })?;
     await_drained(draining)?;
     hearing.close_without(&[5, 6])
+}
+
+#[test]
+#[ignore = "long: cargo test --release -p stripeline --test audit -- --ignored --nocapture"]
+fn outages_that_outlast_a_lease_cost_no_lock_and_no_open_file() -> Result<()> {
+    const OUTAGE: Duration = Duration::from_secs(25);
+    let hearing = Hearing::open(plan(5, "1h"), PLAIN)?;
+    let cluster = &hearing.trial.cluster;
+    hearing.hold(|| {
+        cluster.kill_all(cluster.plan().daemons())?;
+        thread::sleep(OUTAGE);
+        cluster.plan().daemons().try_for_each(|node| cluster.start(node))?;
+        hearing.await_progress()?;
+        cluster.plan().daemons().try_for_each(|node| cluster.pause(node))?;
+        thread::sleep(OUTAGE);
+        cluster.plan().daemons().for_each(|node| cluster.resume(node));
+        Ok(())
+    })?;
+    hearing.close_without(&[3, 4])
 }
 
 /// `SERVERS`, `SEED` and `MINUTES` may be set.
