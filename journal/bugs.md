@@ -329,3 +329,19 @@ that must be tried again no longer starts the chunk over: `a_read_that_keeps_adv
 *Found by `a_removed_server_is_rebuilt_without_waiting_for_its_grace`,* once in four runs. The rebuild ended before the removed server's vote
 had passed to another, and the test's next two kills took the majority. Health is now `degraded` until the vote has passed:
 `health_is_not_ok_while_a_removed_server_is_still_a_voter`.
+had passed to another, and the test's next two kills took the majority. Health is now `degraded` until the vote has passed.
+
+## A seek that raced a truncate gave a size from several writes ago
+
+*Found by the audit's accordion,* in three runs of four. The mount stores a file's last byte to raise the kernel's size. If a truncate had just
+taken that byte it stored nothing, yet the empty store made the kernel drop the reply too. Now it measures again:
+`a_seek_that_races_a_truncate_gives_the_size_from_just_before_it_or_after`. The same story saw a size of 8,192 that the file never had, for
+the mount mended a page's padding beyond the size that it had measured.
+
+## `fstat` gave a size of 0 after a write had returned
+
+*Found by the audit's accordion,* once in twenty minutes of storms, just after a power loss. So we searched the size rule, the surveys and the vault, in vain.
+A trace then showed that the mount had answered rightly: while another thread is in `ftruncate` or `fallocate`, Linux 7.3 gives every `stat` of that inode
+the size that it has kept. In a direct race 99 and 93 of 100 were stale, with no fault at all. The mount now refreshes that size at the kernel's probe before
+those calls, which costs each of them a `stat`: `a_stat_sees_another_mounts_write_while_a_thread_resizes_the_file`. Holding back the `stat` instead would
+have cost nothing, but we cannot see when the kernel is done.

@@ -87,6 +87,16 @@ impl Descriptor {
         finish(apart(move || self.pinned(lower))?)
     }
 
+    /// Has the kernel keep a size that was measured after this began. If it drops the first answer, it has just taken
+    /// another, and from then on drops all that are older than that.
+    pub(crate) fn refresh_size(self) -> io::Result<()> {
+        let refresh = |path: &Path| match path.metadata()?.len() == Kept::at(path)?.size {
+            true => Ok(()),
+            false => path.metadata().map(drop),
+        };
+        finish(apart(move || self.pinned(refresh))?)
+    }
+
     /// Lends a path to the file. The caller could swap its descriptor for a device's, which root must not open.
     fn pinned(self, act: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
         let pin = rustix::fs::open(link(self.thread, self.number), OFlags::PATH, Mode::empty())?;

@@ -17,6 +17,7 @@ impl Volume {
             return self.describe_stripes(file_of(node)).await;
         }
         if name == b"security.capability" {
+            self.prepare_resize(caller, node).await;
             self.trails.leave(caller, Step::Probed);
         } else if let Some((probe @ Step::Probed, _)) = caller.previous {
             // A security module may read its label between the kernel's probe and its truncate.

@@ -7,6 +7,8 @@ use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
+use rustix::fs::{FallocateFlags, fallocate};
+
 use super::{HEALTHY, directories, errno, files, noise, on_both, open, syscalls};
 
 #[test]
@@ -89,6 +91,25 @@ fn a_seek_that_races_a_truncate_gives_the_size_from_just_before_it_or_after() {
         });
         assert!(found == size || found == size - 1, "{found}, as {size} lost a byte");
     }
+}
+
+#[test]
+fn a_stat_sees_another_mounts_write_while_a_thread_resizes_the_file() {
+    let truncate = |file: &File, size| file.set_len(size).unwrap();
+    let allocate = |file: &File, size| fallocate(file, FallocateFlags::empty(), 0, size).unwrap();
+    let missed =
+        [("stat-truncate", truncate as fn(&File, u64)), ("stat-allocate", allocate)].map(|(name, resize)| {
+            let [here, there] = files(name);
+            let is_missed = |&size: &u64| {
+                here.write_all_at(b"x", size - 1).unwrap();
+                thread::scope(|scope| {
+                    scope.spawn(|| resize(&there, size + 1));
+                    there.metadata().unwrap().len() < size
+                })
+            };
+            (1..=100).map(|round| round * 10).filter(is_missed).count()
+        });
+    assert_eq!(missed, [0, 0]);
 }
 
 #[test]
