@@ -42,6 +42,10 @@ impl Service {
         while !self.leader.peek(|tables| cuts::is_over(tables, file, generation))? {
             _ = tokio::time::timeout(LOOK_AGAIN, deliveries.changed()).await;
         }
+        // Then the file is buried, or else this leader was replaced before it could hear of the cut.
+        if self.leader.peek(|tables| cuts::generation(tables, file))? < generation {
+            self.leader.confirm().await?;
+        }
         Ok(())
     }
 
