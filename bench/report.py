@@ -23,6 +23,12 @@ FAULTS = {
     "restarted": "a server killed and restarted",
     "slowed": "a server at a tenth of its speed",
 }
+OPENS = {
+    "creat": "870 opens with O_CREAT, on mounts with no connections yet",
+    "trunc": "870 opens with O_TRUNC",
+    "stat": "870 opens with O_CREAT, each followed by a stat",
+    "read": "652 opens to read",
+}
 PEERS = {"moosefs": "MooseFS, 2 copies", "gluster": "GlusterFS, 2 copies"}
 
 
@@ -90,8 +96,11 @@ def rows(results):
         rise = runs("scaling", phase, results.median("scaling", phase, servers=16), servers=64)
         yield Row(f"{phase} bandwidth, 64 servers over 16", rise, times, 3.6)
         yield Row(f"greatest {phase} share of a server", runs("scaling", f"{phase}_share"), times, at_most=1.1)
-    for how, flag in ("creat", "O_CREAT"), ("trunc", "O_TRUNC"), ("stat", "O_CREAT and a stat"):
-        yield Row(f"870 opens at once, with {flag}", runs("crowd", f"{how}_s"), seconds, at_most=2)
+    for how, title in OPENS.items():
+        yield Row(title, runs("crowd", f"{how}_s"), seconds, at_most=2)
+    idle = [line["server"] for line in results.lines if line.get("step") == "idle"]
+    for index, which in enumerate(("median", "busiest")):
+        yield Row(f"the {which} of 128 idle servers, of a core", [run[index] for run in idle], "{:.2f}%", at_most=1)
 
 
 def table(results, baseline):
