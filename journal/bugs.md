@@ -345,3 +345,6 @@ A trace then showed that the mount had answered rightly: while another thread is
 the size that it has kept. In a direct race 99 and 93 of 100 were stale, with no fault at all. The mount now refreshes that size at the kernel's probe before
 those calls, which costs each of them a `stat`: `a_stat_sees_another_mounts_write_while_a_thread_resizes_the_file`. Holding back the `stat` instead would
 have cost nothing, but we cannot see when the kernel is done.
+- **A leader handed over twice** (seed 5027148 on `b0181fe`). Having taken itself out of the voters to seat a metadata node, it
+  gave that node the lead, while Raft gave it to another. The two deposed each other, and names stalled for two seconds in a
+  healthy cluster: `a_leader_that_has_left_the_voters_starts_no_second_hand_over`.

@@ -181,11 +181,7 @@ impl Whip {
     /// A storage server leads only while no metadata node can. Each hand-over stalls the service for a moment,
     /// so they are kept a few seconds apart.
     async fn defer(&mut self, members: &[Member], volunteers: &[Voter]) {
-        let mut metadata_nodes = members.iter().filter(|member| member.votes && member.node.server.is_none());
-        if self.began.elapsed() < GRACE / 5 || metadata_nodes.clone().any(|member| member.leads) {
-            return;
-        }
-        if let Some(successor) = metadata_nodes.find(|it| has_caught_up(it) && volunteers.contains(&it.node))
+        if let Some(successor) = successor(members, volunteers).filter(|_| self.began.elapsed() >= GRACE / 5)
         {
             tracing::info!(address = successor.node.address, "handing the lead to a metadata node");
             self.began = Instant::now();
@@ -194,10 +190,43 @@ impl Whip {
     }
 }
 
+/// The metadata node that should lead instead. A leader that has left the voters names nobody, for Raft is then
+/// handing over already, and two candidates would depose one another.
+fn successor<'a>(members: &'a [Member], volunteers: &[Voter]) -> Option<&'a Member> {
+    members.iter().find(|it| it.leads && it.votes && it.node.server.is_some())?;
+    let mut metadata_nodes = members.iter().filter(|it| it.votes && it.node.server.is_none());
+    metadata_nodes.find(|it| has_caught_up(it) && volunteers.contains(&it.node))
+}
+
 fn is_fresh(member: &Member) -> bool {
     member.silence.is_some_and(|silence| silence < FRESH)
 }
 
 pub(crate) fn has_caught_up(member: &Member) -> bool {
     is_fresh(member) && member.lag.is_some_and(|lag| lag <= NEAR)
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::ServerId;
+
+    use super::*;
+
+    #[test]
+    fn a_leader_that_has_left_the_voters_starts_no_second_hand_over() {
+        let member = |id, server, leads| Member {
+            id: VoterId(id),
+            node: Voter { address: id.to_string(), server },
+            votes: true,
+            leads,
+            silence: Some(Duration::ZERO),
+            lag: Some(0),
+        };
+        let (leader, heir) = (member(1, Some(ServerId(1)), true), member(2, None, false));
+        let volunteers = [heir.node.clone()];
+        let named = |members: &[Member]| successor(members, &volunteers).map(|it| it.id);
+        assert_eq!(named(&[leader.clone(), heir.clone()]), Some(heir.id));
+        assert_eq!(named(&[Member { votes: false, ..leader }, heir.clone()]), None);
+        assert_eq!(named(&[heir]), None);
+    }
 }
