@@ -348,3 +348,10 @@ have cost nothing, but we cannot see when the kernel is done.
 - **A leader handed over twice** (seed 5027148 on `b0181fe`). Having taken itself out of the voters to seat a metadata node, it
   gave that node the lead, while Raft gave it to another. The two deposed each other, and names stalled for two seconds in a
   healthy cluster: `a_leader_that_has_left_the_voters_starts_no_second_hand_over`.
+
+## A dead client's truncate took effect a second later
+
+*Found by `a_job_killed_with_its_nodes`,* in 2 runs of 43: "two mounts disagree". The service sent a cut when its caller asked to wait for it, or else at its next look, up
+to a second later. So the first mount to read what a killed job had left saw the old size, and the second saw the new. The checker allows that, but the test rightly
+does not. A cut now goes out when it is committed. With a mount killed amid truncates, the file changed later than 0.15 s afterwards in 4 tries of 14 before, and in 0 of 28 after.
+No test pins that but the one that found it.

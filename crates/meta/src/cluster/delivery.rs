@@ -22,7 +22,7 @@ use crate::Deposed;
 const MOST_FILES: usize = 4096;
 /// The most facts in one announcement, unless one file has more groups than that.
 const MOST_FACTS: usize = 4096;
-/// How often to look for a cut whose caller went away before it could say so.
+/// How often to look for a cut that nobody has hastened.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 /// How long one attempt lasts. The next starts from the groups as they then are.
 pub const ATTEMPT: Duration = Duration::from_secs(10);
@@ -38,7 +38,7 @@ impl Service {
     /// Returns once the cut that [`truncate`](super::truncate) named is complete, or its file is buried.
     pub async fn await_cut(&self, file: FileId, generation: Generation) -> Result<(), Deposed> {
         let mut deliveries = self.deliveries.subscribe();
-        self.delivery_bell.notify_one();
+        self.hasten_cuts();
         while !self.leader.peek(|tables| cuts::is_over(tables, file, generation))? {
             _ = tokio::time::timeout(LOOK_AGAIN, deliveries.changed()).await;
         }
@@ -47,6 +47,11 @@ impl Service {
             self.leader.confirm().await?;
         }
         Ok(())
+    }
+
+    /// Has the cuts that are committed sent now.
+    pub fn hasten_cuts(&self) {
+        self.delivery_bell.notify_one();
     }
 
     pub(super) async fn deliver_cuts(&self) -> Result<(), Deposed> {

@@ -10,6 +10,7 @@ use protocol::meta::RequestId;
 use protocol::namespace::{Capacity, Request};
 use protocol::{Timestamp, wire};
 use serde::Serialize;
+use tokio::sync::oneshot;
 use vault::Tables;
 
 use super::leases::Leases;
@@ -28,6 +29,17 @@ pub struct Service {
 impl Command {
     pub(super) fn new(leader: &Leader, change: Change) -> Self {
         Self { now: Timestamp(leader.host().wall_nanos()), change }
+    }
+}
+
+impl Change {
+    fn truncates(&self) -> bool {
+        match self {
+            Change::SetAttributes(call) => call.changes.size.is_some(),
+            Change::Open(call) => call.truncate,
+            Change::Create(call) => call.options.truncate,
+            _ => false,
+        }
     }
 }
 
@@ -83,7 +95,11 @@ impl Service {
             Request::Close(call) => Change::Close(call),
             Request::BeginLease(call) => Change::BeginLease(call),
         };
-        self.commit(id, change).await
+        if change.truncates() {
+            self.commit_truncate(id, change).await
+        } else {
+            self.commit(id, change).await
+        }
     }
 
     async fn ask<T: Serialize + Send>(
@@ -95,6 +111,18 @@ impl Service {
 
     async fn commit(&self, id: RequestId, change: Change) -> Result<Bytes, Deposed> {
         self.leader.propose(Some(id), Command::new(&self.leader, change)).await
+    }
+
+    /// The cut goes out as soon as it is committed, even if the caller has died and this call is dropped. Otherwise
+    /// it would change the file later, under those who have come to see what the caller left.
+    async fn commit_truncate(self: &Arc<Self>, id: RequestId, change: Change) -> Result<Bytes, Deposed> {
+        let (service, (reply, replied)) = (self.clone(), oneshot::channel());
+        self.leader.host().detach(async move {
+            let outcome = service.commit(id, change).await;
+            service.cluster.hasten_cuts();
+            let _caller_is_gone = reply.send(outcome);
+        });
+        replied.await.map_err(|_| Deposed)?
     }
 
     fn capacity(&self) -> Result<Capacity, Deposed> {
