@@ -355,3 +355,9 @@ have cost nothing, but we cannot see when the kernel is done.
 to a second later. So the first mount to read what a killed job had left saw the old size, and the second saw the new. The checker allows that, but the test rightly
 does not. A cut now goes out when it is committed. With a mount killed amid truncates, the file changed later than 0.15 s afterwards in 4 tries of 14 before, and in 0 of 28 after.
 No test pins that but the one that found it.
+## Learners wiped the votes that an election needed
+
+*Seed 5022953.* Of three voters one was wiped, and the leader logged a change to five just as the power failed. The two newcomers missed
+that entry. No leader called them for 30 s and their directories left them out, so they retired their vaults, and the survivors, bound by
+the change, were two of five for ever. The faults had taken only one voter. Now a voter retires only while a leader in office answers its
+node: `learners_keep_their_vaults_through_an_outage_for_they_may_have_been_made_voters_unawares`.

@@ -120,7 +120,8 @@ impl Replica {
     }
 
     /// Wipes the voter if it has been left behind: the committed voters as of `version` do not include this
-    /// node, as the caller has seen, this voter knows of no later ones, and no leader has called for `quiet`.
+    /// node, as a leader in office has just told the caller, this voter knows of no later ones, and no leader has
+    /// called it for `quiet`.
     pub fn retire(&self, version: u64, quiet: Duration) {
         let Some(seat) = self.shared.seat.borrow().clone() else { return };
         let outdated = |own: Testimony| own.membership.log_id().is_none_or(|id| id.index <= version);

@@ -159,12 +159,18 @@ async fn volunteer(front: &Front) -> Infallible {
 }
 
 /// Gives back the disk and the memory of a voter that is no longer one.
+///
+/// Only a leader in office can tell. While there is none, the others' logs may hold a change that seats this
+/// node, unknown to it and to its directory, and then no election might be won without its vote.
 async fn retire(front: &Front) -> Infallible {
     loop {
         sleep(RETIREMENT / 2).await;
         let address = &front.context.node.address;
         let elsewhere = |voters: &[Voter]| voters.iter().all(|voter| voter.address != *address);
-        if let Some(directory) = front.context.directory().filter(|directory| elsewhere(&directory.voters)) {
+        if front.context.link.leader().is_some()
+            && let Some(directory) =
+                front.context.directory().filter(|directory| elsewhere(&directory.voters))
+        {
             front.replica.retire(directory.version, RETIREMENT);
         }
     }

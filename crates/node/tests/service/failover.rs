@@ -234,3 +234,40 @@ fn health_is_not_ok_while_a_removed_server_is_still_a_voter() {
         assert!(!voters(&link).await.contains(&lost));
     });
 }
+
+#[test]
+fn learners_keep_their_vaults_through_an_outage_for_they_may_have_been_made_voters_unawares() {
+    scenario(async |site| {
+        let link = site.cluster(3).await;
+        make_all(&link, 0..100).await;
+        site.power_off("s2");
+        make(&link, 100).await;
+        // A fourth server brings five seats. Its newcomers catch up, and just miss the entry that seats them.
+        site.start("s3").await;
+        site.world.next_rare("snapshot installed").await;
+        sleep(seconds(1) / 20).await;
+        site.power_off("m0 s3");
+        sleep(seconds(1)).await;
+        site.power_off("s0 s1");
+        site.start("s0 s1").await;
+        assert!(timeout(seconds(45), count(&link)).await.is_err(), "the change of voters has not begun");
+        site.power_off("s1");
+        site.start("m0 s3").await;
+        sleep(seconds(120)).await;
+        site.start("s1").await;
+        assert_eq!(timeout(seconds(50), count(&link)).await, Ok(101));
+    });
+}
+
+#[test]
+fn a_voter_that_a_leader_has_left_out_gives_back_its_disk() {
+    scenario(async |site| {
+        let link = site.cluster(3).await;
+        await_voters(&link, |voters| voters == ["s0", "s1", "s2"]).await;
+        let founder = site.world.node("m0");
+        let has_vault = || founder.files().iter().any(|(path, _)| path.starts_with("/node/voter/"));
+        assert!(has_vault(), "{:?}", founder.files());
+        sleep(seconds(60)).await;
+        assert!(!has_vault(), "{:?}", founder.files());
+    });
+}
