@@ -296,8 +296,9 @@ successor kept its former for the sake of that record, which could not be filled
 - Where the code can bear it, such a record now keeps no former once the seat has counted as a loss for it, after a minute.
 - At m = 1 it cannot bear it. But there the rule that all must know the record is not needed, as the model's `compaction-*-2+1` show, so it is filled in.
 
-`a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member` pins both. With m seats changing hands at once, and m of 2 or more, the
+`a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member` pins both. With more than m seats lost or changing hands at once, and m of 2 or more, the
 formers are still kept, and the group then needs another server.
+
 ## The checker saw a disagreement in a tie
 
 *Found by seed 1979 on `e32fc3f`.* Two racing writes had the same byte where they met. A read from the left credited it to one, a read
@@ -361,3 +362,13 @@ No test pins that but the one that found it.
 that entry. No leader called them for 30 s and their directories left them out, so they retired their vaults, and the survivors, bound by
 the change, were two of five for ever. The faults had taken only one voter. Now a voter retires only while a leader in office answers its
 node: `learners_keep_their_vaults_through_an_outage_for_they_may_have_been_made_voters_unawares`.
+
+## A lost successor was counted twice, and so never replaced
+
+*Seed 5058172,* at 3+2. Two seats had changed hands, one successor was destroyed, and the only spares were the two formers. The other successor
+kept its former for an unmarked compaction, which awaited the lost member. It could give that up only if the seats with formers, and a lost one
+besides, came to m at most. But here the lost seat was one of the two. A member cannot know which seat is given up on, so it now only reports the
+compaction, and the service counts. As before, k seats that never changed hands remain, and a former that may hold an unmarked write is kept.
+`a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compaction` stages it,
+`a_compaction_keeps_no_former_from_following_a_lost_member_that_was_itself_a_successor` pins the rule, and
+`formers_are_kept_for_a_compaction_that_the_other_seats_could_not_decode` the limit. The model's `compaction-release-two-1+2` checks the rule.

@@ -96,6 +96,9 @@ pub struct SeatReport {
     /// Whether a former may have its fragment of an unmarked record, of which it has only the header; or the rest
     /// of this report is not on its disk yet.
     pub leans_on_formers: bool,
+    /// Whether a former may have its fragment of an unmarked compaction. Once the wait for the formers is over, that
+    /// is no reason to lean on them.
+    pub lacks_compaction: bool,
     /// Peers that have not yet collected news of something that they may lack.
     pub uninformed: Seats,
 }
@@ -103,10 +106,13 @@ pub struct SeatReport {
 impl SeatReport {
     /// Whether the member has all that it should, so that the seat's formers are no longer needed.
     pub fn is_healed(&self) -> bool {
-        self.standing == Standing::CaughtUp && self.undecided == 0 && self.lacks_nothing()
+        self.standing == Standing::CaughtUp
+            && self.undecided == 0
+            && self.lacks_nothing()
+            && !self.lacks_compaction
     }
 
-    /// Whether it has every fragment that it, or any former of its seat, knows of.
+    /// Whether it has every fragment that it, or any former of its seat, knows of, unmarked compactions aside.
     pub fn lacks_nothing(&self) -> bool {
         self.standing >= Standing::Joining && !self.fenced && self.wanted == 0 && !self.leans_on_formers
     }

@@ -152,3 +152,27 @@ fn a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member() {
         });
     }
 }
+
+#[test]
+fn a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compaction() {
+    let plan = |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, "2+2", 6) };
+    passes(4, plan, async |cluster, workload| {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        for offset in 0..40 {
+            worker.write(offset, 1).await.expect("all is well");
+        }
+        let all = members_then_spares(cluster, &worker);
+        let compactor = cluster.world.next_rare("compaction sent").await.expect("a server logs that");
+        let others: Vec<_> = all.iter().filter(|&server| *server != compactor).cloned().collect();
+        let (formers, meta) = (&others[..2], [cluster.with_role(Role::Meta)[0].node.clone()]);
+        // The first misses the compaction. Both lose their seats, which takes up the two spares.
+        set_paths(cluster, false, &formers[..1], &all);
+        set_paths(cluster, false, formers, &meta);
+        sleep(SECOND * 30).await;
+        let successor = cluster.with_role(Role::Store).into_iter().find(|server| server.node == all[5]);
+        cluster.scrap(&successor.expect("it is a server"));
+        set_paths(cluster, true, formers, &[&all[..], &meta].concat());
+        Ok(())
+    });
+}

@@ -202,9 +202,15 @@ fn release(survey: &Survey, group: &Group) -> Option<Amendment> {
 /// one has freed what it holds, it can be seated afresh.
 fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
     let is_barred = |seat: Seat| group.member(seat).formers.iter().any(|former| survey.is_up(former.server));
+    // A compaction only repeats other records, and cannot be decided until the lost member is replaced. If it was ever
+    // complete, the seats that are neither lost nor changing hands must suffice to decode it.
+    let is_unsettled = |&seat: &Seat| seat == lost || !group.member(seat).formers.is_empty();
+    let spares_compactions = group.code.seats().filter(is_unsettled).count() <= group.code.m();
     // To catch up, or to decide their unmarked records, the others may need the lost member replaced first.
     let lacks_nothing = |seat| {
-        survey.report(group, seat).is_some_and(|report| report.at == group.at() && report.lacks_nothing())
+        let report = survey.report(group, seat).filter(|report| report.at == group.at());
+        report
+            .is_some_and(|report| report.lacks_nothing() && (spares_compactions || !report.lacks_compaction))
     };
     let others_sound = group.code.seats().all(|seat| seat == lost || lacks_nothing(seat));
     // Those of the lost seat may hold what an old disk has forgotten, so they are kept if it is only out of reach.

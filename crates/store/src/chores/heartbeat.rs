@@ -100,6 +100,8 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
 fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
     let (ledger, term) = (book::ledger(tables, member.tenure)?, &member.term);
     let peers = member.group.code.seats().filter(|&seat| seat != member.tenure.seat);
+    let bequest =
+        if member.has_formers() { book::inherited_blank(tables, member.tenure)? } else { Vec::new() };
     Ok(SeatReport {
         at: member.group.at(),
         standing: member.word(),
@@ -108,18 +110,8 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         wanted_bytes: ledger.wanted_bytes,
         undecided: member.undecided,
         stranded: member.stranded,
-        leans_on_formers: member.has_formers() && leans_on_formers(tables, member)?,
+        leans_on_formers: bequest.iter().any(|entry| !entry.header.compacted || member.awaits_formers()),
+        lacks_compaction: bequest.iter().any(|entry| entry.header.compacted),
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })
-}
-
-/// Whether a former may hold an unmarked record that this member lacks.
-///
-/// Compactions are let off once the wait for the formers is over, if the code can bear one loss more. They only repeat
-/// other records, and cannot be decided until a lost member is replaced, for which a former may be the only spare.
-fn leans_on_formers(tables: &Tables, member: &Member) -> Result<bool> {
-    let changing = member.group.members.iter().filter(|other| !other.formers.is_empty()).count();
-    let is_bearable = !member.awaits_formers() && changing < member.group.code.m();
-    let inherited = book::inherited_blank(tables, member.tenure)?;
-    Ok(inherited.iter().any(|entry| !(entry.header.compacted && is_bearable)))
 }

@@ -180,6 +180,35 @@ async fn a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach() {
     }
 }
 
+/// At 2+2, the first two seats have changed hands, and only their formers are spare. The successors lack a compaction.
+/// Returns whether the member in this seat is replaced once it is lost.
+async fn is_replaced_beside_two_handovers(lost: Seat) -> bool {
+    let mut cluster = Cluster::formatted(6).await;
+    let group = cluster.roster().groups[0].clone();
+    let formers = [Seat(0), Seat(1)].map(|seat| group.member(seat).server.0);
+    cluster.awaiting_compaction.extend((0..6).filter(|&server| group.seat_of(ServerId(server)).is_none()));
+    cluster.stop(formers);
+    cluster.pass(70);
+    formers.into_iter().for_each(|former| cluster.start(former));
+    let victim = cluster.roster().groups[0].member(lost).server;
+    cluster.stop([victim.0]);
+    cluster.pass(80);
+    let group = &cluster.roster().groups[0];
+    let is_replaced = group.member(lost).server != victim;
+    assert!(is_replaced || formers.iter().all(|&former| group.has_former(ServerId(former))));
+    is_replaced
+}
+
+#[tokio::test]
+async fn a_compaction_keeps_no_former_from_following_a_lost_member_that_was_itself_a_successor() {
+    assert!(is_replaced_beside_two_handovers(Seat(1)).await);
+}
+
+#[tokio::test]
+async fn formers_are_kept_for_a_compaction_that_the_other_seats_could_not_decode() {
+    assert!(!is_replaced_beside_two_handovers(Seat(2)).await);
+}
+
 #[tokio::test]
 async fn doubling_the_servers_doubles_the_groups_and_moves_one_seat_of_each_at_a_time() {
     let mut cluster = Cluster::formatted(12).await;

@@ -36,6 +36,8 @@ struct Cluster {
     running: BTreeSet<u64>,
     /// Those of them that never finish healing.
     lagging: BTreeSet<u64>,
+    /// Those that have only the header of an unmarked compaction.
+    awaiting_compaction: BTreeSet<u64>,
     disks: BTreeMap<u64, Space>,
     traffic: BTreeMap<u64, Traffic>,
     _directory: tempfile::TempDir,
@@ -53,6 +55,7 @@ impl Cluster {
             now: Instant::now(),
             running: BTreeSet::new(),
             lagging: BTreeSet::new(),
+            awaiting_compaction: BTreeSet::new(),
             disks: BTreeMap::new(),
             traffic: BTreeMap::new(),
             _directory: directory,
@@ -109,6 +112,7 @@ impl Cluster {
             undecided: 0,
             stranded: false,
             leans_on_formers: false,
+            lacks_compaction: self.awaiting_compaction.contains(&id),
             uninformed: Seats::default(),
         };
         let (boot, space) = (roster.servers[&server].boot, self.disks.get(&id).copied().unwrap_or(DISK));
