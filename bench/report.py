@@ -97,7 +97,7 @@ def rows(results):
         yield Row(f"{phase} bandwidth, 64 servers over 16", rise, times, 3.6)
         yield Row(f"greatest {phase} share of a server", runs("scaling", f"{phase}_share"), times, at_most=1.1)
     for how, title in OPENS.items():
-        yield Row(title, runs("crowd", f"{how}_s"), seconds, at_most=2)
+        yield Row(title, runs("crowd", f"{how}_s", step="opens"), seconds, at_most=2)
     idle = [line["server"] for line in results.lines if line.get("step") == "idle"]
     for index, which in enumerate(("median", "busiest")):
         yield Row(f"the {which} of 128 idle servers, of a core", [run[index] for run in idle], "{:.2f}%", at_most=1)
