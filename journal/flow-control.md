@@ -186,9 +186,11 @@ stay long. The same read then took 1,734 MiB, at 143 MiB/s of a possible 191.
 **Wrong guess:** that opens among 870 mounts were slow from a listen queue of 128, and from a sweep for the size that fell
 back to asking group by group after one hedge. With both mended, and other changes, O_CREAT went only from 6.8 s to 5.5 s.
 
-## Open: a trickle holds back a rebuild
+## A trickle held back a rebuild
 
 In the reference checkpoint at `b0181fe` ([figures](../docs/PERFORMANCE.md#the-reference-checkpoint)), a destroyed server was rebuilt at 7 MiB/s
 while one starved client read at 59 MiB/s. That is 0.9 MiB/s from each of 63 servers, and `pace.rs` calls clients quiet below 1 MiB/s. A load that hovers
-there may keep starting new bursts, in which healing gets 0.5 MiB/s on a server; 11 servers were healing. The figures fit, but it has not been
-reproduced. To try: judge a load against what the server has been seen to carry, and not against a constant.
+there may keep starting new bursts, in which healing gets 0.5 MiB/s on a server; 11 servers were healing. A unit test with such a load gave just that rate.
+Clients now also count as quiet below a 32nd of their own peak in the last 20 minutes or so. Unlike the first design's peak, this one
+leaves background traffic out. It has not been run on those machines again. A server that has seen no checkpoint since it started still
+goes by the constant.

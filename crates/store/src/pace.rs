@@ -15,6 +15,9 @@ const MIB: f64 = (1 << 20) as f64;
 const MEMORY: f64 = 0.5;
 /// Below this many bytes a second, clients are quiet.
 const QUIET: f64 = MIB;
+/// They are also quiet below this share of their peak rate, which fades over about so many seconds.
+const TRICKLE: f64 = 1.0 / 32.0;
+const PEAK_MEMORY: f64 = 1200.0;
 /// A load that lasts longer than this is no burst.
 const BURST: Duration = Duration::from_secs(45);
 /// A quiet spell shorter than this does not end a load. One that stutters would otherwise be a burst for ever.
@@ -46,6 +49,7 @@ pub(crate) struct Pace {
 struct Meter {
     /// The clients' bytes a second, as of `updated`.
     rate: f64,
+    peak: f64,
     updated: Instant,
     last_busy: Instant,
     load_began: Instant,
@@ -94,16 +98,18 @@ impl Pace {
 
 impl Meter {
     fn new(now: Instant) -> Self {
-        Self { rate: 0.0, updated: now, last_busy: now, load_began: now, paid: now }
+        Self { rate: 0.0, peak: 0.0, updated: now, last_busy: now, load_began: now, paid: now }
     }
 
     fn note(&mut self, now: Instant, bytes: f64) {
         if now.saturating_duration_since(self.last_busy) >= LULL {
             self.load_began = now;
         }
-        self.rate *= (-now.saturating_duration_since(self.updated).as_secs_f64() / MEMORY).exp();
+        let passed = now.saturating_duration_since(self.updated).as_secs_f64();
+        self.rate *= (-passed / MEMORY).exp();
+        self.peak = self.rate.max(self.peak * (-passed / PEAK_MEMORY).exp());
         self.updated = now;
-        if self.rate < QUIET {
+        if self.is_quiet() {
             self.paid = now;
         } else {
             self.last_busy = now;
@@ -111,9 +117,13 @@ impl Meter {
         self.rate += bytes / MEMORY;
     }
 
+    fn is_quiet(&self) -> bool {
+        self.rate < QUIET.max(self.peak * TRICKLE)
+    }
+
     fn rest_of_burst(&mut self, now: Instant) -> Option<u64> {
         self.note(now, 0.0);
-        let left = BURST.checked_sub(now - self.load_began).filter(|_| self.rate >= QUIET)?;
+        let left = BURST.checked_sub(now - self.load_began).filter(|_| !self.is_quiet())?;
         Some((self.rate * left.as_secs_f64()) as u64)
     }
 
@@ -174,6 +184,13 @@ mod tests {
             |seconds| admitted(|second| if second % 30 < seconds { 0.0 } else { 6.0 }, 100);
         assert!(admitted_with_pauses_of(2) > 70.0);
         assert!(admitted_with_pauses_of(8) < 7.0, "each is a checkpoint of its own");
+    }
+
+    #[test]
+    fn a_trickle_after_a_checkpoint_holds_nothing_back() {
+        let trickle = |second| if second % 20 < 16 { 1.2 } else { 0.6 };
+        let clients = |second| if second < 40 { 200.0 } else { trickle(second) };
+        assert_eq!(admitted(clients, 202), 1250.0, "all that was offered");
     }
 
     #[test]
