@@ -40,7 +40,7 @@ that a measure leaves the first group at the first word of a spill. We wrote les
 | with O_CREAT and a stat | 4.5 s | **2.9 s** | **2.9, 3.2, 3.0 s** |
 | an idle server, of a core | 1.7% | 0.2 to 0.7% | median 0.4%, greatest 0.6% |
 
-**The stat has not been seen under 2 s.** We suspect the disk that all 128 servers share, for a member answers only once all that it has done is on disk.
+**The stat was not seen under 2 s here,** and on a quiet machine it later took 1.6 to 2.15 s. We suspect the disk that all 128 servers share, for a member answers only once all that it has done is on disk.
 Only its word on unmarked records should need that, but it is a change to a rule, and was not tried. One more cluster failed to start, at a load of 570. Its log was lost.
 
 ## A measure waited behind the mount's own writes
