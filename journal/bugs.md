@@ -372,3 +372,6 @@ compaction, and the service counts. As before, k seats that never changed hands 
 `a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compaction` stages it,
 `a_compaction_keeps_no_former_from_following_a_lost_member_that_was_itself_a_successor` pins the rule, and
 `formers_are_kept_for_a_compaction_that_the_other_seats_could_not_decode` the limit. The model's `compaction-release-two-1+2` checks the rule.
+- **A client that had been frozen took a lock that had gone to another** (seed 8064193 on `381dcd7`). The grant lay in its socket
+  while its lease lapsed. Its reads and writes on that descriptor were fenced, but the call that locked returned success. A verdict now
+  counts only while the lease is known to stand: `a_grant_that_waited_out_a_pause_is_not_taken_once_the_lock_has_gone_to_another`.

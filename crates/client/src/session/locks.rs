@@ -6,8 +6,10 @@
 use std::ops::RangeInclusive;
 
 use protocol::namespace::{
-    Claim, Declare, Lock, LockFamily, LockMode, LockOwner, Patience, Refusal, Setback, Ticket, Verdict, Wish,
+    Claim, Declare, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience, Refusal, Setback, Ticket,
+    Verdict, Wish,
 };
+use tokio::time::Instant;
 
 use super::handle::Watch;
 use super::holdings::Holdings;
@@ -80,6 +82,7 @@ impl Watch {
             let asked = (Some(declaration.lease), declaration.term);
             match link.call(Declare { awaited: Some(asking.wish.ticket), ..declaration }).await? {
                 Ok(Some(verdict)) => {
+                    self.await_certainty(declaration.lease, patience).await?;
                     let weakened = {
                         let state = &mut *self.session.state.lock();
                         if (state.lease, state.term) != asked {
@@ -95,6 +98,14 @@ impl Watch {
                 Err(Setback::NotOpen) => return Err(Error::Stale),
             }
         }
+    }
+
+    /// Waits until the lease is known to stand, or to have lapsed. A verdict that arrived while this node was
+    /// frozen may grant a lock that has since gone to another.
+    async fn await_certainty(&self, lease: LeaseId, patience: Patience) -> Result<()> {
+        let is_certain = |state: &State| state.lease != Some(lease) || Instant::now() < state.safe_until;
+        let certain = self.session.until(|state| is_certain(state).then_some(Ok(())));
+        if patience == Patience::Wait { certain.await } else { self.session.in_time(certain).await? }
     }
 
     fn wish(&self, lock: Lock, patience: Patience) -> Result<Asking<'_>> {

@@ -127,6 +127,23 @@ fn a_write_that_was_held_up_while_its_lock_lapsed_fails_and_changes_nothing() {
 }
 
 #[test]
+fn a_grant_that_waited_out_a_pause_is_not_taken_once_the_lock_has_gone_to_another() {
+    scenario(async |site| {
+        let [a, b, c] = shared_file(site).await;
+        a.lock(everything()).await.unwrap();
+        let mut waiting = pin!(b.lock(everything()));
+        assert!(timeout(seconds(1), &mut waiting).await.is_err());
+        site.world.node("b").pause();
+        unlock(&a).await;
+        c.lock(everything()).await.unwrap();
+        site.world.node("b").resume();
+        assert!(timeout(seconds(10), &mut waiting).await.is_err(), "it has the lock too");
+        unlock(&c).await;
+        waiting.await.unwrap();
+    });
+}
+
+#[test]
 fn a_counter_under_a_lock_loses_no_increment_while_leaders_change() {
     const ROUNDS: u8 = 60;
     scenario(async |site| {
