@@ -375,3 +375,14 @@ compaction, and the service counts. As before, k seats that never changed hands 
 - **A client that had been frozen took a lock that had gone to another** (seed 8064193 on `381dcd7`). The grant lay in its socket
   while its lease lapsed. Its reads and writes on that descriptor were fenced, but the call that locked returned success. A verdict now
   counts only while the lease is known to stand: `a_grant_that_waited_out_a_pause_is_not_taken_once_the_lock_has_gone_to_another`.
+
+## A founder that never heard of its group left its successor blank for ever
+
+*Seeds 8008958 and 8082275,* at 1+2. A new server went down just as a group was made for it, and was replaced. Before the successor had caught up,
+another member was lost. The first server came back as a former with no book, and so answered as a blank replacement would, passing the question
+on to nobody. One member caught up and one blank are no witness set, so the service rightly replaced no one. But nobody had the seat before a
+founder: its empty book is all that the seat knew, and had it kept the seat it would have counted as restarted. The model has always had it so.
+A former could not tell that it was a founder, since earlier formers may have been let go, so a group now lists the seats where none has been
+(wire version 4). The list has a table of its own, so older disks read as before, and their groups keep the old behaviour.
+`a_founder_that_never_heard_of_its_group_vouches_for_its_successor` stages it, and
+`a_former_passes_for_a_founder_only_if_nobody_had_its_seat_before` pins the limit.

@@ -18,6 +18,8 @@ pub struct Group {
     pub members: Vec<Member>,
     /// The one member that may fill in or drop unmarked records of earlier epochs.
     pub settler: Seat,
+    /// The seats of which no former has ever been let go. The first former of such a seat is a founder of the group.
+    pub founded: Seats,
 }
 
 /// The server in one seat.
@@ -50,6 +52,12 @@ impl Group {
     /// The group in its present epoch.
     pub fn at(&self) -> At {
         At { group: self.id, epoch: self.epoch }
+    }
+
+    /// The server that had a seat at the group's birth, if it is a former now.
+    pub fn former_founder(&self, seat: Seat) -> Option<ServerId> {
+        let first = self.member(seat).formers.first()?;
+        self.founded.contains(seat).then_some(first.server)
     }
 
     /// Who has a seat. Panics unless the seat is one of the code's.

@@ -176,3 +176,27 @@ fn a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compac
         Ok(())
     });
 }
+
+#[test]
+fn a_founder_that_never_heard_of_its_group_vouches_for_its_successor() {
+    let plan = |dice: &Dice| Plan::quiet(dice, "1+2", 4);
+    passes(6, plan, async |cluster, workload| {
+        fill(workload).await;
+        sleep(SECOND * 30).await;
+        let old = cluster.with_role(Role::Store);
+        cluster.add(Role::Store);
+        cluster.world.next_rare("registration").await.expect("the service logs that");
+        // The newcomer is cut off just before a group is made for it. Its successor can hear no other member.
+        sleep(SECOND * 5 / 2).await;
+        let (all, meta) = (servers(cluster), [cluster.with_role(Role::Meta)[0].node.clone()]);
+        let set_all_paths = |open| {
+            set_paths(cluster, open, &all[old.len()..], &meta);
+            (1..all.len()).for_each(|nth| set_paths(cluster, open, &all[..nth], &all[nth..=nth]));
+        };
+        set_all_paths(false);
+        sleep(SECOND * 30).await;
+        cluster.scrap(&cluster.world.dice().pick(&old));
+        set_all_paths(true);
+        Ok(())
+    });
+}

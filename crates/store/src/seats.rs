@@ -140,6 +140,13 @@ impl Seats {
         Ok(self.tenure(at.group).filter(|tenure| tenure.seat == seat).unwrap_or(empty))
     }
 
+    /// The trust that `own` would have begun with, in a seat that it lost before it heard of it. Nobody had the seat
+    /// before a founder of the group, so its empty book is all that the seat ever knew.
+    pub(crate) fn unheard_trust(&self, group: GroupId, seat: Seat, own: ServerId) -> Trust {
+        let replacement = self.groups[&group].former_founder(seat) != Some(own);
+        Trust { blank: replacement, fenced: replacement, heir: replacement }
+    }
+
     pub(crate) fn check_epoch(&self, at: At) -> Answer<()> {
         match self.groups.get(&at.group) {
             _ if self.phase != Phase::Registered => Err(Refusal::NotReady),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use vault::{Error, Tables};
 
 use super::cuts;
-use super::tables::{self, CHARTER, Charter, Duty, GROUPS, REVISION, SERVERS, Server};
+use super::tables::{self, CHARTER, Charter, Duty, REVISION, SERVERS, Server};
 
 /// A change to the cluster's tables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,7 +101,7 @@ fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]
             let healthy = settlers.iter().find(|(id, _)| *id == group.id);
             group.settler = healthy.map_or(group.settler, |&(_, seat)| seat);
             group.epoch = group.epoch.next();
-            tables.put(GROUPS, &group.id.0, &group);
+            tables::put_group(tables, group);
         }
     }
     Ok(())
@@ -149,12 +149,11 @@ fn add_groups(tables: &mut Tables, charter: Charter, lists: &[Vec<ServerId>]) ->
             let Some(server) = serving(tables, *id)? else { return Ok(()) };
             members.push(seated(&server, Epoch::FIRST, Vec::new()));
         }
-        let group =
-            Group { id: GroupId(id), epoch: Epoch::FIRST, code: charter.code, members, settler: Seat(0) };
-        groups.push(group);
+        let (code, founded) = (charter.code, charter.code.seats().collect());
+        groups.push(Group { id: GroupId(id), epoch: Epoch::FIRST, code, members, settler: Seat(0), founded });
     }
-    groups.iter().for_each(|group| tables.put(GROUPS, &group.id.0, group));
-    let (newest, groups) = (GroupId(charter.groups), charter.groups + groups.len() as u32);
+    groups.into_iter().for_each(|group| tables::put_group(tables, group));
+    let (newest, groups) = (GroupId(charter.groups), charter.groups + lists.len() as u32);
     tables.put(CHARTER, &(), &Charter { groups, newest, ..charter });
     Ok(())
 }
@@ -164,7 +163,10 @@ fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
     let Some(mut group) = current.filter(|group| group.at() == amendment.at) else { return Ok(()) };
     group.epoch = group.epoch.next();
     group.settler = amendment.settler;
-    amendment.released.iter().for_each(|seat| group.members[seat.index()].formers.clear());
+    for seat in amendment.released.iter() {
+        group.members[seat.index()].formers.clear();
+        group.founded.remove(seat);
+    }
 
     for &(seat, id) in &amendment.successors {
         let Some(server) = serving(tables, id)? else { return Ok(()) };
@@ -178,7 +180,7 @@ fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
         formers.push(Former { server: leaver, address });
         group.members[seat.index()] = seated(&server, group.epoch, formers);
     }
-    tables.put(GROUPS, &group.id.0, &group);
+    tables::put_group(tables, group);
     Ok(())
 }
 

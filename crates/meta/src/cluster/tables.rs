@@ -1,8 +1,8 @@
 //! The replicated state of the cluster. Tables 16 to 47 are this module's.
 
-use layout::{Code, GroupId};
+use layout::{Code, GroupId, Seat};
 use protocol::cluster::Grave;
-use protocol::{Boot, Generation, Group, ServerId};
+use protocol::{Boot, Epoch, Generation, Group, Member, Seats, ServerId};
 use serde::{Deserialize, Serialize};
 use vault::{Error, Table, Tables};
 
@@ -15,7 +15,7 @@ pub const REVISION: Table<(), u64> = Table::new(17);
 /// By id.
 pub const SERVERS: Table<u64, Server> = Table::new(18);
 /// By id. The ids run from zero with no gaps, and a group is never deleted, for layouts name it.
-pub const GROUPS: Table<u32, Group> = Table::new(19);
+const GROUPS: Table<u32, GroupRow> = Table::new(19);
 /// By file: its newest complete cut, if it has had one.
 pub const GENERATIONS: Table<u64, Generation> = Table::new(20);
 /// By file: the cut that is being delivered.
@@ -24,6 +24,11 @@ pub const CUTS: Table<u64, PendingCut> = Table::new(21);
 pub const GRAVES: Table<u64, (u64, u64)> = Table::new(22);
 /// The same graves, by the count of their last change.
 pub const GRAVE_LOG: Table<u64, Grave> = Table::new(23);
+/// By group: [`Group::founded`]. Groups that are older than this table have no such seats.
+const FOUNDED: Table<u32, Seats> = Table::new(24);
+
+/// The fields of a [`Group`], in their order, but for those in [`FOUNDED`].
+type GroupRow = (GroupId, Epoch, Code, Vec<Member>, Seat);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -74,14 +79,24 @@ impl Server {
 
 /// These groups as they are now. Unknown ids are left out.
 pub fn groups(tables: &Tables, ids: &[GroupId]) -> Result<Vec<Group>, Error> {
-    ids.iter().filter_map(|id| tables.get(GROUPS, &id.0).transpose()).map(|group| checked(group?)).collect()
+    ids.iter()
+        .filter_map(|id| tables.get(GROUPS, &id.0).transpose())
+        .map(|row| group_of(tables, row?))
+        .collect()
 }
 
 pub fn all_groups(tables: &Tables) -> Result<Vec<Group>, Error> {
-    tables.range(GROUPS, ..).map(|row| checked(row?.1)).collect()
+    tables.range(GROUPS, ..).map(|row| group_of(tables, row?.1)).collect()
 }
 
-fn checked(group: Group) -> Result<Group, Error> {
+pub fn put_group(tables: &mut Tables, Group { id, epoch, code, members, settler, founded }: Group) {
+    tables.put(GROUPS, &id.0, &(id, epoch, code, members, settler));
+    tables.put(FOUNDED, &id.0, &founded);
+}
+
+fn group_of(tables: &Tables, (id, epoch, code, members, settler): GroupRow) -> Result<Group, Error> {
+    let founded = tables.get(FOUNDED, &id.0)?.unwrap_or_default();
+    let group = Group { id, epoch, code, members, settler, founded };
     if group.is_well_formed() {
         Ok(group)
     } else {

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Post;
 use super::follow::{await_graves, page_of};
-use crate::book::{self, Book, Result, Trust};
+use crate::book::{self, Book, Result};
 use crate::seats::Member;
 use crate::server::{Server, refusal};
 
@@ -143,12 +143,9 @@ impl Server {
             let seats = self.seats.lock();
             let tenure = seats.former_tenure(at, seat, self.config.server)?;
             let mut tables = self.vault.lock();
-            let trust = book::trust(&tables, tenure).map_err(refusal)?.unwrap_or(Trust {
-                blank: true,
-                fenced: true,
-                // It never heard of the seat. One whose records were erased has a book that says so.
-                heir: true,
-            });
+            let trust = book::trust(&tables, tenure).map_err(refusal)?;
+            // With no book, it never heard of the seat. One whose records were erased has a book that says so.
+            let trust = trust.unwrap_or_else(|| seats.unheard_trust(at.group, seat, self.config.server));
             let standing = if trust.blank { Standing::Blank } else { Standing::Joining };
             let mut book = Book::new(&mut tables, tenure, at.epoch, &self.config.tuning);
             book.awaits_formers = trust.heir;

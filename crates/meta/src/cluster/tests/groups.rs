@@ -81,6 +81,22 @@ async fn a_former_is_kept_until_its_seat_is_healed() {
 }
 
 #[tokio::test]
+async fn a_former_passes_for_a_founder_only_if_nobody_had_its_seat_before() {
+    let mut cluster = Cluster::formatted(12).await;
+    for is_founder in [true, false] {
+        let leaver = cluster.roster().groups[0].member(Seat(0)).server;
+        cluster.lagging.extend(0..12);
+        cluster.stop([leaver.0]);
+        cluster.pass(100);
+        let group = &cluster.roster().groups[0];
+        assert!(group.has_former(leaver));
+        assert_eq!(group.former_founder(Seat(0)), is_founder.then_some(leaver));
+        cluster.lagging.clear();
+        cluster.pass(2);
+    }
+}
+
+#[tokio::test]
 async fn a_new_leader_gives_a_fresh_grace_and_vouches_for_nothing_until_it_has_heard() {
     let mut cluster = Cluster::formatted(12).await;
     cluster.stop([7]);
