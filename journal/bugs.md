@@ -386,3 +386,6 @@ A former could not tell that it was a founder, since earlier formers may have be
 (wire version 4). The list has a table of its own, so older disks read as before, and their groups keep the old behaviour.
 `a_founder_that_never_heard_of_its_group_vouches_for_its_successor` stages it, and
 `a_former_passes_for_a_founder_only_if_nobody_had_its_seat_before` pins the limit.
+- **A client stayed in an old epoch for good** (seed 9096472 on `e164faa`). Every member that it knew had left the group and restarted
+  since, so they agreed to its epoch, and being answered it never asked the service. A round that has lasted 20 s now asks anyway:
+  `a_client_finds_a_group_whose_old_members_have_all_left_and_restarted`.

@@ -24,6 +24,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STUCK: Duration = Duration::from_secs(1);
 /// After this long with no word from any member, it asks the metadata service.
 const DESERTED: Duration = Duration::from_secs(3);
+/// After this long it does so anyway: servers that have left the group, and restarted since, agree to any epoch.
+const MISLED: Duration = Duration::from_secs(20);
 /// After this many tries, a reader asks for the record that it waits on to be settled.
 const TRIES_BEFORE_SETTLING: u32 = 6;
 
@@ -169,7 +171,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             let probed = self.probed;
             group.code.seats().filter(|&seat| !probed.contains(seat)).for_each(|seat| self.probe(seat));
         }
-        if self.heard.elapsed() >= DESERTED {
+        if self.heard.elapsed() >= DESERTED || self.began.elapsed() >= MISLED {
             self.servers.consult_directory(group.id);
         }
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);

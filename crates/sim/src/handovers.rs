@@ -200,3 +200,35 @@ fn a_founder_that_never_heard_of_its_group_vouches_for_its_successor() {
         Ok(())
     });
 }
+
+#[test]
+fn a_client_finds_a_group_whose_old_members_have_all_left_and_restarted() {
+    let plan = |dice: &Dice| Plan { span: 512, deadline: SECOND * 600, ..Plan::quiet(dice, "1+2", 7) };
+    passes(2, plan, async |cluster, workload| {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        worker.write(0, 1).await.expect("all is well");
+        let status = inspection::status(cluster).await.expect("the service is up");
+        let old_members = &members_then_spares(cluster, &worker)[..3];
+        let retire = async |node: &Node, how| {
+            let address = format!("{}:1", node.name());
+            let server =
+                status.servers.iter().find(|it| it.address == address).expect("it has registered").id;
+            assert_eq!(cluster.service().call(Retire { server, how }).await, Ok(Ok(())));
+            sleep(SECOND * 60).await;
+        };
+        for node in old_members {
+            retire(node, Retirement::Drain).await;
+        }
+        for node in old_members {
+            node.kill();
+            sleep(SECOND * 30).await;
+        }
+        let written = tokio::time::timeout(SECOND * 60, worker.write(0, 1)).await;
+        assert_eq!(written, Ok(Some(())), "the write stayed in the old epoch");
+        for node in old_members {
+            retire(node, Retirement::Cancel).await;
+        }
+        Ok(())
+    });
+}
