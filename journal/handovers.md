@@ -25,10 +25,25 @@ with the grace. The successor keeps it, from the last page that a former gave it
 
 **The timer also ran against a former that had answered.** A successor asks nothing more once it has read the book, so a minute later it
 counted as blank for the unmarked records in it, with the former up. If the rest of the group had been away for that minute, and one came
-back with an old disk, an acknowledged write was dropped. Found by reading, and then staged. Now the minute starts again whenever such a
-successor hears too few members for a read. It cannot simply last while the former answers: with one member dead, and the former the only spare,
-the record must become absent. So an old disk, a change of hands and a third member that is silent for a minute can still lose a write
-whose marks were never sent.
+back with an old disk, an acknowledged write was dropped. Found by reading, and then staged. The first mend started the minute again whenever
+such a successor heard too few members for a read. That left a hole: with the others in touch and only a third holder silent, it ran out all the same.
+`an_old_disk_loses_no_write_though_a_third_member_is_long_silent_while_a_seat_changes_hands` stages that, and the model, once its wait could
+run out, shows it in eight steps (`without-entrusting`).
+
+**So the successor copies the unmarked fragments.** The timer then bears only on what the formers cannot supply, which is a real loss, and
+the clause on hearing too few members is gone. For a copied record the successor is what its former was: a source, and no witness.
+
+| Option | Why not |
+|---|---|
+| Wait for as long as the former holds the record | With a dead member whose only spare is the former, the record keeps the former, and the former keeps the record undecided. Tried: three staged tests never heal, `a_former_can_follow_a_lost_member_though_it_alone_holds_a_record` among them. |
+| The service ends the wait in that corner | It takes a new field, and counts a member as lost before anyone has its seat. |
+| Undo the move | The successor has taken writes, so it would be a former in its turn. |
+| Copy, and count as a holder | The seat may already have helped to rule the record out, which is then dropped and complete at once (`without-entrusted-apart`, 14 steps). |
+| Copy, and let the wait run out as before | The same lost write (`without-entrusted-waiting`). |
+
+A compaction is the exception. It needs all n, so one that a successor and a restarted member both lack could be neither filled in nor dropped,
+for ever. There the minute still ends, but a blank word now counts against a compaction only when all n have answered and none is waiting. No
+member then has a mark, so none has reclaimed what lies beneath. What is left to time is a mark that is on its way for a whole minute.
 
 **The check.** With the simulator's plans bent toward old disks, drains, partitions and short graces, 10 of 1,500 seeds gave a wrong
 answer with no wait, and none of 4,000 failed with it.

@@ -157,6 +157,11 @@ impl Evidence {
         }
     }
 
+    /// Whether a seat has its fragment, or is waiting, and so may have a former's.
+    pub fn may_supply(&self, seat: Seat) -> bool {
+        self.holders.contains(seat) || self.inherited_waiting.contains(seat)
+    }
+
     /// Whether no member can have taken a record beneath this compacted one. So all must know it. One that is waiting
     /// keeps it from being absent, and so must be the only one that lacks it. But if m is 1, a record beneath it needs
     /// every member too, and any one that holds the compaction refuses that.
@@ -175,14 +180,19 @@ impl Evidence {
         if self.marked || header.is_complete_on(holders) || sabotaged(Sabotage::TrustAnyRecord) {
             return Verdict::Complete;
         }
-        let lacking: Tally =
+        let mut lacking: Tally =
             heard.iter().filter_map(|&(seat, standing)| self.lacks(seat, standing)).collect();
-        // Had all n ever held it, k would hold it still, they or their formers.
-        if header.compacted && heard.len() == code.n() && holders + lacking.waiting < code.k() {
-            return Verdict::Absent;
-        }
-        let m = if header.compacted { 1 } else { code.m() };
-        if lacking.has_witnesses(m) { Verdict::Absent } else { Verdict::Undecided }
+        let is_absent = if !header.compacted {
+            lacking.has_witness_set(code)
+        } else if heard.len() == code.n() && lacking.waiting == 0 {
+            // Had all n ever held it, k would hold it still.
+            holders < code.k() || lacking.has_witnesses(1)
+        } else {
+            // Here time alone can make a successor blank, so no seat that may have a mark is left unheard.
+            lacking.blank = 0;
+            lacking.has_witnesses(1)
+        };
+        if is_absent { Verdict::Absent } else { Verdict::Undecided }
     }
 
     /// What a member counts as, if it lacks the record. One that inherited it counts as what it was then.
@@ -254,8 +264,22 @@ mod tests {
         let verdict = |lackers: &[Standing]| {
             Evidence::default().verdict(&header(true), &Vec::from_iter(code().seats().zip(lackers.to_vec())))
         };
-        assert_eq!([verdict(&[CaughtUp]), verdict(&[Joining, Blank])], [Verdict::Absent; 2]);
+        assert_eq!([verdict(&[CaughtUp]), verdict(&[Joining, Joining])], [Verdict::Absent; 2]);
         assert_eq!([verdict(&[Joining]), verdict(&[Blank, Blank])], [Verdict::Undecided; 2]);
+    }
+
+    #[test]
+    fn a_blank_member_counts_against_a_compacted_record_only_once_every_seat_has_had_its_say() {
+        let verdict = |last: Option<Holding>| {
+            let mut evidence = Evidence::default();
+            (2..5).for_each(|seat| evidence.add(Seat(seat), Holding::Fragment, false));
+            last.inspect(|&last| evidence.add(Seat(5), last, false));
+            let standings =
+                [Joining, Blank, CaughtUp, CaughtUp, CaughtUp].into_iter().chain(last.map(|_| CaughtUp));
+            evidence.verdict(&header(true), &Vec::from_iter(code().seats().zip(standings)))
+        };
+        assert_eq!(verdict(Some(Holding::Fragment)), Verdict::Absent);
+        assert_eq!([None, Some(Holding::Inherited(Waiting))].map(verdict), [Verdict::Undecided; 2]);
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Staged like the [`crate::regressions`]: what must hold while a seat changes hands.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use protocol::cluster::{Retire, Retirement};
@@ -53,9 +55,10 @@ fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Node> {
     servers
 }
 
-#[test]
-fn an_old_disk_loses_no_write_though_a_successor_and_its_former_were_long_alone() {
-    let plan = |dice: &Dice| Plan { span: 512, ..Plan::quiet(dice, "2+2", 5) };
+/// A write that nobody has marked is on an old disk, a former and one more member, the keeper. The former and its
+/// successor are `alone` for a while. Then all but the keeper are in touch, and it stays away, but keeps its seat.
+fn forget_unmarked(alone: Duration, keeper_away: Duration) {
+    let plan = |dice: &Dice| Plan { span: 512, deadline: SECOND * 600, ..Plan::quiet(dice, "2+2", 5) };
     passes(3, plan, async |cluster, workload| {
         let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
         worker.create("a", false).await.expect("all is well");
@@ -80,17 +83,51 @@ fn an_old_disk_loses_no_write_though_a_successor_and_its_former_were_long_alone(
         client[0].reset_connections(1.0);
         traitor[0].restore(image);
         traps::estrange(cluster, former).await;
-        sleep(SECOND * 120).await;
+        sleep(alone).await;
 
         set_inner_paths(true);
         set_paths(cluster, true, &[traitor, absent, &pair].concat(), &client);
         let keeper_returns = async {
-            sleep(SECOND * 30).await;
+            sleep(keeper_away).await;
             set_keepers_paths(true);
             set_paths(cluster, true, keeper, &client);
             set_paths(cluster, true, former, &[cluster.with_role(Role::Meta)[0].node.clone()]);
         };
         join(worker.read(0, span), keeper_returns).await.0.expect("it outwaits the partition");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_old_disk_loses_no_write_though_a_successor_and_its_former_were_long_alone() {
+    forget_unmarked(SECOND * 120, SECOND * 30);
+}
+
+#[test]
+fn an_old_disk_loses_no_write_though_a_third_member_is_long_silent_while_a_seat_changes_hands() {
+    forget_unmarked(SECOND * 30, SECOND * 300);
+}
+
+#[test]
+fn a_former_can_follow_a_lost_member_though_it_alone_holds_a_record() {
+    let plan = |dice: &Dice| Plan { span: 512, ..Plan::quiet(dice, "2+2", 5) };
+    passes(3, plan, async |cluster, workload| {
+        let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
+        worker.create("a", false).await.expect("all is well");
+        let (client, all) = ([cluster.world.node("admin")], members_then_spares(cluster, &worker));
+        let (lackers, former, lost) = (&all[..2], &all[2..3], &all[3]);
+        worker.write(0, span).await.expect("all is well");
+        set_paths(cluster, false, lackers, &client);
+        let _ = tokio::time::timeout(SECOND / 10, worker.write(0, span)).await;
+        // Having restarted, the two are too few to rule the record out.
+        lackers.iter().for_each(Node::power_off);
+        set_paths(cluster, false, &all[3..4], &[lackers, &all[4..]].concat());
+        traps::estrange(cluster, former).await;
+        sleep(SECOND * 60).await;
+        let lost = cluster.with_role(Role::Store).into_iter().find(|server| server.node == *lost);
+        cluster.scrap(&lost.expect("it is a server"));
+        set_paths(cluster, true, lackers, &client);
+        set_paths(cluster, true, former, &[cluster.with_role(Role::Meta)[0].node.clone()]);
         Ok(())
     });
 }

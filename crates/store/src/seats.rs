@@ -45,7 +45,7 @@ pub(crate) struct Member {
     pub(crate) heir: bool,
     /// How many of its formers, the latest first, this run has no more to learn from.
     pub(crate) formers_read: usize,
-    /// The latest of when this run took up the seat, when an unread former answered, and [`Self::note_isolation`].
+    /// When this run took up the seat, or a former last gave it something that it needed.
     pub(crate) waiting_since: Instant,
     /// The first epoch of this run, and where the log then ended. No peer can have read anything between.
     pub(crate) started: (Epoch, Cursor),

@@ -18,12 +18,12 @@ use super::{Book, Entry, Result, Tenure, is_buried, ledger};
 pub(crate) fn inherited(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
     let unmarked = tables.range(UNMARKED, RecordKey::of_files(tenure, 0..=u64::MAX));
     let entries = unmarked.filter_map(|row| row.and_then(|(key, ())| tables.get(RECORDS, &key)).transpose());
-    entries.filter(|entry| !matches!(entry, Ok(it) if it.fragment.is_some())).collect()
+    entries.filter(|entry| !matches!(entry, Ok(it) if it.is_held())).collect()
 }
 
-/// Those of them that it inherited while it was blank, and that no former has since disowned.
+/// Those of them that it inherited while it was blank, and that no former has since disowned or supplied.
 pub(crate) fn inherited_blank(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
-    Ok(inherited(tables, tenure)?.into_iter().filter(|entry| entry.lack == Lack::InheritedBlank).collect())
+    Ok(inherited(tables, tenure)?.into_iter().filter(Entry::may_be_with_former).collect())
 }
 
 impl Book<'_, '_> {

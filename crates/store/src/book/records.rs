@@ -73,15 +73,23 @@ impl Book<'_, '_> {
 
     fn keep(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
         let known = self.entry(header)?;
-        if known.as_ref().is_some_and(|entry| entry.fragment.is_some()) {
+        if known.as_ref().is_some_and(Entry::is_held) {
             return Ok(());
         }
         self.sweep_under(header)?;
+        let mut entry = Entry { lack: Lack::Inherited, ..known.clone().unwrap_or_else(|| bare(header)) };
+        if entry.fragment.is_none() {
+            entry.fragment = Some(self.tables.append_blob(fragment)?);
+        }
+        self.replace(known.as_ref(), Some(&entry))
+    }
+
+    /// Stores a former's fragment of an unmarked record, unless that has been decided meanwhile.
+    pub(crate) fn entrust(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+        let Some(known) = self.entry(header)?.filter(Entry::may_be_with_former) else { return Ok(()) };
+        tracing::debug!(rare = "entrusted with a fragment", ?header);
         let fragment = Some(self.tables.append_blob(fragment)?);
-        self.replace(
-            known.as_ref(),
-            Some(&Entry { fragment, ..known.clone().unwrap_or_else(|| bare(header)) }),
-        )
+        self.replace(Some(&known), Some(&Entry { fragment, lack: Lack::Entrusted, ..known.clone() }))
     }
 
     /// Drops the unmarked records that a compaction overlaps. Those that it was made from were marked on every member.

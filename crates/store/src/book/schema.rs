@@ -201,13 +201,13 @@ pub(super) struct Cost {
 pub(crate) struct Entry {
     pub(crate) header: Header,
     pub(crate) fragment: Option<Blob>,
-    /// Means nothing while it has the fragment.
+    /// Means nothing once it is a holder.
     pub(crate) lack: Lack,
     /// Its place in the log, which it gets when it is marked.
     pub(super) logged: Option<Cursor>,
 }
 
-/// Why a member has only a record's header.
+/// Why a member is no holder of a record that it knows.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Lack {
     /// It heard of the record from a peer.
@@ -216,11 +216,24 @@ pub(crate) enum Lack {
     InheritedBlank,
     /// Its fragment failed its checksum.
     Rotted,
+    /// It has a former's fragment. That serves as a source, but does not count toward k + 1 unless the settler
+    /// says so, for the seat may have helped to rule the record out.
+    Entrusted,
 }
 
 impl Entry {
     pub(super) fn is_marked(&self) -> bool {
         self.logged.is_some()
+    }
+
+    /// Whether the member counts as a holder.
+    pub(crate) fn is_held(&self) -> bool {
+        self.fragment.is_some() && (self.lack != Lack::Entrusted || self.is_marked())
+    }
+
+    /// Whether its seat may have acknowledged the record, and the fragment is not here.
+    pub(crate) fn may_be_with_former(&self) -> bool {
+        !self.is_marked() && self.fragment.is_none() && self.lack == Lack::InheritedBlank
     }
 }
 

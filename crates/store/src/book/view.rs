@@ -109,10 +109,14 @@ impl Book<'_, '_> {
 
     pub(crate) fn holding(&self, entry: &Entry) -> Holding {
         match entry.lack {
-            _ if entry.fragment.is_some() => Holding::Fragment,
+            _ if entry.is_held() => Holding::Fragment,
             Lack::Inherited => Holding::Inherited(Standing::Joining),
-            Lack::InheritedBlank if self.awaits_formers => Holding::Inherited(Standing::Waiting),
-            Lack::InheritedBlank | Lack::Rotted => Holding::Inherited(Standing::Blank),
+            // One source cannot keep a record undecided for good, unless it is a compaction, which needs all n.
+            Lack::Entrusted if !entry.header.compacted => Holding::Inherited(Standing::Waiting),
+            Lack::InheritedBlank | Lack::Entrusted if self.awaits_formers => {
+                Holding::Inherited(Standing::Waiting)
+            }
+            Lack::InheritedBlank | Lack::Entrusted | Lack::Rotted => Holding::Inherited(Standing::Blank),
         }
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
-use protocol::quorum::{Evidence, Standing, Verdict, is_stranded, read_quorum};
+use protocol::quorum::{Evidence, Standing, Verdict, is_stranded};
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::{Epoch, Header, Seat, Seats, Version};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -81,7 +81,7 @@ pub(super) async fn run(post: Post) {
     while let Ok((entries, demanded)) = post.step(|member, book| {
         Ok((book.unmarked(watch.after.as_ref())?, std::mem::take(&mut member.term.demanded)))
     }) {
-        let inherited = entries.iter().filter(|entry| entry.fragment.is_none()).count();
+        let inherited = entries.iter().filter(|entry| !entry.is_held()).count();
         let page: Vec<_> = entries.into_iter().map(|entry| entry.header).collect();
         let (is_first, is_full) = (watch.after.is_none(), page.len() == post.server.config.tuning.page_limit);
         watch.see(&page);
@@ -98,9 +98,6 @@ pub(super) async fn run(post: Post) {
         post.update(|member| {
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
             member.stranded = stranded || member.stranded && !is_first;
-            if heard.len() < read_quorum(post.group.code) {
-                member.note_isolation();
-            }
         });
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);

@@ -7,7 +7,7 @@ use protocol::cluster::{Heartbeat, Orders, Register, SeatReport};
 use tokio::time::{sleep, timeout};
 use vault::{Lsn, Tables};
 
-use crate::book::{self, Result};
+use crate::book::{self, Entry, Result};
 use crate::seats::Member;
 use crate::server::Server;
 
@@ -100,8 +100,12 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
 fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
     let (ledger, term) = (book::ledger(tables, member.tenure)?, &member.term);
     let peers = member.group.code.seats().filter(|&seat| seat != member.tenure.seat);
-    let bequest =
-        if member.has_formers() { book::inherited_blank(tables, member.tenure)? } else { Vec::new() };
+    let inherited = if member.has_formers() { book::inherited(tables, member.tenure)? } else { Vec::new() };
+    // To let the formers go would end the wait, on which the word for a compaction hangs even if it has been copied.
+    let leans = |entry: &Entry| match entry.header.compacted {
+        true => member.awaits_formers() && (entry.may_be_with_former() || entry.fragment.is_some()),
+        false => entry.may_be_with_former(),
+    };
     Ok(SeatReport {
         at: member.group.at(),
         standing: member.word(),
@@ -110,8 +114,8 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         wanted_bytes: ledger.wanted_bytes,
         undecided: member.undecided,
         stranded: member.stranded,
-        leans_on_formers: bequest.iter().any(|entry| !entry.header.compacted || member.awaits_formers()),
-        lacks_compaction: bequest.iter().any(|entry| entry.header.compacted),
+        leans_on_formers: inherited.iter().any(leans),
+        lacks_compaction: inherited.iter().any(|entry| entry.header.compacted && entry.may_be_with_former()),
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })
 }

@@ -107,8 +107,7 @@ impl Server {
 
 /// An absent record is dropped even if it could be filled in, since readers have been passing over it.
 fn decide(post: &Post, Finding { header, evidence, verdict }: &Finding) -> Answer<Option<Decision>> {
-    let is_source =
-        |&seat: &Seat| evidence.holders.contains(seat) || !post.group.member(seat).formers.is_empty();
+    let is_source = |&seat: &Seat| evidence.may_supply(seat) || !post.group.member(seat).formers.is_empty();
     let sources = post.group.code.seats().filter(is_source).count();
     let fitting = match verdict {
         None => return Ok(None),

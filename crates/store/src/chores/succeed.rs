@@ -6,15 +6,19 @@
 //! with two blank members and no witness set, for good.
 //!
 //! Until then it is *waiting*, and no witness: a move is no loss, so another member's disk may be old. It counts as
-//! blank only once its formers have told it nothing for [`protocol::quorum::LOST_AFTER`]. Once they are all read,
-//! that time runs only while it is in touch with its group.
+//! blank only once its formers have told it nothing for [`protocol::quorum::LOST_AFTER`].
+//!
+//! It also copies their fragments of unmarked records. So time can make it lack only what they have really lost,
+//! and they can be let go, and take another seat, before those records are decided.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{join, join_all};
+use futures::{FutureExt, StreamExt, stream};
 use protocol::quorum::Standing;
-use protocol::store::{Answer, Cursor, Follow, News, Page, Start};
+use protocol::store::{Answer, Cursor, Fetch, Follow, News, Page, Priority, Start};
 use protocol::{Former, Header, Holding};
 use tokio::time::{Instant, sleep};
 
@@ -26,13 +30,46 @@ use crate::server::{Server, refusal};
 
 /// The members usually suffice, so they get this long first.
 const PAUSE: Duration = Duration::from_secs(1);
+/// How many fragments are asked of a former at a time.
+const COPIES: usize = 4;
 
 pub(super) async fn run(post: &Post) {
     let formers = &post.group.member(post.seat).formers;
     if !formers.is_empty() {
         sleep(PAUSE).await;
-        take_over(post, formers).await;
+        let copying = join_all(formers.iter().map(|former| copy_unmarked(post, former)));
+        join(take_over(post, formers), copying).await;
     }
+}
+
+/// Asks a former, for as long as the epoch lasts, for each fragment that it may have acknowledged.
+async fn copy_unmarked(post: &Post, former: &Former) {
+    while let Ok(entries) = post.step(|member, book| book::inherited_blank(book.tables, member.tenure)) {
+        stream::iter(&entries)
+            .for_each_concurrent(COPIES, |it| copy(post, former, &it.header).map(drop))
+            .await;
+        sleep(PAUSE).await;
+    }
+}
+
+async fn copy(post: &Post, former: &Former, header: &Header) -> Option<()> {
+    let (seat, blocks) = (post.seat, header.stripe.all_blocks(post.seat));
+    let fetch = Fetch {
+        group: post.group.id,
+        header: header.clone(),
+        seat,
+        blocks: blocks.clone(),
+        priority: Priority::Rescue,
+    };
+    let ((), fragment) =
+        post.server.peers.ask_at(&post.group, &former.address, fetch, Bytes::new()).await.ok()?;
+    header.stripe.verify(seat, blocks, &fragment).ok()?;
+    post.update(|member| member.waiting_since = Instant::now());
+    post.server.vault.room().await;
+    if post.server.vault.space().free < fragment.len() as u64 {
+        return None;
+    }
+    post.step(|_, book| book.entrust(header, fragment)).ok()
 }
 
 /// Goes back through the formers. One that was itself still blank or fenced passes the question on.
@@ -116,23 +153,12 @@ impl Member {
         }
     }
 
-    /// Formers that have been read are asked nothing more, so their silence is no loss. What then runs out is the
-    /// settler's time to make use of them, and it has none while too few members answer.
-    pub(super) fn note_isolation(&mut self) {
-        if !self.has_unread_formers() {
-            self.waiting_since = Instant::now();
-        }
-    }
-
-    fn has_unread_formers(&self) -> bool {
-        self.formers_read < self.group.member(self.tenure.seat).formers.len()
-    }
-
     /// To read a book again would bring back the headers that the settler has dropped since.
     fn needs_formers(&self, book: &Book) -> Result<bool> {
         let is_unsure = self.standing != Standing::CaughtUp
             || !book::inherited_blank(book.tables, self.tenure)?.is_empty();
-        Ok(self.fenced || self.heir && is_unsure && self.has_unread_formers())
+        let has_unread = self.formers_read < self.group.member(self.tenure.seat).formers.len();
+        Ok(self.fenced || self.heir && is_unsure && has_unread)
     }
 }
 
