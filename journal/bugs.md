@@ -239,7 +239,8 @@ Each was first shown by its test.
   gives no pass to write a file that has cached pages: `sendfile_and_mappings_see_a_programs_own_writes`.
 - **A failed preloaded `write` moved a shared position back** onto the range that another thread had claimed since, so the
   next write overwrote that one: `a_failed_write_never_moves_the_position_back_over_anothers_bytes`. The kernel
-  has no compare-and-swap for a position, so two calls that both come between three `lseek`s could still collide.
+  has no compare-and-swap for a position, so two calls that both came between three `lseek`s could still collide,
+  until the mount [made one](preload.md): `claims_between_any_two_steps_of_a_failed_write_never_overlap`.
 - **A thread that made only large preloaded calls could never be cancelled**, so joining it hung:
   `a_thread_can_be_cancelled_at_a_large_call`.
 - **A client with 76,800 locks lost them all at a failover**, and was never told: its claims no longer fitted the one

@@ -89,3 +89,19 @@ Not solved: on capped links, 64 ranks that each write 32 MiB in one call are slo
 
 Larger collective buffers did not help (207 at 64 MiB, 204 at 128). Later, at a load of 260, three runs gave 199, 143 and
 214 against slabs at 284. The ranks spin while they wait, so this case suffers most from a busy machine.
+
+## A compare-and-move for the file position
+
+A read at the position must move it afterwards, and only if nobody else has. We did that by three `lseek`s: look, move, and undo if
+the move landed elsewhere. Between the last two the position was wrong, and a third user could read from there. The tests stage
+that by defining `lseek` themselves, and using the position after the library's seeks. All three failed at the first try.
+
+| Option | Verdict |
+|---|---|
+| Take the shortcut only while the open file is provably ours alone | Cannot be complete: stdio, raw system calls and `pidfd_getfd` pass us by. It needs the table of descriptors that we dropped, and `model > file` would lose the shortcut. |
+| A marked `read`, which tells the mount the position under the kernel's lock | It moves the position only by as many bytes as it copies. |
+| Have the mount track the position | It never hears of a plain seek. |
+| **A marked `lseek(SEEK_DATA)`** | The kernel holds the lock until the mount answers, and takes the answer as the position. The mount reads the old one from `/proc`. |
+
+A descriptor and two offsets do not fit in a seek's argument, so an ioctl proposes the move first. A write pays for neither unless it
+fails. A read that loses goes to the kernel and does not try again, for a stream of small reads could starve it.

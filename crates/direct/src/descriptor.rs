@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use layout::Layout;
-use protocol::guest::{self, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Told};
+use protocol::guest::{self, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told};
 use protocol::{Group, GroupId, wire};
 use rustix::fs::{AtFlags, FileType, StatxFlags, statx};
 use rustix::io::Errno;
@@ -54,6 +54,18 @@ impl<'a> Descriptor<'a> {
     pub(crate) fn pass(&self, right: Right) -> Option<Pass> {
         let Told::Pass(pass) = self.ask(&Question::Pass(right))? else { return None };
         Some(pass)
+    }
+
+    pub(crate) fn pass_at_position(&self, right: Right) -> Option<Pass> {
+        let Told::Pass(pass) = self.ask(&Question::PassAtPosition(right))? else { return None };
+        Some(pass)
+    }
+
+    pub(crate) fn shift(&self, from: u64, to: u64) -> bool {
+        let descriptor = self.fd.as_raw_fd();
+        // SAFETY: no memory is involved.
+        let cue = || unsafe { libc::lseek(descriptor, Shift::CUE, libc::SEEK_DATA) };
+        self.ask(&Question::Propose(Shift { descriptor, from, to })).is_some() && cue() >= 0
     }
 
     pub(crate) fn layout(&self) -> Option<Layout> {

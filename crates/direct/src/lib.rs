@@ -23,8 +23,8 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use descriptor::Descriptor;
 pub use descriptor::layout_of;
+use descriptor::{Descriptor, Pass};
 use process::Process;
 pub use protocol::guest::Right;
 use rustix::fs::{OFlags, fcntl_getfl};
@@ -45,11 +45,20 @@ pub struct Shortcut<'a> {
 impl<'a> Shortcut<'a> {
     /// `None` if the call must go through the kernel, which is also how it gets its error, if it deserves one.
     pub fn new(fd: BorrowedFd<'a>, right: Right) -> Option<Self> {
+        Self::by(Descriptor::pass, fd, right)
+    }
+
+    /// The same for a call at the file position, which may need to [`shift`](Self::shift) it.
+    pub fn at_position(fd: BorrowedFd<'a>, right: Right) -> Option<Self> {
+        Self::by(Descriptor::pass_at_position, fd, right)
+    }
+
+    fn by(ask: fn(&Descriptor<'a>, Right) -> Option<Pass>, fd: BorrowedFd<'a>, right: Right) -> Option<Self> {
         let descriptor = Descriptor::recognize(fd)?;
         if right == Right::Write && is_write_special(fd) {
             return None;
         }
-        let pass = descriptor.pass(right)?;
+        let pass = ask(&descriptor, right)?;
         let visit = Process::current().visit(&descriptor, pass)?;
         Some(Self { descriptor, right, visit })
     }
@@ -71,6 +80,11 @@ impl<'a> Shortcut<'a> {
             }
         }
         Ok(end)
+    }
+
+    /// Moves the file position to `to` if it is at `from`, in one step for all who share it. Returns whether it did.
+    pub fn shift(&self, from: u64, to: u64) -> bool {
+        self.descriptor.shift(from, to)
     }
 }
 

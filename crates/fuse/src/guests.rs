@@ -10,6 +10,8 @@ use protocol::{Group, GroupId, wire};
 use transport::Credential;
 
 use crate::files::OpenFile;
+use crate::seeks::can_see_positions;
+use crate::trails::{Caller, Step};
 use crate::volume::{Result, Volume};
 
 /// The most groups in a page of a layout. An id takes at most five bytes.
@@ -43,20 +45,21 @@ impl Ioctl {
 }
 
 impl Volume {
-    pub(crate) async fn answer_guest(&self, uid: u32, ioctl: Ioctl) -> Result<Vec<u8>> {
+    pub(crate) async fn answer_guest(&self, caller: &Caller, ioctl: Ioctl) -> Result<Vec<u8>> {
         let question = ioctl.question.ok_or(Errno::ENOTTY)?;
         let file = self.files.get(ioctl.file)?;
         if file.node() != ioctl.node {
             return Err(Errno::EBADF.into());
         }
         let told: Told<Credential> = match question {
-            Question::Pass(right) => {
+            Question::PassAtPosition(_) if !can_see_positions(caller) => return Err(Errno::EOPNOTSUPP.into()),
+            Question::Pass(right) | Question::PassAtPosition(right) => {
                 self.check_right(&file, right)?;
                 if right == Right::Write && self.padding.may_have_pages(file.node()) {
                     // Only a write of the kernel's own drops the cached pages that it makes stale.
                     return Err(Errno::EOPNOTSUPP.into());
                 }
-                Told::Pass(file.handle.pass(uid, right).ok_or(Errno::EOPNOTSUPP)?)
+                Told::Pass(file.handle.pass(caller.uid, right).ok_or(Errno::EOPNOTSUPP)?)
             }
             Question::Layout(from) => {
                 let mut layout = file.handle.layout().clone();
@@ -71,6 +74,10 @@ impl Volume {
             Question::Grown { last, byte } => {
                 self.check_right(&file, Right::Write)?;
                 self.raise_size(&file, last.min(MAX_FILE_SIZE - 1), vec![byte].into()).await?;
+                Told::Noted
+            }
+            Question::Propose(shift) => {
+                self.trails.leave(caller, Step::Proposed(shift));
                 Told::Noted
             }
         };

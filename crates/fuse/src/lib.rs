@@ -12,6 +12,7 @@
 //! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `splices` keeps `sendfile` out of the page cache;
 //! - `descriptors` acts for those two on a caller's own open file;
+//! - `seeks` lets a guest compare and move a file position in one step;
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
 //! - `signals` lets a waiting caller be killed.
 
@@ -32,6 +33,7 @@ mod page_limit;
 mod replies;
 mod requests;
 mod routes;
+mod seeks;
 mod signals;
 mod sizes;
 mod splices;

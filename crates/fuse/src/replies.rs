@@ -8,7 +8,7 @@ use client::namespace::{Attributes, Capacity, Entry, Kind, Lock, LockMode, MAX_N
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, LockType, PollEvents, ReplyAttr,
     ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
-    ReplyLock, ReplyOpen, ReplyPoll, ReplyStatfs, ReplyWrite, ReplyXattr,
+    ReplyLock, ReplyLseek, ReplyOpen, ReplyPoll, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 
 use crate::data::Loaned;
@@ -51,6 +51,7 @@ reply!(ReplyData, Loaned, |reply, read| reply.data(&read.bytes));
 reply!(ReplyIoctl, Vec<u8>, |reply, bytes| reply.ioctl(bytes.len() as i32, &bytes));
 reply!(ReplyWrite, u32, |reply, length| reply.written(length));
 reply!(ReplyCopyFileRange, u64, |reply, length| reply.copied(length));
+reply!(ReplyLseek, u64, |reply, position| reply.offset(position));
 reply!(ReplyPoll, PollEvents, |reply, ready| reply.poll(ready));
 reply!(ReplyOpen, FileHandle, |reply, file| reply.opened(file, OPEN_FLAGS));
 reply!(ReplyAttr, Attributes, |reply, attributes| reply.attr(NEVER, &kernel_attributes(&attributes)));

@@ -248,6 +248,14 @@ impl Filesystem for Door {
         }
     }
 
+    fn lseek(
+        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
+    ) {
+        self.answer_here(request, reply, async move |volume, caller| {
+            volume.seek(&caller, file, offset, whence).await
+        });
+    }
+
     fn poll(
         &self, request: &Request, _: INodeNo, file: FileHandle, wanted: PollEvents, _: Option<PollNotifier>,
         reply: ReplyPoll,
@@ -277,7 +285,7 @@ impl Filesystem for Door {
         input: &[u8], _: u32, reply: ReplyIoctl,
     ) {
         let ioctl = Ioctl::new(node, file, flags, command, input);
-        self.answer(request, reply, async move |volume, caller| volume.answer_guest(caller.uid, ioctl).await);
+        self.answer_here(request, reply, async move |volume, caller| volume.answer_guest(&caller, ioctl).await);
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use fuser::Request;
 use parking_lot::Mutex;
+use protocol::guest::Shift;
 
 /// Steps of threads that never came back are swept out at this many.
 const SWEEP_AT: usize = 65_536;
@@ -26,6 +27,8 @@ pub(crate) enum Step {
     Created,
     /// The kernel asked for a file's capabilities, as it does before any truncate that a program wants.
     Probed,
+    /// A guest said what its next seek is to do.
+    Proposed(Shift),
 }
 
 /// Who sent a request.

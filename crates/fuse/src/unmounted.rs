@@ -30,7 +30,7 @@ impl Unmounted {
     /// Answers an ioctl on the file.
     pub async fn ioctl(&self, command: u32, input: &[u8]) -> Option<Vec<u8>> {
         let ioctl = Ioctl::new(self.node, self.file, IoctlFlags::empty(), command, input);
-        self.volume.answer_guest(USER.uid, ioctl).await.ok()
+        self.volume.answer_guest(&USER, ioctl).await.ok()
     }
 
     /// Writes an inode's layout attribute, and reads it back.

@@ -1,4 +1,4 @@
-//! One read or write, in C's terms: checks its arguments, moves the file position, and sets `errno`.
+//! One read or write, in C's terms: checks its arguments, takes the shortcut, and sets `errno`.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -9,7 +9,7 @@ use std::{io, slice};
 use direct::{Extent, LEAST_CALL, Right, Shortcut, uncancelled};
 use libc::{iovec, ssize_t};
 
-use crate::position::{advance, shift};
+use crate::position::{self, Outcome};
 
 thread_local! {
     /// Set while this thread is in the shortcut, so that a signal handler's call goes to the kernel.
@@ -81,34 +81,21 @@ fn length(parts: &[iovec]) -> Option<i64> {
     })
 }
 
-unsafe fn take_shortcut(
-    fd: c_int,
-    right: Right,
-    parts: &[iovec],
-    len: i64,
-    at: At,
-) -> Option<io::Result<i64>> {
+unsafe fn take_shortcut(fd: c_int, right: Right, parts: &[iovec], len: i64, at: At) -> Outcome {
     // SAFETY: it is not -1, and any other number that is not open gives errors.
-    let shortcut = Shortcut::new(unsafe { BorrowedFd::borrow_raw(fd) }, right)?;
+    let file = unsafe { BorrowedFd::borrow_raw(fd) };
+    let shortcut = match at {
+        At::Position => Shortcut::at_position(file, right)?,
+        At::Offset(_) => Shortcut::new(file, right)?,
+    };
     // SAFETY: the caller's promise.
     let transfer_at =
         |start: i64| start.checked_add(len).map(|_| unsafe { transfer(&shortcut, parts, start) });
     match (at, right) {
         (At::Offset(..0), _) => None,
         (At::Offset(offset), _) => transfer_at(offset),
-        (At::Position, Right::Read) => loop {
-            let start = advance(fd, 0)?;
-            match transfer_at(start)? {
-                Ok(done) if !shift(fd, start, start + done) => {}
-                done => return Some(done),
-            }
-        },
-        (At::Position, Right::Write) => {
-            let end = advance(fd, len)?;
-            // Not if another has claimed the next range: the position would fall on that one's bytes.
-            let give_back = |_: &io::Error| _ = shift(fd, end, end - len);
-            Some(transfer_at(end - len)?.inspect_err(give_back))
-        }
+        (At::Position, Right::Read) => position::read(fd, &shortcut, transfer_at),
+        (At::Position, Right::Write) => position::write(fd, &shortcut, len, transfer_at),
     }
 }
 

@@ -1,33 +1,39 @@
-//! The file position. It stays in the kernel, where `dup`, `fork` and `exec` share it as they should.
+//! Calls at the file position. That stays in the kernel, where `dup`, `fork` and `exec` share it as they should.
 //!
-//! Those who share a position never get the same bytes. A write claims its range in one step, before it begins. A
-//! read cannot, for the file may end inside it: it moves past what it has read, if nobody else has done so first.
+//! Those who share a position never miss or repeat bytes, for each move is one step, and none is provisional but a
+//! failed write's. A write claims its range before it begins. A read cannot, for the file may end inside it: it moves
+//! past what it has read, if nobody else has moved first.
 
 use std::ffi::c_int;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
-use std::time::Duration;
-use std::{process, thread};
+use std::io;
 
-/// The id of this process while one of its threads is in [`shift`]. A mutex could be inherited locked by a child.
-static SHIFTING: AtomicU32 = AtomicU32::new(0);
+use direct::Shortcut;
 
-/// Moves the position, and returns where it then is.
-pub(crate) fn advance(fd: c_int, by: i64) -> Option<i64> {
-    // SAFETY: no memory is involved.
-    Some(unsafe { libc::lseek(fd, by, libc::SEEK_CUR) }).filter(|&position| position >= 0)
+/// How many bytes were read or written, or `None` if the call is left to the kernel.
+pub(crate) type Outcome = Option<io::Result<i64>>;
+
+/// A read that has lost a race goes to the kernel, where it waits its turn and cannot lose again.
+pub(crate) fn read(fd: c_int, shortcut: &Shortcut, read_at: impl FnOnce(i64) -> Outcome) -> Outcome {
+    let start = advance(fd, 0)?;
+    match read_at(start)? {
+        Ok(done) if !shortcut.shift(start as u64, (start + done) as u64) => None,
+        done => Some(done),
+    }
 }
 
-/// Moves the position to `to`, only if it is at `from`.
-pub(crate) fn shift(fd: c_int, from: i64, to: i64) -> bool {
-    let own = process::id();
-    while SHIFTING.swap(own, SeqCst) == own {
-        thread::sleep(Duration::from_micros(50));
-    }
-    let found = advance(fd, 0).filter(|&position| position == from).and_then(|_| advance(fd, to - from));
-    if found.is_some_and(|position| position != to) {
-        // Something other than a shift came between the look and the move.
-        advance(fd, from - to);
-    }
-    SHIFTING.store(0, SeqCst);
-    found == Some(to)
+/// A write that fails gives its range back, unless another has claimed the next.
+pub(crate) fn write(
+    fd: c_int,
+    shortcut: &Shortcut,
+    len: i64,
+    write_at: impl FnOnce(i64) -> Outcome,
+) -> Outcome {
+    let end = advance(fd, len)?;
+    Some(write_at(end - len)?.inspect_err(|_| _ = shortcut.shift(end as u64, (end - len) as u64)))
+}
+
+/// Moves the position, and returns where it then is.
+fn advance(fd: c_int, by: i64) -> Option<i64> {
+    // SAFETY: no memory is involved.
+    Some(unsafe { libc::lseek(fd, by, libc::SEEK_CUR) }).filter(|&position| position >= 0)
 }

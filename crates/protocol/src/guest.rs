@@ -166,18 +166,41 @@ pub enum Question {
         /// That byte.
         byte: u8,
     },
+    /// As [`Question::Pass`], for a call at the file position. There is none if the mount could not make a [`Shift`].
+    PassAtPosition(Right),
+    /// The thread's next request will be the cue for this.
+    Propose(Shift),
+}
+
+/// A move of the file position that happens in one step, or not at all.
+///
+/// A thread proposes it, and then calls `lseek(descriptor, Shift::CUE, SEEK_DATA)`. The mount compares the position
+/// while the kernel has it locked for that seek, and answers with `to` or with `ENXIO`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shift {
+    /// The thread's number for the open file.
+    pub descriptor: i32,
+    /// Where the position must be.
+    pub from: u64,
+    /// Where it goes.
+    pub to: u64,
+}
+
+impl Shift {
+    /// No file has data there, so any other seek for it fails.
+    pub const CUE: i64 = i64::MAX;
 }
 
 /// The answer to a [`Question`]. `C` is the credential with which the guest connects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Told<C> {
-    /// To [`Question::Pass`].
+    /// To [`Question::Pass`] and [`Question::PassAtPosition`].
     Pass(Pass<C>),
     /// To [`Question::Layout`].
     Layout(Layout),
     /// To [`Question::Groups`] and [`Question::Deserted`].
     Groups(Vec<Group>),
-    /// To [`Question::Grown`].
+    /// To [`Question::Grown`] and [`Question::Propose`].
     Noted,
 }
 

@@ -19,7 +19,7 @@ impl Site {
     /// A scene of `programs/descriptors.c`.
     fn scene(&self, name: &str) -> Command {
         let mut scene =
-            self.run(self.build("cc -O2 -D_FORTIFY_SOURCE=3 -pthread -o program $1/descriptors.c"));
+            self.run(self.build("cc -O2 -D_FORTIFY_SOURCE=3 -pthread -rdynamic -o program $1/descriptors.c"));
         scene.arg(name).arg(self.mount(1).join("file"));
         scene
     }
@@ -122,6 +122,23 @@ fn a_failed_write_never_moves_the_position_back_over_anothers_bytes() {
     let site = Site::with_mount_flags(&["--deadline=5s"]);
     let servers = (0..site.cluster.plan().servers).map(Node::Store);
     site.interrupt("failed_write", || site.cluster.kill_all(servers).unwrap());
+}
+
+#[test]
+fn small_reads_between_any_two_steps_of_a_large_one_miss_and_repeat_nothing() {
+    play("jostled_reads");
+}
+
+#[test]
+fn processes_that_share_a_position_read_each_byte_once() {
+    play("reading_processes");
+}
+
+#[test]
+fn claims_between_any_two_steps_of_a_failed_write_never_overlap() {
+    let site = Site::with_mount_flags(&["--deadline=5s"]);
+    let servers = (0..site.cluster.plan().servers).map(Node::Store);
+    site.interrupt("jostled_failure", || site.cluster.kill_all(servers).unwrap());
 }
 
 #[test]

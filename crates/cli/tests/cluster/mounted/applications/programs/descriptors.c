@@ -17,6 +17,15 @@ enum { BLOCK = 100003, WRITERS = 4, TURNS = 25 };
 static char **arguments;
 static int file;
 
+/* The library's seeks come here, so a scene can have others use the position between any two of them. */
+static void (*after_seek)(void);
+
+off_t lseek(int fd, off_t offset, int whence) {
+    off_t result = syscall(SYS_lseek, fd, offset, whence);
+    if (after_seek) after_seek();
+    return result;
+}
+
 static void write_next(int fd) {
     off_t at = lseek(fd, 0, SEEK_CUR);
     EXPECT(write(fd, pattern(at, BLOCK), BLOCK) == BLOCK && lseek(fd, 0, SEEK_CUR) == at + BLOCK);
@@ -128,6 +137,46 @@ static void growing_file(void) {
     all_written = 1;
     for (int each = 0; each < WRITERS; each++) pthread_join(threads[each], NULL);
     for (int word = 0; word < PIECES * WORDS; word++) EXPECT(times_read[word] == 1);
+}
+
+static _Atomic int *tally, intrusions;
+
+static ssize_t tally_next(size_t count) {
+    uint64_t words[count];
+    ssize_t len = read(file, words, sizeof words);
+    EXPECT(len >= 0 && len % 8 == 0);
+    for (ssize_t word = 0; word < len / 8; word++) tally[words[word]]++;
+    return len;
+}
+
+static void read_a_little_now_and_then(void) {
+    if (rand() % 3 == 0) tally_next(10), intrusions++;
+}
+
+static void expect_each_word_read_once(int processes) {
+    static uint64_t words[PIECES * WORDS];
+    for (int word = 0; word < PIECES * WORDS; word++) words[word] = word;
+    EXPECT(pwrite(file, words, sizeof words, 0) == sizeof words);
+    tally = mmap(NULL, sizeof times_read, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    for (int each = 1; each < processes; each++) {
+        if (fork() != 0) continue;
+        while (tally_next(5000) > 0) continue;
+        exit(0);
+    }
+    while (tally_next(5000) > 0) continue;
+    for (int each = 1; each < processes; each++) await_child();
+    for (int word = 0; word < PIECES * WORDS; word++) EXPECT(tally[word] == 1);
+}
+
+static void jostled_reads(void) {
+    after_seek = read_a_little_now_and_then;
+    expect_each_word_read_once(1);
+    EXPECT(intrusions > 0);
+}
+
+static void reading_processes(void) {
+    after_seek = read_a_little_now_and_then;
+    expect_each_word_read_once(WRITERS);
 }
 
 static void appends(void) {
@@ -274,6 +323,24 @@ static void failed_write(void) {
     EXPECT(pthread_join(doomed, NULL) == 0 && lseek(file, 0, SEEK_CUR) >= claimed);
 }
 
+/* Other writers claim a block each, but not at once, so that the failed one has reason to give its own back. */
+static void claim_a_block(void) {
+    static off_t seeks, claimed;
+    if (seeks++ == 0) return;
+    off_t end = syscall(SYS_lseek, file, BLOCK, SEEK_CUR);
+    EXPECT(end - BLOCK >= claimed);
+    claimed = end, intrusions++;
+}
+
+static void jostled_failure(void) {
+    write_next(file);
+    hand_over();
+    after_seek = claim_a_block;
+    write_in_vain(NULL);
+    claim_a_block();
+    EXPECT(intrusions > 1);
+}
+
 static void interlude(void) {
     write_next(file);
     hand_over();
@@ -302,6 +369,9 @@ int main(int count, char **given) {
     SCENE(lapsed_lock);
     SCENE(failed_write);
     SCENE(growing_file);
+    SCENE(jostled_reads);
+    SCENE(reading_processes);
+    SCENE(jostled_failure);
     SCENE(interlude);
     EXPECT(!"a scene that there is");
 }
