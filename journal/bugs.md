@@ -390,3 +390,16 @@ A former could not tell that it was a founder, since earlier formers may have be
 - **A client stayed in an old epoch for good** (seed 9096472 on `e164faa`). Every member that it knew had left the group and restarted
   since, so they agreed to its epoch, and being answered it never asked the service. A round that has lasted 20 s now asks anyway:
   `a_client_finds_a_group_whose_old_members_have_all_left_and_restarted`.
+
+## Two that a reading of the metadata service found
+
+- **A node that had lost its lock could still truncate.** The fence stops reads and writes, but a truncate goes to the service, and named
+  no lease. So after lock, freeze and thaw, `ftruncate` emptied what the next holder had written. To check on the client alone would miss a request
+  that was already on its way. A truncate through a descriptor with a lock now names its lease (wire version 5). The leader refuses it if the lease is
+  lapsing, and otherwise gives the lease its full time again, which spares ordering the cut against the lapse, and leaves the log's format alone.
+  A cut that stalls for longer than a lease, in a group that is down, can still land under the next holder, as a dead caller's can.
+  `a_frozen_node_that_lost_its_lock_cannot_truncate_what_the_next_holder_wrote` has it on real mounts, and
+  `a_truncate_that_was_held_up_while_its_lock_lapsed_fails_and_changes_nothing` holds the request up on its way.
+- **`statfs` gave no free space just after an election**, for the new leader had heard from no server. To wait 1.5 s for them all was not
+  enough: one that does not know the voters is found only after 5 s. It now waits for the first, and takes the silent to be as full as
+  the others: `a_new_leader_does_not_call_the_disks_full_before_it_has_heard_of_them`.

@@ -69,13 +69,15 @@ impl Volume {
         wanted: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
-        if let (Some(_), Some(handle)) = (wanted.size, handle)
-            && is_rollback(caller, &*self.files.get(handle)?)
-        {
-            tracing::warn!("refused to let the kernel truncate a file to undo a failed write");
-            return Err(Errno::EIO.into());
-        }
-        let changed = self.client.set_attributes(file_of(node), changes(wanted)).await;
+        let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
+        let changed = match truncated {
+            Some(file) if is_rollback(caller, &file) => {
+                tracing::warn!("refused to let the kernel truncate a file to undo a failed write");
+                return Err(Errno::EIO.into());
+            }
+            Some(file) => file.handle.set_attributes(changes(wanted)).await,
+            None => self.client.set_attributes(file_of(node), changes(wanted)).await,
+        };
         changed.map_err(Failure::of_inode).inspect(|attributes| self.observe(attributes))
     }
 

@@ -5,8 +5,8 @@
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Attributes, AwaitCut, Body, Capacity, Changes, Describe, GetXattr, Inode, ListXattrs, Refusal,
-    RemoveXattr, SetAttributes, SetStriping, SetTime, SetXattr, StatFs, Striping, XattrMode,
+    Attributes, AwaitCut, Body, Capacity, Changes, Describe, GetXattr, Inode, LeaseId, ListXattrs, Refusal,
+    RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs, Striping, XattrMode,
 };
 use protocol::{FileId, Group, Timestamp};
 
@@ -42,6 +42,16 @@ impl Client {
 
     /// Changes an inode, and returns its attributes as they then are.
     pub async fn set_attributes(&self, id: FileId, changes: Changes) -> Result<Attributes> {
+        self.set_under(None, id, changes).await
+    }
+
+    /// The same, but if a lease is named, only while it stands.
+    pub(crate) async fn set_under(
+        &self,
+        lease: Option<LeaseId>,
+        id: FileId,
+        changes: Changes,
+    ) -> Result<Attributes> {
         // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
         let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
         let open = self.session().file(id);
@@ -51,7 +61,7 @@ impl Client {
             None => self.inspect(id).await?.1,
         };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
-        let change = self.ask(SetAttributes { id, changes, written });
+        let change = self.send_change(lease, SetAttributes { id, changes, written });
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
             let (inode, measure) = futures::try_join!(change, file.measure_by_proxy())?;
             return Ok(combine(&inode, Some(measure)));
@@ -126,6 +136,13 @@ impl Client {
     /// The attributes of an inode that has just been fetched.
     pub async fn measured(&self, inode: Inode) -> Result<Attributes> {
         Ok(combine(&inode, self.measure(&inode).await?))
+    }
+
+    async fn send_change(&self, lease: Option<LeaseId>, change: SetAttributes) -> Result<Inode> {
+        match lease {
+            Some(lease) => self.ask(SetUnderLock { lease, change }).await,
+            None => self.ask(change).await,
+        }
     }
 
     /// Fetches an inode and measures it: both at once, if its layout is at hand because it is open.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
-use protocol::namespace::Refusal;
+use protocol::namespace::{Attributes, Changes, LeaseId, Refusal};
 use protocol::{FileId, Timestamp, wire};
 use tokio::time::Instant;
 use transport::Credential;
@@ -44,12 +44,17 @@ impl Handle {
         &self.0.file
     }
 
+    /// Changes the inode, as `ftruncate` does. Like a write, that fails once this descriptor has lost a lock.
+    pub async fn set_attributes(&self, changes: Changes) -> Result<Attributes> {
+        self.0.client.set_under(self.0.watch.lease_of_locks()?, self.id(), changes).await
+    }
+
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.
     ///
     /// There is none for a descriptor that holds a lock or has lost one, for a guest's I/O has no guard.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
         let Opened { client, watch, file } = &*self.0;
-        let (key, patron) = client.patron().filter(|_| !watch.has_locks())?;
+        let (key, patron) = client.patron().filter(|_| matches!(watch.lease_of_locks(), Ok(None)))?;
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
         let terms = Terms { file: file.id(), right, unit: file.layout().unit, generation, expires };
@@ -121,10 +126,14 @@ impl Drop for Opened {
 }
 
 impl Watch {
-    fn has_locks(&self) -> bool {
-        self.session.state.lock().files.get(&self.id).is_some_and(|OpenFile { holdings, .. }| {
-            holdings.is_lost(self.descriptor) || holdings.is_locked_through(self.descriptor)
-        })
+    /// The lease that this descriptor's locks are held under, if it has any. It fails if it has lost one.
+    fn lease_of_locks(&self) -> Result<Option<LeaseId>> {
+        let state = self.session.state.lock();
+        let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return Ok(None) };
+        if holdings.is_lost(self.descriptor) {
+            return Err(Refusal::Lapsed.into());
+        }
+        Ok(state.lease.filter(|_| holdings.is_locked_through(self.descriptor)))
     }
 
     /// Whether I/O may go on, or `None` while that depends on the next renewal.

@@ -13,6 +13,7 @@
 //! - Who is alive is never replicated. An idle cluster proposes nothing, and a new leader starts every
 //!   server's grace afresh.
 
+mod capacity;
 mod command;
 mod cuts;
 mod delivery;
@@ -34,11 +35,12 @@ mod tests;
 
 use std::time::Duration;
 
+pub use capacity::Capacity;
 pub use command::{Command, Outcome, apply};
 pub use cuts::{generation, truncate};
 pub use graves::bury;
 pub use layouts::{BadLayout, choose_layout};
-pub use service::{Capacity, Service};
+pub use service::Service;
 pub use tables::groups;
 
 /// Settings that take effect while this node leads.

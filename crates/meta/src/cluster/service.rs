@@ -30,6 +30,8 @@ use crate::{Candidate, Deposed, Leader, Standing};
 /// The steward looks at the cluster at least this often, and when reports change, but not without a rest.
 const TICK: Duration = Duration::from_secs(1);
 const REST: Duration = Duration::from_millis(100);
+/// How often whoever waits for the servers' reports looks at them.
+const POLL: Duration = Duration::from_millis(20);
 
 /// Keeps the servers and groups, while this node leads.
 pub struct Service {
@@ -49,15 +51,6 @@ pub struct Service {
     pub(super) deliveries: watch::Sender<()>,
     pub(super) steward_bell: Notify,
     pub(super) delivery_bell: Notify,
-}
-
-/// Room for file data, in bytes of payload.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Capacity {
-    /// With every disk empty.
-    pub total: u64,
-    /// Now.
-    pub free: u64,
 }
 
 impl Service {
@@ -107,14 +100,12 @@ impl Service {
         servers: usize,
         code: Option<Code>,
     ) -> Result<Result<(), String>, Deposed> {
+        let are_ready =
+            |survey: &Survey| survey.serving().count() >= servers && !survey.awaits_a_first_report();
         loop {
-            let survey = self.survey()?;
+            let survey = self.await_survey(|it| it.roster.charter.is_some() || are_ready(it)).await?;
             if survey.roster.charter.is_some() {
                 return Ok(Ok(()));
-            }
-            if survey.serving().count() < servers || survey.awaits_a_first_report() {
-                sleep(REST / 5).await;
-                continue;
             }
             match founding(&survey, code) {
                 Ok(command) => self.propose(None, command).await?,
@@ -130,28 +121,7 @@ impl Service {
         let old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();
         let amendments = old.iter().map(|group| before.amendment(group, Vec::new())).collect();
         self.propose(None, Command::Amend(amendments)).await?;
-        loop {
-            let survey = self.survey()?;
-            if old.iter().all(|group| survey.has_left(group.at())) {
-                return Ok(());
-            }
-            sleep(REST / 5).await;
-        }
-    }
-
-    /// Room for file data on the servers that are meant to hold it.
-    pub fn capacity(&self) -> Capacity {
-        let roster = self.roster.lock().clone();
-        let Some(Charter { code, .. }) = roster.charter else { return Capacity::default() };
-        let attendance = self.attendance.lock();
-        let (mut total, mut free) = (0u128, 0u128);
-        for server in roster.servers.values().filter(|server| roster.is_seated(server.id)) {
-            total += u128::from(server.capacity);
-            free += u128::from(attendance.pulses.get(&server.id).map_or(0, |pulse| pulse.report.space.free));
-        }
-        let payload =
-            |bytes: u128| u64::try_from(bytes * code.k() as u128 / code.n() as u128).unwrap_or(u64::MAX);
-        Capacity { total: payload(total), free: payload(free.min(total)) }
+        self.await_survey(|survey| old.iter().all(|group| survey.has_left(group.at()))).await.map(drop)
     }
 
     /// The storage servers, as possible voters.
@@ -228,6 +198,17 @@ impl Service {
         let (roster, pulses) = (self.roster()?, self.attendance.lock().pulses.clone());
         let (tuning, started, now) = (self.tuning.clone(), self.started, Instant::now());
         Ok(Survey { roster, pulses, absent: Vec::new(), tuning, started, now })
+    }
+
+    /// The first survey that will do.
+    pub(super) async fn await_survey(&self, will_do: impl Fn(&Survey) -> bool) -> Result<Survey, Deposed> {
+        loop {
+            let survey = self.survey()?;
+            if will_do(&survey) {
+                return Ok(survey);
+            }
+            sleep(POLL).await;
+        }
     }
 }
 

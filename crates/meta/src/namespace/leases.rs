@@ -97,6 +97,17 @@ impl Leases {
         })
     }
 
+    /// Whether a lease stands. If so it has its full time again, so that a change which is made under one of its
+    /// locks is done long before that lock can go to another.
+    pub async fn prolong(&self, lease: LeaseId) -> Result<bool, Deposed> {
+        let now = *self.ticks.borrow();
+        let admitted = self.admit(lease, Term(self.leader.term()), |memory, _| {
+            memory.heard.insert(lease, now);
+            Ok(Ok(()))
+        });
+        Ok(admitted.await?.is_ok())
+    }
+
     /// Gives up the locks of a lease whose end has been committed.
     pub fn forget(&self, lease: LeaseId) {
         let mut memory = self.memory.lock();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use host::Task;
 use protocol::meta::RequestId;
-use protocol::namespace::{Capacity, Request};
+use protocol::namespace::{Answer, Capacity, Inode, Refusal, Request};
 use protocol::{Timestamp, wire};
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -71,7 +71,7 @@ impl Service {
             Request::ReadLink(call) => return self.ask(|tables| find::read_link(tables, call.0)).await,
             Request::GetXattr(call) => return self.ask(|tables| xattr::get(tables, call)).await,
             Request::ListXattrs(call) => return self.ask(|tables| xattr::list(tables, call.0)).await,
-            Request::StatFs(_) => return Ok(wire::encode(&self.capacity()?)),
+            Request::StatFs(_) => return Ok(wire::encode(&self.capacity().await?)),
             Request::AwaitCut(call) => {
                 return Ok(wire::encode(&self.cluster.await_cut(call.id, call.generation).await?));
             }
@@ -80,6 +80,12 @@ impl Service {
             Request::EndLease(call) => {
                 let lease = call.0;
                 return self.commit(id, Change::EndLease(call)).await.inspect(|_| self.leases.forget(lease));
+            }
+            Request::SetUnderLock(call) => {
+                if !self.leases.prolong(call.lease).await? {
+                    return Ok(wire::encode(&Answer::<Inode>::Err(Refusal::Lapsed)));
+                }
+                Change::SetAttributes(call.change)
             }
             Request::Make(call) => Change::Make(call),
             Request::Create(call) => Change::Create(call),
@@ -125,8 +131,8 @@ impl Service {
         replied.await.map_err(|_| Deposed)?
     }
 
-    fn capacity(&self) -> Result<Capacity, Deposed> {
-        let cluster::Capacity { total, free } = self.cluster.capacity();
+    async fn capacity(&self) -> Result<Capacity, Deposed> {
+        let cluster::Capacity { total, free } = self.cluster.capacity().await?;
         let counts = self.leader.peek(|tables| tables.get(COUNTS, &()))?.unwrap_or_default();
         Ok(Capacity { total, free, files: counts.live_inodes })
     }

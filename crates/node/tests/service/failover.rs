@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use protocol::cluster::{GetStatus, Retire, Retirement};
 use protocol::meta::Counters;
-use protocol::namespace::ROOT;
+use protocol::namespace::{ROOT, StatFs};
 use protocol::status::Health;
 use simhost::{Latency, World};
 use tokio::time::{Instant, sleep, timeout};
@@ -269,5 +269,17 @@ fn a_voter_that_a_leader_has_left_out_gives_back_its_disk() {
         assert!(has_vault(), "{:?}", founder.files());
         sleep(seconds(60)).await;
         assert!(!has_vault(), "{:?}", founder.files());
+    });
+}
+
+#[test]
+fn a_new_leader_does_not_call_the_disks_full_before_it_has_heard_of_them() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let free = async || link.call(StatFs).await.unwrap().free;
+        let before = free().await;
+        site.power_off("m0");
+        let after = free().await;
+        assert!(after > before / 10 * 9, "{after} bytes are free, and {before} were");
     });
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use client::namespace::LockMode::{self, Exclusive, Shared};
-use client::namespace::{Claim, LEASE_TIME, Lock, LockFamily, LockOwner, OpenOptions, Refusal};
+use client::namespace::{Changes, Claim, LEASE_TIME, Lock, LockFamily, LockOwner, OpenOptions, Refusal};
 use client::{Error, Handle};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -122,6 +122,27 @@ fn a_write_that_was_held_up_while_its_lock_lapsed_fails_and_changes_nothing() {
         machine.resume();
         assert_eq!(late.await.unwrap_err().errno(), Refusal::Lapsed.errno());
         assert!(matches!(holder.read(0, 5).await, Err(Error::Refused(Refusal::Lapsed))));
+        assert_eq!(successor.read(0, 5).await.unwrap(), "fresh");
+    });
+}
+
+#[test]
+fn a_truncate_that_was_held_up_while_its_lock_lapsed_fails_and_changes_nothing() {
+    scenario(async |site| {
+        let [holder, successor, _] = shared_file(site).await;
+        let truncate = |size| holder.set_attributes(Changes { size: Some(size), ..Changes::default() });
+        holder.lock(everything()).await.unwrap();
+        assert_eq!(truncate(1).await.unwrap().size, 1);
+        let (machine, leader) = (site.world.node("a"), site.world.node("m0"));
+        site.world.cut(&machine, &leader);
+        let mut late = pin!(truncate(0));
+        assert!(timeout(seconds(1), &mut late).await.is_err());
+
+        successor.lock(everything()).await.unwrap();
+        successor.write(0, b"fresh").await.unwrap();
+        site.world.mend(&machine, &leader);
+        assert!(matches!(late.await, Err(Error::Refused(Refusal::Lapsed))));
+        assert!(matches!(truncate(0).await, Err(Error::Refused(Refusal::Lapsed))));
         assert_eq!(successor.read(0, 5).await.unwrap(), "fresh");
     });
 }

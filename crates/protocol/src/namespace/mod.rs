@@ -63,6 +63,7 @@ crate::calls! {
         Declare => Result<Option<Verdict>, Setback>,
         AwaitCut => (),
         Walk => Answer<Walked>,
+        SetUnderLock => Answer<Inode>,
     }
 }
 
@@ -274,6 +275,15 @@ pub struct SetAttributes {
     pub changes: Changes,
     /// The time of the file's latest write, which a new mtime must outrank.
     pub written: Timestamp,
+}
+
+/// The same, through a descriptor that holds a lock. It is refused once the lock may have gone to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetUnderLock {
+    /// The lease that the lock is held under.
+    pub lease: LeaseId,
+    /// What to do if it stands.
+    pub change: SetAttributes,
 }
 
 /// Waits until a truncate is complete in all the file's groups. The reply to any request that truncates comes

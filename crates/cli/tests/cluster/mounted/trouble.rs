@@ -126,6 +126,21 @@ fn a_mount_stays_small_and_lets_processes_die_however_many_writers_wait() {
 }
 
 #[test]
+fn a_frozen_node_that_lost_its_lock_cannot_truncate_what_the_next_holder_wrote() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (holder, successor) = (open(&here), open(&there));
+    holder.lock().unwrap();
+    holder.set_len(1).unwrap();
+    cluster.pause(Node::Mount(0)).unwrap();
+    let succeeded = successor.lock().and_then(|()| successor.write_all_at(b"fresh", 0));
+    cluster.resume(Node::Mount(0));
+    succeeded.unwrap();
+    assert_eq!(errno(holder.set_len(0)), Some(libc::EIO));
+    assert_eq!(fs::read(there).unwrap(), b"fresh");
+}
+
+#[test]
 fn a_mount_unmounts_when_it_is_stopped_even_with_a_file_open() {
     let cluster = launch(&[]);
     let _open = File::create(&on_both(&cluster, "file")[0]).unwrap();
