@@ -8,6 +8,7 @@
 //! does not trust its disk (`inquiry`). And a voter's id lives and dies with its vault, so one that was wiped
 //! returns as a stranger (`replica`).
 
+mod abdication;
 mod answers;
 mod forgery;
 mod inquiry;

@@ -235,8 +235,9 @@ impl Shared {
             Err(failure) = seat.run(&self.tenure) => Err(failure),
         };
         self.seat.send_replace(None);
-        if let Some(raft) = seat.raft() {
-            drop(raft.shutdown().await);
+        seat.shut_down().await;
+        if outcome.is_err() {
+            seat.abdicate().await;
         }
         outcome
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use host::Host;
 use openraft::SnapshotPolicy;
-use openraft::raft::{StreamAppendResult, VoteRequest};
+use openraft::raft::StreamAppendResult;
 use parking_lot::Mutex;
 use protocol::{Sabotage, sabotaged, wire};
 use serde::Serialize;
@@ -16,7 +16,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use vault::Vault;
 
-use crate::Config;
 use crate::inquiry::{Findings, Inquiry, Testimony};
 use crate::log::Log;
 use crate::machine::Machine;
@@ -26,6 +25,7 @@ use crate::snapshot::{self, Image, Snapshot, Stage};
 use crate::tables::{ID, VOTE};
 use crate::tenure::{self, Tenure};
 use crate::types::{LogId, Raft, Types, VoterId};
+use crate::{Config, abdication};
 
 /// A follower stands for election once it has heard nothing for the greater of these, and then for a random
 /// time between them: about two seconds, or six heartbeats.
@@ -147,6 +147,20 @@ impl Seat {
         futures::future::try_join(lead, stand).await.map(drop)
     }
 
+    /// Stops Raft, if it has started.
+    pub async fn shut_down(&self) {
+        if let Some(raft) = self.raft() {
+            drop(raft.shutdown().await);
+        }
+    }
+
+    /// Names a successor, if this voter led when it was shut down.
+    pub async fn abdicate(&self) {
+        if let Some(raft) = self.raft() {
+            abdication::abdicate(raft, &self.network).await;
+        }
+    }
+
     async fn adopt(&self, findings: &Findings) -> Result<(), vault::Error> {
         *self.floor.lock() = findings.best_log();
         let lsn = {
@@ -206,9 +220,11 @@ impl Seat {
                 let result = raft?.append_entries(request).await;
                 reply(result.map(|result| -> StreamAppendResult<Types> { result.map_err(Into::into) }))
             }
-            Body::PreVote(request) => reply(raft?.pre_vote(self.vet(request)?).await),
-            Body::Vote(request) => reply(raft?.vote(self.vet(request)?).await),
-            Body::TakeOver(request) => reply(raft?.handle_transfer_leader(request).await),
+            Body::PreVote(request) => reply(self.backer_of(request.last_log_id)?.pre_vote(request).await),
+            Body::Vote(request) => reply(self.backer_of(request.last_log_id)?.vote(request).await),
+            Body::TakeOver(request) => {
+                reply(self.backer_of(request.last_log_id().copied())?.handle_transfer_leader(request).await)
+            }
             Body::Page(page) => reply(self.stage.receive(page).await),
             Body::Install { transfer, pages, vote, meta } => {
                 let snapshot = Image::Staged(self.stage.claim(transfer, pages).await?);
@@ -217,12 +233,14 @@ impl Seat {
         }
     }
 
-    fn vet(&self, request: VoteRequest<Types>) -> Result<VoteRequest<Types>, Silence> {
-        if request.last_log_id < *self.floor.lock() {
+    /// Raft, if this voter may help a candidate whose log ends at `last`. The candidate may be itself.
+    fn backer_of(&self, last: Option<LogId>) -> Result<&Raft, Silence> {
+        let raft = self.raft().ok_or(Silence::InDoubt)?;
+        if last < *self.floor.lock() {
             tracing::debug!(rare = "vote withheld", voter = %self.id);
             return Err(Silence::InDoubt);
         }
-        Ok(request)
+        Ok(raft)
     }
 }
 
