@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use protocol::quorum::read_quorum;
 use protocol::store::{Decide, Learn, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Header, Seat, Seats};
@@ -22,10 +23,9 @@ use crate::{Error, Servers};
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// After this long, a round asks at each tick whether the group has moved on.
 const STUCK: Duration = Duration::from_secs(1);
-/// After this long with no word from any member, it asks the metadata service.
+/// After this long without a read quorum that is in its epoch, it asks the metadata service. A group that has moved on
+/// has fenced off all but fewer than that, and those may never hear of it.
 const DESERTED: Duration = Duration::from_secs(3);
-/// After this long it does so anyway: servers that have left the group, and restarted since, agree to any epoch.
-const MISLED: Duration = Duration::from_secs(20);
 /// After this many tries, a reader asks for the record that it waits on to be settled.
 const TRIES_BEFORE_SETTLING: u32 = 6;
 
@@ -64,8 +64,9 @@ pub(crate) struct Round<'a, C: Call> {
     probes: Calls<Learn>,
     probed: Seats,
     began: Instant,
-    /// When a member was last heard.
-    heard: Instant,
+    /// When a read quorum had last said that they are in this epoch, and who has said so since.
+    affirmed: Instant,
+    affirming: Seats,
     /// The members whose first call has ended, and how far into the round the last of those did.
     ended: Seats,
     latest: Option<Duration>,
@@ -88,7 +89,8 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             probes,
             probed,
             began,
-            heard: began,
+            affirmed: began,
+            affirming: Seats::default(),
             ended: Seats::default(),
             latest: None,
             pause,
@@ -130,7 +132,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
                 Some((seat, reply)) = self.probes.next() => {
                     self.probed.remove(seat);
                     match reply {
-                        Ok(_) => self.heard = Instant::now(),
+                        Ok(_) => self.affirm(seat),
                         Err(miss) => self.servers.heed(&miss)?,
                     }
                 }
@@ -162,6 +164,13 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
         }
     }
 
+    fn affirm(&mut self, seat: Seat) {
+        self.affirming.insert(seat);
+        if self.affirming.len() >= read_quorum(self.roster.group.code) {
+            (self.affirmed, self.affirming) = (Instant::now(), Seats::default());
+        }
+    }
+
     fn tick(&mut self) -> Result<Event<C::Reply>, Stop> {
         let group = &self.roster.group;
         if self.servers.roster(group.id)?.group.epoch > group.epoch {
@@ -171,7 +180,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             let probed = self.probed;
             group.code.seats().filter(|&seat| !probed.contains(seat)).for_each(|seat| self.probe(seat));
         }
-        if self.heard.elapsed() >= DESERTED || self.began.elapsed() >= MISLED {
+        if self.affirmed.elapsed() >= DESERTED {
             self.servers.consult_directory(group.id);
         }
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);

@@ -136,7 +136,7 @@ impl Servers {
         rosters.insert(group.id, Arc::new(Roster { group, members, formers }));
     }
 
-    /// Names the service to ask for a group if none of its members answers: all may have been replaced.
+    /// Names the service to ask for a group if too few of its members answer: they may have been replaced.
     pub fn set_directory(&self, meta: MetaLink) {
         if let Ok(mut directory) = self.0.directory.try_lock() {
             *directory = Some(meta);

@@ -234,7 +234,8 @@ pub struct Extent {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announce(pub Vec<(At, FileId, Fact)>);
 
-/// Tells a member of an epoch. One that knows a later one says [`Refusal::Ahead`].
+/// Tells a member of an epoch. One that knows a later one says [`Refusal::Ahead`], and one that has no part in this
+/// one [`Refusal::NotReady`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Learn(pub Group);
 

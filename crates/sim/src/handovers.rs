@@ -238,15 +238,20 @@ fn a_founder_that_never_heard_of_its_group_vouches_for_its_successor() {
     });
 }
 
-#[test]
-fn a_client_finds_a_group_whose_old_members_have_all_left_and_restarted() {
+/// While a client sleeps, every seat of its group changes hands. So many of the old members are cut off from all
+/// but the client. The others are drained, and restart.
+fn finds_a_deserted_group(castaways: usize) {
     let plan = |dice: &Dice| Plan { span: 512, deadline: SECOND * 600, ..Plan::quiet(dice, "1+2", 7) };
     passes(2, plan, async |cluster, workload| {
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
         worker.write(0, 1).await.expect("all is well");
         let status = inspection::status(cluster).await.expect("the service is up");
-        let old_members = &members_then_spares(cluster, &worker)[..3];
+        let all = members_then_spares(cluster, &worker);
+        let (castaways, old_members) = all[..3].split_at(castaways);
+        let mainland = [&all[castaways.len()..], &[cluster.with_role(Role::Meta)[0].node.clone()]].concat();
+        set_paths(cluster, false, castaways, &mainland);
+        sleep(SECOND * 90 * castaways.len() as u32).await;
         let retire = async |node: &Node, how| {
             let address = format!("{}:1", node.name());
             let server =
@@ -263,9 +268,20 @@ fn a_client_finds_a_group_whose_old_members_have_all_left_and_restarted() {
         }
         let written = tokio::time::timeout(SECOND * 60, worker.write(0, 1)).await;
         assert_eq!(written, Ok(Some(())), "the write stayed in the old epoch");
+        set_paths(cluster, true, castaways, &mainland);
         for node in old_members {
             retire(node, Retirement::Cancel).await;
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_client_finds_a_group_whose_old_members_have_all_left_and_restarted() {
+    finds_a_deserted_group(0);
+}
+
+#[test]
+fn a_client_finds_a_group_though_an_old_member_that_is_cut_off_still_agrees_to_the_old_epoch() {
+    finds_a_deserted_group(1);
 }

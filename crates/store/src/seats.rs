@@ -225,13 +225,15 @@ impl Server {
         Ok(tables.lsn())
     }
 
-    /// Enters a group's epoch. If the server is in a later one, it says so.
+    /// Enters a group's epoch. If the server is in a later one, it says so. It agrees only as a member or a former:
+    /// nobody tells others of later epochs, and one that has left and restarted knows of none.
     pub(crate) fn learn(self: &Arc<Self>, group: Group) -> Answer<()> {
-        let mut seats = self.seats.lock();
+        let (mut seats, id, is_former) = (self.seats.lock(), group.id, group.has_former(self.config.server));
         match seats.check_epoch(group.at()) {
-            Err(Refusal::Behind) => self.enter(&mut seats, &mut self.vault.lock(), group).map_err(refusal),
-            known => known,
+            Err(Refusal::Behind) => self.enter(&mut seats, &mut self.vault.lock(), group).map_err(refusal)?,
+            known => known?,
         }
+        if is_former || seats.member(id).is_some() { Ok(()) } else { Err(Refusal::NotReady) }
     }
 
     fn enter(self: &Arc<Self>, seats: &mut Seats, tables: &mut Tables, group: Group) -> Result<()> {
