@@ -356,7 +356,13 @@ have cost nothing, but we cannot see when the kernel is done.
 *Found by `a_job_killed_with_its_nodes`,* in 2 runs of 43: "two mounts disagree". The service sent a cut when its caller asked to wait for it, or else at its next look, up
 to a second later. So the first mount to read what a killed job had left saw the old size, and the second saw the new. The checker allows that, but the test rightly
 does not. A cut now goes out when it is committed. With a mount killed amid truncates, the file changed later than 0.15 s afterwards in 4 tries of 14 before, and in 0 of 28 after.
-No test pins that but the one that found it.
+`a_truncate_whose_caller_has_died_takes_effect_as_soon_as_it_is_committed` pins it.
+
+## A replaced leader called a truncate complete that it had never heard of
+
+A cut that is not among those pending passed for one that was over. A leader that was cut off has none of its successor's, so it
+must first show that it still leads: `a_replaced_leader_does_not_call_a_truncate_complete_that_it_never_heard_of`.
+
 ## Learners wiped the votes that an election needed
 
 *Seed 5022953.* Of three voters one was wiped, and the leader logged a change to five just as the power failed. The two newcomers missed
@@ -403,3 +409,24 @@ A former could not tell that it was a founder, since earlier formers may have be
 - **`statfs` gave no free space just after an election**, for the new leader had heard from no server. To wait 1.5 s for them all was not
   enough: one that does not know the voters is found only after 5 s. It now waits for the first, and takes the silent to be as full as
   the others: `a_new_leader_does_not_call_the_disks_full_before_it_has_heard_of_them`.
+`a_former_passes_for_a_founder_only_if_nobody_had_its_seat_before` pins the limit. In the model, `without-founders-vouch` is stuck
+in 3 steps as the seeds were, `without-only-founders` loses a write in 11, and `unlisted-founder-1+2` shows that the old behaviour is safe.
+
+## A client stayed in an old epoch for good
+
+*Seed 9096472 on `e164faa`.* Every member that it knew had left the group and restarted since, so they agreed to its epoch, and being
+answered it never asked the service. The first mend was a second timer: ask anyway after 20 s. Now a server agrees only to an epoch in
+which it has a part: `a_client_finds_a_group_whose_old_members_have_all_left_and_restarted`.
+
+That alone could not replace the timer, for a member that was replaced while cut off agrees in good faith. But the fence leaves fewer
+than a read quorum in an epoch that the group has left, and one server down leaves at least that many in a live one. So a round asks
+when no read quorum has agreed for 3 s: `a_client_finds_a_group_though_an_old_member_that_is_cut_off_still_agrees_to_the_old_epoch`.
+
+## A leader whose vault failed left without a word
+
+*Seed 10046457 on `15c9c99`.* The leader met a rotten page of its index and wiped its voter. The others waited out its silence, about
+2 s, which was the client's deadline. A leader that stops cleanly or has a slow disk hands over through Raft, but here Raft had stopped with
+the vault. So the leader now asks the others for their logs and tells the best to take over (`consensus/src/abdication.rs`). The
+seed's call then took 0.2 s. One that has restarted refuses unless its log is as good as the best that it saw, as it would refuse a vote.
+`a_leader_whose_vault_fails_names_a_successor_so_that_no_call_waits_for_an_election` fails the disk instead, since a leader
+that has long run has its pages cached, and meets rot only at its hourly scrub.

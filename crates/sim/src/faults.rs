@@ -17,8 +17,8 @@ use crate::cluster::{Cluster, Daemon, Role};
 use crate::workload::Workload;
 use crate::{Failure, inspection};
 
-/// The rare paths at which faults like to strike, and how long one lies in wait.
-const CUES: [&str; 15] = [
+/// The rare paths at which faults like to strike.
+pub(crate) const CUES: [&str; 15] = [
     "second round",
     "skipped a member",
     "floor set",
@@ -35,6 +35,19 @@ const CUES: [&str; 15] = [
     "formers released",
     "snapshot installed",
 ];
+/// Those at which seats and votes change hands, or a compaction is half done.
+pub(crate) const UPHEAVAL_CUES: [&str; 9] = [
+    "registration",
+    "move",
+    "replace",
+    "took over from a former",
+    "fence lifted",
+    "formers released",
+    "compaction sent",
+    "new voter",
+    "voters changed",
+];
+/// How long a fault lies in wait for its cue.
 const AMBUSH: Duration = Duration::from_secs(8);
 const LONGEST_MILLIS: u64 = 30_000;
 /// By this time after a loss, the cluster's word on its health is no longer about what went before.
@@ -105,6 +118,17 @@ impl Fault {
         (2, Self::Rot),
     ];
 
+    /// Those that make seats and votes change hands.
+    pub(crate) const UPHEAVALS: [(u32, Self); 7] = [
+        (8, Self::Isolation),
+        (6, Self::PowerLoss),
+        (6, Self::Growth),
+        (6, Self::Drain),
+        (6, Self::Destruction),
+        (4, Self::Wipe),
+        (3, Self::Decapitation),
+    ];
+
     /// Whether the design promises that applications ride it out.
     pub(crate) fn is_single(self) -> bool {
         !matches!(self, Self::Blackout | Self::Partition | Self::BlindSpot | Self::FullDisk)
@@ -165,7 +189,8 @@ impl<'a> Faults<'a> {
             0 => sleep(self.dice.millis(0..=100)).await,
             1 => drop(timeout(AMBUSH, self.workload.next_acknowledgement()).await),
             _ => {
-                let cues = [0; 4].map(|_| Box::pin(self.cluster.world.next_rare(self.dice.pick(&CUES))));
+                let cues = [0; 4]
+                    .map(|_| Box::pin(self.cluster.world.next_rare(self.dice.pick(self.cluster.plan.cues))));
                 let (culprit, ..) = timeout(AMBUSH, select_all(cues)).await.ok()?;
                 sleep(self.dice.millis(0..=10)).await;
                 return culprit.filter(|_| self.dice.chance(0.5));

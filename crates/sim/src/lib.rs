@@ -16,6 +16,8 @@ mod faults;
 #[cfg(test)]
 mod handovers;
 mod inspection;
+#[cfg(test)]
+mod leaders;
 mod plan;
 #[cfg(test)]
 mod regressions;

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use clap::{ArgAction, Parser};
 use protocol::Sabotage;
 use simhost::Tracing;
+use stripeline_sim::Plan;
 
 use crate::sweep::Sweep;
 
@@ -27,6 +28,9 @@ struct Options {
     /// How many threads to use [default: one for each core].
     #[arg(long)]
     jobs: Option<usize>,
+    /// Bend the plans toward seats and votes that change hands, compactions, and short deadlines.
+    #[arg(long, conflicts_with = "sabotage")]
+    bent: bool,
     /// Replay the first seed alone, and print what happens. Twice for more.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -38,19 +42,21 @@ struct Options {
 fn main() -> ExitCode {
     let options = Options::parse();
     let jobs = options.jobs.or(std::thread::available_parallelism().map(usize::from).ok()).unwrap_or(1);
+    let plan = if options.bent { Plan::draw_bent } else { Plan::draw };
     let sweep =
-        Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, sabotage: None };
+        Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };
     let passed = match options.sabotage {
         Some(name) => sabotage(&sweep, &name),
-        None if options.trace > 0 => replay(options.from, options.trace),
+        None if options.trace > 0 => replay(&sweep, options.trace),
         None => search(&sweep),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, verbosity: u8) -> bool {
+fn replay(sweep: &Sweep, verbosity: u8) -> bool {
+    let seed = sweep.seeds.start;
     let tracing = if verbosity > 1 { Tracing::Everything } else { Tracing::Debug };
-    let outcome = stripeline_sim::simulate(seed, tracing).outcome;
+    let outcome = stripeline_sim::simulate(seed, tracing, sweep.plan).outcome;
     match &outcome {
         Ok(summary) => println!("seed {seed} passed: {summary}"),
         Err(failure) => println!("seed {seed} failed: {failure}"),
@@ -63,7 +69,7 @@ fn search(sweep: &Sweep) -> bool {
     totals.rare.print();
     println!("{totals}");
     if let Some((seed, _)) = totals.failures.first_key_value() {
-        println!("replay one with: cargo xtask sim --from {seed} --trace");
+        println!("replay one by running this again with: --from {seed} --trace");
     }
     totals.failures.is_empty()
 }

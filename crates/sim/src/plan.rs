@@ -6,11 +6,13 @@ use std::time::Duration;
 use layout::Code;
 use simhost::{Dice, Latency};
 
-use crate::faults::{Fault, HOUR_MILLIS};
+use crate::faults::{self, Fault, HOUR_MILLIS};
 use crate::workload::Deed;
 
 /// Longer than any outage in a run.
 const AGES: Duration = Duration::from_secs(600);
+/// Shorter than most outages.
+const IMPATIENCE: Duration = Duration::from_secs(2);
 
 /// The shape of one run.
 #[derive(Clone, Debug)]
@@ -47,6 +49,8 @@ pub struct Plan {
     pub(crate) clock_skew: i64,
     pub(crate) deeds: Vec<(u32, Deed)>,
     pub(crate) faults: Vec<(u32, Fault)>,
+    /// The rare paths at which faults like to strike.
+    pub(crate) cues: &'static [&'static str],
     /// The share of bursts that meet a new fault.
     pub(crate) fault_share: f64,
     /// One long fault at a time, on one daemon. Then every call must succeed, and soon.
@@ -56,10 +60,35 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub(crate) fn draw(dice: &Dice) -> Self {
+    /// Any plan at all.
+    pub fn draw(dice: &Dice) -> Self {
         let plan = Self::draw_stormy(dice);
         let has_slack = plan.code.m() > 1 && plan.servers > plan.code.n();
         if has_slack && dice.chance(0.15) { plan.gentled() } else { plan }
+    }
+
+    /// Bent toward what drawn plans seldom reach: small clusters whose seats and votes change hands again and again,
+    /// amid compactions, with clients that do not wait long.
+    pub fn draw_bent(dice: &Dice) -> Self {
+        let plan = Self::draw_stormy(dice);
+        let code: Code =
+            dice.pick(&["1+2", "1+2", "2+1", "2+2", "2+2", "3+2", "2+3"]).parse().expect("a valid code");
+        let upheavals = some_of(dice, Fault::UPHEAVALS);
+        Self {
+            code,
+            servers: code.n() + dice.pick(&[0, 1, 1, 1, 2]),
+            metadata_nodes: dice.pick(&[1, 1, 2]),
+            chunk: plan.chunk / plan.code.k() as u32 * code.k() as u32,
+            grace: Duration::from_secs(dice.pick(&[3, 3, 6])),
+            compact_after: Duration::from_millis(dice.pick(&[50, 500])),
+            compact_slack: 0,
+            deadline: dice.pick(&[AGES, IMPATIENCE]),
+            bursts: dice.range(15..=40),
+            burst_calls: dice.pick(&[1, 2, 3]),
+            faults: [plan.faults, upheavals].concat(),
+            cues: &faults::UPHEAVAL_CUES,
+            ..plan
+        }
     }
 
     /// A drawn workload on a given cluster, with sound hardware and no faults, for a test to add its own.
@@ -115,7 +144,7 @@ impl Plan {
             disk_latency: latency(dice),
             clients: dice.range(2..=4),
             workers: dice.range(1..=3),
-            deadline: dice.weighted(&[(3, AGES), (1, Duration::from_secs(2))]),
+            deadline: dice.weighted(&[(3, AGES), (1, IMPATIENCE)]),
             trailing_budget: dice.pick(&[8 << 10, 1 << 20]),
             proxy_above: dice.pick(&[0, usize::MAX]),
             names: dice.range(1..=3),
@@ -125,6 +154,7 @@ impl Plan {
             clock_skew: dice.pick(&[0, 20, HOUR_MILLIS]),
             deeds: some_of(dice, Deed::OCCASIONAL).into_iter().chain(Deed::USUAL).collect(),
             faults: some_of(dice, Fault::ALL),
+            cues: &faults::CUES,
             fault_share: dice.pick(&[0.2, 0.5, 0.9]),
             gentle: false,
             twin_loss: dice.chance(0.2),

@@ -53,8 +53,8 @@ pub struct Report {
 }
 
 /// Runs one seed, on this thread.
-pub fn simulate(seed: u64, tracing: Tracing) -> Report {
-    stage(seed, tracing, Plan::draw, storm)
+pub fn simulate(seed: u64, tracing: Tracing, plan: fn(&Dice) -> Plan) -> Report {
+    stage(seed, tracing, plan, storm)
 }
 
 /// Runs `trouble` on a healthy cluster, and then demands all that must follow in the calm.

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use protocol::Sabotage;
-use simhost::Tracing;
-use stripeline_sim::{Report, simulate, spring};
+use simhost::{Dice, Tracing};
+use stripeline_sim::{Plan, Report, simulate, spring};
 
 use crate::rare::RarePaths;
 
@@ -17,6 +17,7 @@ use crate::rare::RarePaths;
 pub struct Sweep {
     pub seeds: Range<u64>,
     pub jobs: usize,
+    pub plan: fn(&Dice) -> Plan,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -40,8 +41,9 @@ impl Sweep {
             #[cfg(feature = "sabotage")]
             protocol::SABOTAGE.set(self.sabotage);
             for seed in std::iter::from_fn(|| seeds.lock().next()) {
-                let report =
-                    self.sabotage.map_or_else(|| simulate(seed, Tracing::Off), |rule| spring(rule, seed));
+                let report = self
+                    .sabotage
+                    .map_or_else(|| simulate(seed, Tracing::Off, self.plan), |rule| spring(rule, seed));
                 if let (Err(failure), None) = (&report.outcome, self.sabotage) {
                     progress.suspend(|| println!("seed {seed}: {failure}"));
                 }

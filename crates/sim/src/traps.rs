@@ -27,7 +27,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::FillUnderCompaction => stage(seed, Tracing::Off, compacting_at_once, fill_in_late),
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
-        _ => simulate(seed, Tracing::Off),
+        _ => simulate(seed, Tracing::Off, Plan::draw),
     }
 }
 

@@ -1,12 +1,12 @@
 //! A few seeds. `cargo xtask sim` runs many more, and faster.
 
 use simhost::Tracing;
-use stripeline_sim::simulate;
+use stripeline_sim::{Plan, simulate};
 
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_with_or_without_a_trace() {
     let digest = |seed, tracing| {
-        let report = simulate(seed, tracing);
+        let report = simulate(seed, tracing, Plan::draw);
         (report.fingerprint, report.elapsed, report.rare, report.outcome.map_err(|it| it.to_string()))
     };
     let first: Vec<_> = (0..8).map(|seed| digest(seed, Tracing::Off)).collect();

@@ -131,7 +131,7 @@ impl Whip {
             match id {
                 Some(id) if members.iter().any(|it| it.id == id && it.node == *node) => {}
                 Some(id) => {
-                    tracing::info!(voter = %id, address = node.address, "sending the log to a new voter");
+                    tracing::info!(rare = "new voter", voter = %id, address = node.address, "sending the log to a new voter");
                     self.leader.tenure.admit(id, node.clone()).await?;
                     admitted = true;
                 }
@@ -159,7 +159,7 @@ impl Whip {
         let ready = holders.iter().all(|member| member.votes || has_caught_up(member));
         if complete && ready && holders.iter().filter(|member| is_fresh(member)).count() * 2 > seats {
             let addresses: Vec<_> = holders.iter().map(|member| &member.node.address).collect();
-            tracing::info!(?addresses, "changing the voters");
+            tracing::info!(rare = "voters changed", ?addresses, "changing the voters");
             self.leader.tenure.appoint(ids).await?;
         }
         Ok(false)
