@@ -194,8 +194,8 @@ next call, so the read counted as racing with the write and proved nothing. They
 
 *Found by the model,* once it had S6. At 3+2, two seats change hands while their servers live on. The settler fills a failed write in on both
 replacements, and a reader sees it. Only two members have left the old epoch, so the other three still serve a read, which misses it. A fenced
-member now refuses a fill, as it did a write. Only the model has a test of this, `without-fenced-fills-not`: in the code, the former that
-supplies the fragment would have to stay ignorant of the new epoch.
+member now refuses a fill, as it did a write. The model's `without-fenced-fills-not` shows the need, and
+`a_replacement_takes_no_fill_while_it_is_fenced` pins the rule in the code.
 
 ## A record that can be neither filled in nor dropped went unreported
 
@@ -204,6 +204,14 @@ proof that a failed write had never been complete. Health had not been reported 
 (`a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach`). With two real losses no such proof
 exists, and reads must fail. But `status` then said "catching up" for ever, and `fsck` said "Nothing is lost". Both now name it.
 Pinned by `a_write_that_two_losses_leave_in_doubt_is_reported_and_unreadable_until_it_is_overwritten`.
+
+## A lost truncate went unreported
+
+*Seed 1059634,* at 1+2. A cut was on two members; one went back in time and the other was lost, which no promise covers. The group caught up
+without it, a later write had its generation, and `stat` waited for the cut for ever while `status` said ok. Members now list the files that are
+written ahead of their cuts, and a group in which all have one is degraded. Until such a write no member can know, so `fsck` compares each group
+with the service's generation. For the service to do that itself would cost a question to every group of every file that was ever truncated.
+Pinned by `a_truncate_that_two_losses_take_away_is_reported_until_the_file_is_truncated_again`.
 
 ## Dropped records came back from a former every second
 

@@ -4,8 +4,10 @@
 //!
 //! 1. `names` walks the tree.
 //! 2. `objects` lists the chunks that each group's members have, and matches them to files.
-//! 3. `records` fetches every fragment of every live record in those chunks.
+//! 3. `cuts` looks for each file's last truncate in each of its groups.
+//! 4. `records` fetches every fragment of every live record in those chunks.
 
+mod cuts;
 mod members;
 mod names;
 mod objects;
@@ -36,6 +38,7 @@ pub async fn check(client: &Client, path: &str, mut progress: impl FnMut(Progres
     let tree = names::walk(client, path, &mut report, |files| progress(Progress::Names(files))).await?;
     let members = Members::fetch(client).await?;
     let chunks = objects::list(client, &members, &tree, &mut report).await?;
+    report.problems.extend(cuts::check(&members, &tree).await);
 
     let checks = stream::iter(&chunks).map(|chunk| records::check(&members, chunk));
     let mut checks = checks.buffered(CHUNKS_AT_ONCE).enumerate();

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use client::namespace::{Cookie, Entry, Kind, ROOT, Refusal};
-use client::{Client, Error, Result, Stripes};
+use client::{Client, Error, Result};
 use futures::{StreamExt, stream};
 use layout::Layout;
-use protocol::FileId;
+use protocol::namespace::Contents;
+use protocol::{FileId, Generation};
 
 use crate::{Problem, Report};
 
@@ -24,6 +25,8 @@ pub struct Named {
     /// One of its names.
     pub path: String,
     pub layout: Layout,
+    /// That of its last complete truncate.
+    pub generation: Generation,
 }
 
 pub async fn walk(
@@ -35,8 +38,8 @@ pub async fn walk(
     let top = client.describe(client.resolve(path).await?).await?;
     let path = format!("/{}", path.trim_matches('/'));
     let mut tree = Tree { files: BTreeMap::new(), is_whole: top.id == ROOT };
-    if let Some(layout) = layout_of(client, top.id, top.kind).await? {
-        tree.files.insert(top.id, Named { path: path.clone(), layout });
+    if let Some(Contents { layout, generation, .. }) = client.contents(top.id).await? {
+        tree.files.insert(top.id, Named { path: path.clone(), layout, generation });
     }
 
     let mut pages = Vec::from_iter((top.kind == Kind::Directory).then_some((top.id, path, Cookie::START)));
@@ -51,7 +54,9 @@ pub async fn walk(
         while let Some((entry, inspected)) = inspections.next().await {
             let path = format!("{}/{}", path.trim_end_matches('/'), String::from_utf8_lossy(&entry.name));
             match inspected? {
-                Inspected::File(layout) => _ = tree.files.insert(entry.id, Named { path, layout }),
+                Inspected::File(Contents { layout, generation, .. }) => {
+                    tree.files.insert(entry.id, Named { path, layout, generation });
+                }
                 Inspected::Directory => pages.push((entry.id, path, Cookie::START)),
                 Inspected::Dangling => report.problems.push(Problem::Dangling { path }),
                 Inspected::Nothing => {}
@@ -64,7 +69,7 @@ pub async fn walk(
 }
 
 enum Inspected {
-    File(Layout),
+    File(Contents),
     Directory,
     Dangling,
     /// It has no bytes on the servers, or was deleted just now.
@@ -72,8 +77,8 @@ enum Inspected {
 }
 
 async fn inspect(client: &Client, directory: FileId, entry: &Entry) -> Result<Inspected> {
-    Ok(match unless_gone(layout_of(client, entry.id, entry.kind).await)? {
-        Some(Some(layout)) => Inspected::File(layout),
+    Ok(match unless_gone(client.contents(entry.id).await)? {
+        Some(Some(contents)) => Inspected::File(contents),
         Some(None) if entry.kind == Kind::Directory => Inspected::Directory,
         Some(None) => Inspected::Nothing,
         None => {
@@ -82,17 +87,6 @@ async fn inspect(client: &Client, directory: FileId, entry: &Entry) -> Result<In
                 unless_gone(again)?.is_some_and(|entries| entries.iter().any(|same| same.id == entry.id));
             if listed { Inspected::Dangling } else { Inspected::Nothing }
         }
-    })
-}
-
-/// Fails unless the inode exists, whatever its kind.
-async fn layout_of(client: &Client, id: FileId, kind: Kind) -> Result<Option<Layout>> {
-    if kind != Kind::File {
-        return client.describe(id).await.map(|_| None);
-    }
-    Ok(match client.get_stripes(id).await? {
-        Stripes::File { layout, .. } => Some(layout),
-        Stripes::Directory(_) => None,
     })
 }
 

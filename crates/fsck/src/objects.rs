@@ -39,7 +39,7 @@ pub async fn list<'a>(
             continue;
         };
         for (file, offset) in chunks {
-            let Some(Named { path, layout }) = tree.files.get(&file) else {
+            let Some(Named { path, layout, .. }) = tree.files.get(&file) else {
                 nameless.insert(file);
                 continue;
             };

@@ -36,6 +36,8 @@ pub enum Problem {
     Lost { path: String, range: Range<u64> },
     /// A write to this range may have returned, and the members have too few fragments of it.
     Stranded { path: String, range: Range<u64> },
+    /// No member of one of its groups knows of its last truncate, so bytes that were cut off may be back.
+    LostTruncate { path: String },
     /// The fragments of this range pass their checksums, yet the parity is not that of the data.
     WrongParity { path: String, range: Range<u64> },
     /// Too few members of one of the file's groups answer to tell what it has there.
@@ -78,7 +80,7 @@ impl Problem {
             | Self::Stranded { path, range }
             | Self::WrongParity { path, range } => (path, None, range.start),
             Self::Unchecked { path, group } | Self::Misplaced { path, group, .. } => (path, Some(*group), 0),
-            Self::Dangling { path } => (path, None, 0),
+            Self::LostTruncate { path } | Self::Dangling { path } => (path, None, 0),
         }
     }
 }
@@ -92,6 +94,9 @@ impl fmt::Display for Problem {
                     out,
                     "{path}: bytes {range:?} were being written when two servers were lost, and cannot be read"
                 )
+            }
+            Self::LostTruncate { path } => {
+                write!(out, "{path}: its last truncate is lost; write the file anew")
             }
             Self::WrongParity { path, range } => {
                 write!(out, "{path}: bytes {range:?} disagree with their parity")

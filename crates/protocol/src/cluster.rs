@@ -93,6 +93,8 @@ pub struct SeatReport {
     pub undecided: u64,
     /// Whether one of those is beyond decoding, though all the members together cannot rule it out.
     pub stranded: bool,
+    /// Whether it has a complete record that follows a truncate of which it has no cut.
+    pub lacks_cut: bool,
     /// Whether a former may have its fragment of an unmarked record, of which it has only the header; or the rest
     /// of this report is not on its disk yet.
     pub leans_on_formers: bool,

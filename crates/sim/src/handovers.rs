@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use client::Miss;
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use protocol::cluster::{Retire, Retirement};
+use layout::Stripe;
+use protocol::cluster::{FetchGroups, Retire, Retirement};
+use protocol::store::{Fill, Refusal};
+use protocol::{Epoch, Header};
 use simhost::{Dice, Node};
 use tokio::time::sleep;
 
@@ -44,7 +48,7 @@ fn an_old_disk_loses_no_write_while_a_server_is_drained() {
 }
 
 /// The servers, with the members of the open file's first group first.
-fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Node> {
+pub(crate) fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Node> {
     let layout = worker.open.as_ref().expect("it is open").file().layout();
     let group = layout
         .pieces(0..1)
@@ -128,6 +132,41 @@ fn a_former_can_follow_a_lost_member_though_it_alone_holds_a_record() {
         cluster.scrap(&lost.expect("it is a server"));
         set_paths(cluster, true, lackers, &client);
         set_paths(cluster, true, former, &[cluster.with_role(Role::Meta)[0].node.clone()]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replacement_takes_no_fill_while_it_is_fenced() {
+    let plan = |dice: &Dice| Plan::quiet(dice, "2+2", 5);
+    passes(1, plan, async |cluster, workload| {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        let (all, file) =
+            (members_then_spares(cluster, &worker), worker.open.as_ref().expect("it is open").file());
+        sleep(SECOND * 30).await;
+        // The spare gets a seat, but cannot hear that anyone has left the old epoch.
+        set_paths(cluster, false, &all[..4], &all[4..]);
+        traps::estrange(cluster, &all).await;
+        sleep(SECOND * 30).await;
+
+        let (piece, address) = (file.layout().piece_at(0), format!("{}:1", all[4].name()));
+        let group = cluster.service().call(FetchGroups(vec![piece.group])).await.expect("it is up").remove(0);
+        let seat = group.server_at(&address).and_then(|it| group.seat_of(it)).expect("the spare is seated");
+        let stripe = Stripe { code: group.code, chunk: piece.chunk, range: 0..1, salt: 0 };
+        let fragment = stripe.encode(&[1]).remove(seat.index());
+        let (version, time) = Default::default();
+        let header = Header { file: file.id(), version, epoch: Epoch::FIRST, time, stripe, compacted: false };
+        let fill = Fill { at: group.at(), header };
+        let answer = worker.client.servers().ask_at(&group, &address, fill, fragment).await;
+        assert!(matches!(answer, Err(Miss::Refused(Refusal::NotReady))), "{answer:?}");
+
+        set_paths(
+            cluster,
+            true,
+            &all[..4],
+            &[&all[4..], &[cluster.with_role(Role::Meta)[0].node.clone()]].concat(),
+        );
         Ok(())
     });
 }

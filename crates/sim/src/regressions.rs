@@ -6,11 +6,13 @@
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use protocol::Seats;
+use protocol::status::Health;
 use protocol::store::{Decide, Lookup};
 use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
+use crate::handovers::members_then_spares;
 use crate::scenario::stage;
 pub(crate) use crate::traps::{SECOND, servers};
 use crate::workload::Workload;
@@ -160,6 +162,41 @@ fn a_write_that_two_losses_leave_in_doubt_is_reported_and_unreadable_until_it_is
         };
         assert_eq!(report.problems.into_iter().map(stranded).sum::<u64>(), span);
         worker.write(0, span).await.expect("the group is whole");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_truncate_that_two_losses_take_away_is_reported_until_the_file_is_truncated_again() {
+    let plan = |dice: &Dice| Plan { span: 200, ..Plan::quiet(dice, "1+2", 5) };
+    passes(2, plan, async |cluster, workload| {
+        let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
+        worker.create("a", false).await.expect("all is well");
+        worker.write(0, span).await.expect("all is well");
+        let (all, meta) =
+            (members_then_spares(cluster, &worker), [cluster.with_role(Role::Meta)[0].node.clone()]);
+        sleep(SECOND * 30).await;
+
+        let (image, informers) = (all[1].snapshot(), [&all[1..], &meta].concat());
+        traps::set_paths(cluster, false, &all[..1], &informers);
+        // No peer that survives may see that the disk has gone back.
+        traps::set_paths(cluster, false, &all[1..2], &all[3..]);
+        worker.truncate(span).await.expect("one server may be silent");
+        all[1].restore(image);
+        all[2].wipe();
+        all.iter().for_each(|server| server.reset_connections(1.0));
+        traps::set_paths(cluster, true, &all[..1], &informers);
+        traps::set_paths(cluster, true, &all[1..2], &all[3..]);
+        sleep(SECOND * 120).await;
+        let report = fsck::check(&worker.client, "/", |_| {}).await.expect("the servers are up");
+        assert_eq!(report.problems, [fsck::Problem::LostTruncate { path: "/a".into() }]);
+
+        worker.write(0, span).await.expect("the group is whole");
+        sleep(SECOND * 10).await;
+        let status = inspection::status(cluster).await.expect("the service is up");
+        assert_eq!(status.health, Health::Degraded);
+        assert!(status.findings[0].contains("missed a truncate"), "{:?}", status.findings);
+        worker.truncate(0).await.expect("the group is whole");
         Ok(())
     });
 }

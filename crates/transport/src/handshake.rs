@@ -25,7 +25,7 @@ use crate::{ClusterKey, Credential, Error, MAX_CLAIM, Service};
 const MAGIC: [u8; 8] = *b"STRPLINE";
 const TLS_MAGIC: [u8; 8] = *b"STRPLTLS";
 /// Covers the frames and everything that they carry.
-const VERSION: u16 = 5;
+const VERSION: u16 = 6;
 const NONCE: usize = 16;
 const CALLER: &str = "handshake: caller";
 const SERVER: &str = "handshake: server";

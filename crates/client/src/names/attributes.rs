@@ -5,8 +5,9 @@
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Attributes, AwaitCut, Body, Capacity, Changes, Describe, GetXattr, Inode, LeaseId, ListXattrs, Refusal,
-    RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs, Striping, XattrMode,
+    Attributes, AwaitCut, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, LeaseId, ListXattrs,
+    Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs, Striping,
+    XattrMode,
 };
 use protocol::{FileId, Group, Timestamp};
 
@@ -107,6 +108,14 @@ impl Client {
     /// How full the file system is.
     pub async fn statfs(&self) -> Result<Capacity> {
         Ok(self.meta().call(StatFs).await?)
+    }
+
+    /// What the service knows of an inode's bytes, if it is a regular file.
+    pub async fn contents(&self, id: FileId) -> Result<Option<Contents>> {
+        Ok(match self.ask(Describe(id)).await?.body {
+            Body::File(contents) => Some(contents),
+            Body::Directory(_) | Body::Other => None,
+        })
     }
 
     /// The striping of a regular file or a directory.

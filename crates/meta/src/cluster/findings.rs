@@ -117,6 +117,7 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
         ));
     }
     findings.extend(stranded(survey));
+    findings.extend(uncut(survey));
     let remarks: [Remark; 5] = [
         &|server| down(server, survey),
         &|server| survey.is_failing(server.id).then(|| FAILING.to_owned()),
@@ -166,6 +167,14 @@ fn stranded(survey: &Survey) -> Option<String> {
     let (count, all) = (groups.count(), survey.roster.groups.len());
     (count > 0).then(|| {
         format!("{count} of {all} groups lost two members during a write, whose bytes cannot be read; `stripeline fsck` names them")
+    })
+}
+
+fn uncut(survey: &Survey) -> Option<String> {
+    let groups = &survey.roster.groups;
+    let (count, all) = (groups.iter().filter(|group| survey.lacks_cut(group)).count(), groups.len());
+    (count > 0).then(|| {
+        format!("{count} of {all} groups have missed a truncate; if this lasts it is lost, and `stripeline fsck` names the file")
     })
 }
 

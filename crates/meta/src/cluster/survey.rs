@@ -133,6 +133,11 @@ impl Survey {
         })
     }
 
+    /// Whether no member has a cut that writes have followed. It may be on its way; if not, it is lost.
+    pub fn lacks_cut(&self, group: &Group) -> bool {
+        group.code.seats().all(|seat| self.report(group, seat).is_some_and(|report| report.lacks_cut))
+    }
+
     pub fn health(&self, group: &Group) -> Health {
         let informed = |seat| self.report(group, seat).is_some_and(|report| report.uninformed.is_empty());
         // A member that is up and has yet to hear of its seat is a moment away from joining.
@@ -140,7 +145,9 @@ impl Survey {
             None => self.is_up(group.member(seat).server).then_some(Standing::Joining),
             Some(report) => Some(report.standing),
         };
-        if group.code.seats().all(|seat| self.is_whole(group, seat) && informed(seat)) {
+        if group.code.seats().all(|seat| self.is_whole(group, seat) && informed(seat))
+            && !self.lacks_cut(group)
+        {
             Health::Ok
         } else if group.code.seats().filter_map(standing).collect::<Tally>().completes_write(group.code) {
             Health::Degraded

@@ -5,14 +5,21 @@ use std::ops::Range;
 use protocol::size::{Outline, Reach};
 use protocol::store::{Cursor, News};
 use protocol::{Cut, Fact, FileId, Generation, Seats, Version};
+use vault::Tables;
 
-use super::schema::{CHUNKS, CUTS, Entry, OBJECTS, Object, object_key};
+use super::schema::{CHUNKS, CUTS, Entry, OBJECTS, Object, Tenure, UNCUT, object_key};
 use super::{Book, Result};
+
+/// Whether some file has been written since a truncate that this book has not heard of.
+pub(crate) fn lacks_cut(tables: &Tables, tenure: Tenure) -> bool {
+    tables.range(UNCUT, (tenure, 0)..=(tenure, u64::MAX)).next().is_some()
+}
 
 impl Book<'_, '_> {
     /// Stores a fact, unless it follows from those that are known.
     pub(crate) fn note(&mut self, file: FileId, fact: Fact) -> Result<()> {
-        let mut object = self.object(file)?;
+        let old = self.object(file)?;
+        let mut object = old;
         match fact {
             Fact::Cut(cut) => {
                 let outline =
@@ -27,8 +34,18 @@ impl Book<'_, '_> {
             }
             Fact::Floor { chunk, version } => self.raise_floor(file, chunk, version)?,
         }
-        self.tables.put(OBJECTS, &object_key(self.tenure, file), &object);
+        self.put_object(file, old, object);
         Ok(())
+    }
+
+    fn put_object(&mut self, file: FileId, old: Object, new: Object) {
+        let key = object_key(self.tenure, file);
+        self.tables.put(OBJECTS, &key, &new);
+        match (old.outline.size(), new.outline.size()) {
+            (Some(_), None) => self.tables.put(UNCUT, &key, &()),
+            (None, Some(_)) => self.tables.delete(UNCUT, &key),
+            _ => {}
+        }
     }
 
     /// The generation of the newest cut that is known.
@@ -49,7 +66,7 @@ impl Book<'_, '_> {
         object.outline =
             object.outline.merge(Outline { reach, written: entry.header.time, ..Outline::default() });
         if old != Some(object) {
-            self.tables.put(OBJECTS, &key, &object);
+            self.put_object(entry.header.file, old.unwrap_or_default(), object);
         }
         Ok(())
     }

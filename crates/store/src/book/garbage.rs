@@ -12,7 +12,7 @@ use vault::{Key, Table, Tables};
 
 use super::schema::{
     CHUNKS, CURSORS, CUTS, GRAVE_CURSOR, GRAVES, Graves, LEDGERS, OBJECTS, ObjectKey, PURGES, RECORDS,
-    RecordKey, TENURES, TRIMS, UNTIDY, object_key,
+    RecordKey, TENURES, TRIMS, UNCUT, UNTIDY, object_key,
 };
 use super::{Book, Result, Tenure};
 use crate::Tuning;
@@ -112,6 +112,7 @@ impl Book<'_, '_> {
             && self.clear(CHUNKS, within(), |summary| summary.floor.map(|(_, logged)| logged))?
             && self.clear(UNTIDY, within(), |_| None)?
             && self.clear(CUTS, within(), |(_, logged)| Some(logged))?
+            && self.clear(UNCUT, first..=last, |()| None)?
             && self.clear(OBJECTS, first..=last, |object| object.spill_logged)?)
     }
 

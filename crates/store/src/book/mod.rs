@@ -18,6 +18,7 @@ use protocol::store::Cursor;
 use protocol::{Epoch, Seats};
 use vault::Tables;
 
+pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
 pub(crate) use log::{inherited, inherited_blank};
 pub(crate) use schema::{ChunkKey, Entry, Tenure, Trust, entry};

@@ -41,6 +41,8 @@ pub(super) const GRAVES: Table<u64, u64> = Table::new(14);
 pub(super) const GRAVE_CURSOR: Table<(), Graves> = Table::new(15);
 /// The last record that the scrubber has read in this pass.
 pub(super) const SCRUBBED: Table<(), Vec<u8>> = Table::new(16);
+/// Objects with a marked record of a later generation than any of their cuts.
+pub(super) const UNCUT: Table<ObjectKey, ()> = Table::new(17);
 
 /// One spell in one seat. A server that comes back to a group begins a new book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -114,6 +114,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         wanted_bytes: ledger.wanted_bytes,
         undecided: member.undecided,
         stranded: member.stranded,
+        lacks_cut: book::lacks_cut(tables, member.tenure),
         leans_on_formers: inherited.iter().any(leans),
         lacks_compaction: inherited.iter().any(|entry| entry.header.compacted && entry.may_be_with_former()),
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),

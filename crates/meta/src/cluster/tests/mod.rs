@@ -111,6 +111,7 @@ impl Cluster {
             wanted_bytes: wanted,
             undecided: 0,
             stranded: false,
+            lacks_cut: false,
             leans_on_formers: false,
             lacks_compaction: self.awaiting_compaction.contains(&id),
             uninformed: Seats::default(),
