@@ -123,14 +123,14 @@ async fn a_server_tells_its_version_to_a_caller_of_another() {
     socket.write_all(b"STRPLINE\x63\0 and a hello of the future").await.unwrap();
     let mut answer = [0; 10];
     socket.read_exact(&mut answer).await.unwrap();
-    assert_eq!(&answer, b"STRPLINE\x05\0");
+    assert_eq!(&answer, b"STRPLINE\x06\0");
 }
 
 #[tokio::test]
 async fn a_caller_with_a_false_proof_is_not_served() {
     let (_server, address) = server().await;
     let mut socket = TcpStream::connect(address).await.unwrap();
-    socket.write_all(&[&b"STRPLINE\x05\0\x01\0\0\0"[..], &[0; 16]].concat()).await.unwrap();
+    socket.write_all(&[&b"STRPLINE\x06\0\x01\0\0\0"[..], &[0; 16]].concat()).await.unwrap();
     let mut answer = [0; 59];
     socket.read_exact(&mut answer).await.unwrap();
     let reflected = &answer[27..];
