@@ -2,7 +2,8 @@
 //!
 //! A server cannot see the queue on its own link, so it goes by what clients are moving. While they are
 //! quiet, background traffic is free. During a burst, such as a checkpoint, it all but stops. If the clients
-//! never let up it gets a fair share, so that it finishes. Within that share, rescues go first.
+//! never let up it gets a fair share, so that it finishes, or what they leave of their peak rate if that is
+//! more. Within that share, rescues go first.
 
 use std::time::Duration;
 
@@ -17,13 +18,17 @@ const MEMORY: f64 = 0.5;
 const QUIET: f64 = MIB;
 /// They are also quiet below this share of their peak rate, which fades over about so many seconds.
 const TRICKLE: f64 = 1.0 / 32.0;
-const PEAK_MEMORY: f64 = 1200.0;
+const PEAK_MEMORY: f64 = 86_400.0;
+/// A load begins at this many times the rate that is quiet, so a trickle that wavers about that rate begins none.
+const ONSET: f64 = 2.0;
 /// A load that lasts longer than this is no burst.
 const BURST: Duration = Duration::from_secs(45);
 /// A quiet spell shorter than this does not end a load. One that stutters would otherwise be a burst for ever.
 const LULL: Duration = Duration::from_secs(3);
 const IN_A_BURST: Allowance = Allowance { share: 1.0 / 48.0, floor: MIB / 2.0 };
 const UNDER_STEADY_LOAD: Allowance = Allowance { share: 1.0 / 3.0, floor: 8.0 * MIB };
+/// Of the peak rate, clients keep this many times their present rate, and half of the rest is spare.
+const HEADROOM: f64 = 4.0;
 /// A waiter looks this often whether the clients have gone quiet.
 const RECHECK: Duration = Duration::from_millis(250);
 /// Small requests need not sleep one by one: they may run this far ahead of the allowance.
@@ -35,6 +40,12 @@ const GIVE_WAY: Duration = Duration::from_millis(250);
 struct Allowance {
     share: f64,
     floor: f64,
+}
+
+impl Allowance {
+    fn beside(&self, rate: f64) -> f64 {
+        self.floor.max(rate * self.share)
+    }
 }
 
 pub(crate) struct Pace {
@@ -52,9 +63,16 @@ struct Meter {
     peak: f64,
     updated: Instant,
     last_busy: Instant,
-    load_began: Instant,
+    load: Option<Load>,
     /// When the background bytes that were admitted have been paid for.
     paid: Instant,
+}
+
+/// The clients' work from one lull to the next.
+struct Load {
+    began: Instant,
+    /// The bytes that they may yet move before freeing goes ahead, once it has asked to wait.
+    reprieve: Option<f64>,
 }
 
 impl Pace {
@@ -82,9 +100,10 @@ impl Pace {
         }
     }
 
-    /// If the clients are in a burst, how many more bytes they can move before it counts as a steady load.
-    pub(crate) fn rest_of_burst(&self) -> Option<u64> {
-        self.meter.lock().rest_of_burst(Instant::now())
+    /// If freeing may wait for a burst, how many more bytes the clients can move meanwhile. In all they get
+    /// as many as the server `held` when it first asked, which is enough to replace a checkpoint once.
+    pub(crate) fn reprieve(&self, held: u64) -> Option<u64> {
+        self.meter.lock().reprieve(Instant::now(), held)
     }
 
     /// Yields to clients, but stands in neither line.
@@ -98,33 +117,49 @@ impl Pace {
 
 impl Meter {
     fn new(now: Instant) -> Self {
-        Self { rate: 0.0, peak: 0.0, updated: now, last_busy: now, load_began: now, paid: now }
+        Self { rate: 0.0, peak: 0.0, updated: now, last_busy: now, load: None, paid: now }
     }
 
     fn note(&mut self, now: Instant, bytes: f64) {
-        if now.saturating_duration_since(self.last_busy) >= LULL {
-            self.load_began = now;
-        }
-        let passed = now.saturating_duration_since(self.updated).as_secs_f64();
-        self.rate *= (-passed / MEMORY).exp();
-        self.peak = self.rate.max(self.peak * (-passed / PEAK_MEMORY).exp());
-        self.updated = now;
-        if self.is_quiet() {
+        self.fade(now);
+        if self.rate < self.quiet_rate() {
             self.paid = now;
         } else {
             self.last_busy = now;
         }
         self.rate += bytes / MEMORY;
+        if self.rate >= ONSET * self.quiet_rate() {
+            self.load.get_or_insert(Load { began: now, reprieve: None });
+        }
+        if let Some(Load { reprieve: Some(left), .. }) = &mut self.load {
+            *left -= bytes;
+        }
     }
 
-    fn is_quiet(&self) -> bool {
-        self.rate < QUIET.max(self.peak * TRICKLE)
+    fn fade(&mut self, now: Instant) {
+        if now.saturating_duration_since(self.last_busy) >= LULL {
+            self.load = None;
+        }
+        let passed = now.saturating_duration_since(self.updated).as_secs_f64();
+        self.peak = self.rate.max(self.peak) * (-passed / PEAK_MEMORY).exp();
+        self.rate *= (-passed / MEMORY).exp();
+        self.updated = now;
     }
 
-    fn rest_of_burst(&mut self, now: Instant) -> Option<u64> {
+    fn quiet_rate(&self) -> f64 {
+        QUIET.max(self.peak * TRICKLE)
+    }
+
+    /// How much longer the load can count as a burst, if it does.
+    fn rest_of_burst(&self, now: Instant) -> Option<Duration> {
+        BURST.checked_sub(now - self.load.as_ref()?.began).filter(|_| self.rate >= self.quiet_rate())
+    }
+
+    fn reprieve(&mut self, now: Instant, held: u64) -> Option<u64> {
         self.note(now, 0.0);
-        let left = BURST.checked_sub(now - self.load_began).filter(|_| !self.is_quiet())?;
-        Some((self.rate * left.as_secs_f64()) as u64)
+        let by_time = self.rate * self.rest_of_burst(now)?.as_secs_f64();
+        let by_bytes = *self.load.as_mut()?.reprieve.get_or_insert(held as f64);
+        (by_bytes > 0.0).then_some(by_bytes.min(by_time) as u64)
     }
 
     /// Admits the bytes, or says how long to wait.
@@ -133,9 +168,11 @@ impl Meter {
         if self.paid > now + LEAD {
             return Some(self.paid - now);
         }
-        let Allowance { share, floor } =
-            if now - self.load_began < BURST { IN_A_BURST } else { UNDER_STEADY_LOAD };
-        self.paid = self.paid.max(now) + Duration::from_secs_f64(bytes / floor.max(self.rate * share));
+        let allowed = match self.rest_of_burst(now) {
+            Some(_) => IN_A_BURST.beside(self.rate),
+            None => UNDER_STEADY_LOAD.beside(self.rate).max((self.peak - HEADROOM * self.rate) / 2.0),
+        };
+        self.paid = self.paid.max(now) + Duration::from_secs_f64(bytes / allowed);
         None
     }
 }
@@ -172,10 +209,22 @@ mod tests {
             let began = Instant::now();
             let mut meter = Meter::new(began);
             (0..busy_for * 1000).for_each(|ms| meter.note(began + Duration::from_millis(ms), MIB / 10.0));
-            meter.rest_of_burst(began + Duration::from_secs(second)).map(|bytes| bytes >> 20)
+            meter.reprieve(began + Duration::from_secs(second), u64::MAX).map(|bytes| bytes >> 20)
         };
         assert!(rest_at(5, 5).is_some_and(|mib| (3900..4100).contains(&mib)));
         assert_eq!((rest_at(0, 5), rest_at(5, 8), rest_at(50, 50)), (None, None, None));
+    }
+
+    #[test]
+    fn freeing_waits_for_as_many_bytes_as_were_held_and_only_once_in_a_load() {
+        let began = Instant::now();
+        let mut meter = Meter::new(began);
+        let mut waits_after_100_mib = |second: u64| {
+            let at = |ms: u64| began + Duration::from_millis(second * 1000 + ms);
+            (0..1000).for_each(|ms| meter.note(at(ms), MIB / 10.0));
+            meter.reprieve(at(1000), 250 << 20).is_some()
+        };
+        assert_eq!([0, 1, 2, 3, 4, 20].map(&mut waits_after_100_mib), [true, true, true, false, false, true]);
     }
 
     #[test]
@@ -191,6 +240,20 @@ mod tests {
         let trickle = |second| if second % 20 < 16 { 1.2 } else { 0.6 };
         let clients = |second| if second < 40 { 200.0 } else { trickle(second) };
         assert_eq!(admitted(clients, 202), 1250.0, "all that was offered");
+    }
+
+    #[test]
+    fn a_trickle_that_wavers_begins_no_burst() {
+        let trickle = |second| if second % 20 < 16 { 1.2 } else { 0.6 };
+        assert!(admitted(trickle, 202) > 75.0);
+        let checkpoint_on_top = |second| if second < 200 { trickle(second) } else { 96.0 };
+        assert!(admitted(checkpoint_on_top, 202) < 22.0);
+    }
+
+    #[test]
+    fn a_light_load_leaves_what_it_does_not_use_for_hours_after_a_checkpoint() {
+        let clients = |second| if second < 40 { 200.0 } else { 10.0 };
+        assert!((690.0..800.0).contains(&admitted(clients, 7200)));
     }
 
     #[test]

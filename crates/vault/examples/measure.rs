@@ -1,4 +1,4 @@
-//! Measures the vault on a real disk: `measure DIRECTORY [append | tables | access]`.
+//! Measures the vault on a real disk: `measure DIRECTORY [append | tables | segments | access]`.
 
 #![allow(clippy::unwrap_used, reason = "a measurement that fails has nothing to report")]
 
@@ -20,6 +20,7 @@ async fn main() {
     let scratch = tempfile::tempdir_in(arguments.next().expect("a directory")).unwrap();
     match arguments.next().as_deref() {
         Some("tables") => tables(scratch.path()).await,
+        Some("segments") => segments(scratch.path()).await,
         Some("access") => access(scratch.path()),
         _ => {
             append(scratch.path(), 128 << 10, 64, 256).await;
@@ -139,6 +140,31 @@ async fn tables(path: &Path) {
     };
     measure("pop the first row", &pop).await;
     vault.close().await.unwrap();
+}
+
+/// Opens a vault with a cold index, and with as many segments as terabytes would take. Each is one batch.
+async fn segments(path: &Path) {
+    let options = Options { segment_bytes: 1, ..Options::default() };
+    for (had, count) in [(0, 300), (300, 3000), (3000, 30_000)] {
+        let vault = Vault::open(&Host::real(), path, options.clone()).await.unwrap();
+        for _ in had..count {
+            vault.room().await;
+            let lsn = {
+                let mut tables = vault.lock();
+                (0..128).for_each(|_| _ = tables.append_blob(Bytes::from_static(&[7])).unwrap());
+                tables.lsn()
+            };
+            vault.durable(lsn).await.unwrap();
+        }
+        vault.close().await.unwrap();
+        let index = format!("of={}", path.join("index").display());
+        let evict = [&index, "oflag=nocache", "conv=notrunc,fdatasync", "count=0", "status=none"];
+        assert!(std::process::Command::new("dd").args(evict).status().unwrap().success());
+        let watch = Stopwatch::start();
+        let vault = open(path).await;
+        watch.report(&format!("open {count} segments"), count, 0);
+        vault.close().await.unwrap();
+    }
 }
 
 /// The log's pattern of writes and syncs, with and without the kernel's cache.

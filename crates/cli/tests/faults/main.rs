@@ -11,6 +11,7 @@ mod mounted {
     mod lost_servers;
     mod metadata;
     mod outage;
+    mod pacing;
     mod random;
     mod stragglers;
 }

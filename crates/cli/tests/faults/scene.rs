@@ -1,5 +1,6 @@
 //! The cluster that the tests break, the checkpoints that they write, and what they ask of `status`.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -69,6 +70,14 @@ impl Job {
             ranks.into_iter().try_for_each(|rank| rank.join().expect("a rank panicked"))
         })
     }
+
+    /// Writes a checkpoint under another name, renames it, and deletes all but the last two.
+    pub fn rotate(&mut self, number: usize) -> Result<()> {
+        self.checkpoint("partial")?;
+        succeeded(self.leader().rename("partial", &format!("checkpoint-{number}"))?)?;
+        let Some(old) = number.checked_sub(2) else { return Ok(()) };
+        succeeded(self.leader().unlink(&format!("checkpoint-{old}"))?)
+    }
 }
 
 pub fn succeeded(outcome: Outcome) -> Result<()> {
@@ -125,6 +134,22 @@ pub fn verify_without(trial: &mut Trial, gone: [Node; 2]) -> Result<()> {
     trial.cluster.wait_healthy()?;
     trial.cluster.kill_all(gone)?;
     trial.verify().map(drop)
+}
+
+/// Caps every daemon's link.
+pub fn throttle_all(trial: &Trial, megabits: u32) -> Result<()> {
+    trial.cluster.plan().daemons().try_for_each(|node| trial.wiring().throttle(node, megabits))
+}
+
+/// The blocks that are taken at or below `path`, in bytes.
+pub fn disk_use(path: &Path) -> u64 {
+    let below = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| disk_use(&entry.path()));
+    below.sum::<u64>() + fs::metadata(path).map_or(0, |metadata| metadata.blocks() * 512)
+}
+
+/// What all the storage servers take.
+pub fn stored(trial: &Trial) -> u64 {
+    (0..trial.cluster.plan().servers).map(|index| disk_use(&trial.cluster.home(Node::Store(index)))).sum()
 }
 
 /// A number from one of a node's files in `/proc`, such as `VmHWM` in `status`.

@@ -97,7 +97,7 @@ fn a_bare_majority_that_restarts_waits_before_it_goes_on() {
             cluster.restart(voter).await;
         }
         assert!(timeout(seconds(29), cluster.leader()).await.is_err());
-        assert_eq!(timeout(seconds(12), cluster.list()).await, Ok(numbers(10)));
+        assert_eq!(timeout(seconds(5), cluster.list()).await, Ok(numbers(10)));
     });
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Giving space back keeps a disk busy, most of all one that is told of each block. So it waits for the end
 //! of a burst, such as the checkpoint that replaces the deleted one, unless the burst may need the room.
+//! Checkpoints that follow one another with no lull do not keep it waiting: the server's share at most doubles.
 
 use std::sync::Arc;
 
@@ -33,5 +34,6 @@ pub(super) async fn run(server: Arc<Server>) {
 }
 
 fn can_wait(server: &Server) -> bool {
-    server.pace.rest_of_burst().is_some_and(|bytes| server.vault.space().free.saturating_sub(bytes) > MARGIN)
+    let space = server.vault.space();
+    server.pace.reprieve(space.used).is_some_and(|bytes| space.free.saturating_sub(bytes) > MARGIN)
 }

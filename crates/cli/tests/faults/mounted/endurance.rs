@@ -2,9 +2,6 @@
 //!
 //! Times are printed (`--nocapture`), never asserted.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -15,16 +12,6 @@ use crate::scene::*;
 
 const CHECKPOINTS: usize = 50;
 const MEMORY_LIMIT: u64 = 256 * MIB;
-
-/// The blocks that are taken at or below `path`, in bytes.
-fn disk_use(path: &Path) -> u64 {
-    let below = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| disk_use(&entry.path()));
-    below.sum::<u64>() + fs::metadata(path).map_or(0, |metadata| metadata.blocks() * 512)
-}
-
-fn stored(trial: &Trial) -> u64 {
-    (0..trial.cluster.plan().servers).map(|index| disk_use(&trial.cluster.home(Node::Store(index)))).sum()
-}
 
 /// Waits until the servers hold at most 1.15 times what `live` bytes take at 4+2, beyond what they did `empty`.
 fn await_space(trial: &Trial, empty: u64, live: u64) -> Result<()> {
@@ -80,13 +67,7 @@ fn fifty_checkpoints(next: fn(&mut Job, usize) -> Result<()>) -> Result<()> {
 
 #[test]
 fn checkpoints_rotated_by_rename_and_delete_leave_nothing_behind() -> Result<()> {
-    fifty_checkpoints(|job, number| {
-        job.checkpoint("partial")?;
-        succeeded(job.leader().rename("partial", &format!("checkpoint-{number}"))?)?;
-        number
-            .checked_sub(2)
-            .map_or(Ok(()), |old| succeeded(job.leader().unlink(&format!("checkpoint-{old}"))?))
-    })
+    fifty_checkpoints(Job::rotate)
 }
 
 #[test]

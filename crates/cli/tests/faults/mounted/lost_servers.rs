@@ -1,7 +1,7 @@
 //! A server is lost for good, or returns with less than it had.
 
 use anyhow::{Context, Result};
-use harness::{Node, Plan};
+use harness::{Node, Plan, wait_until};
 use soak::Trial;
 
 use crate::scene::*;
@@ -38,15 +38,29 @@ fn a_lost_servers_share_is_rebuilt_from_many_onto_many_and_then_any_two_can_be_l
 }
 
 #[test]
+fn work_goes_on_after_two_servers_of_a_healed_cluster_are_lost_together() -> Result<()> {
+    let mut trial = Trial::start(binary(), Plan { servers: 8, ..plan(&[HASTY]) }, PLAIN)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    Job::new(&mut trial, 64)?.checkpoint("checkpoint")?;
+    // A write that is under way has not healed, so the load pauses for the instant of the loss.
+    trial.stop_load()?;
+    wait_until("everything to heal", || Ok(trial.cluster.run(&["fsck"]).is_ok()))?;
+    trial.cluster.wait_healthy()?;
+    let lost = [voters[0], others[0]];
+    trial.cluster.kill_all(lost)?;
+    trial.start_load()?;
+    lost.into_iter().try_for_each(|node| await_rebuilt(&trial, node))?;
+    trial.conclude()?;
+    verify_without(&mut trial, [others[1], others[2]])
+}
+
+#[test]
 fn a_rebuild_shows_progress_and_survives_a_restart_of_everything_as_root() -> Result<()> {
     let mut trial = Trial::start(binary(), plan(&[HASTY]), LINKS)?;
     let (voters, others) = voters_and_others(&trial)?;
     Job::new(&mut trial, 192)?.checkpoint("checkpoint")?;
     // Slow links make the rebuild last long enough to be watched.
-    let throttle = |trial: &Trial, rate| {
-        trial.cluster.plan().daemons().try_for_each(|it| trial.wiring().throttle(it, rate))
-    };
-    throttle(&trial, 40)?;
+    throttle_all(&trial, 40)?;
     trial.wipe(others[0])?;
     await_status(&trial, "a rebuild that is part done", |status| {
         let positive = |figure: &str| status["rebuild"][figure].as_u64() > Some(0);
@@ -55,7 +69,7 @@ fn a_rebuild_shows_progress_and_survives_a_restart_of_everything_as_root() -> Re
 
     let survivors: Vec<_> = trial.cluster.plan().daemons().filter(|&node| node != others[0]).collect();
     trial.cluster.kill_all(survivors.iter().copied())?;
-    throttle(&trial, 10_000)?;
+    throttle_all(&trial, 10_000)?;
     survivors.iter().try_for_each(|&node| trial.cluster.start(node))?;
     await_rebuilt(&trial, others[0])?;
     trial.conclude()?;

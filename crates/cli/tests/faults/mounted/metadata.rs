@@ -101,6 +101,24 @@ fn nothing_is_lost_with_two_metadata_nodes_and_a_server() -> Result<()> {
     lose_every_metadata_node_and_a_voter(2)
 }
 
+/// Four of the five answer one another. The deadline would end a call that waited as a bare majority must.
+#[test]
+fn one_wiped_voter_does_not_make_the_others_wait_when_they_restart() -> Result<()> {
+    let impatient = Plan { mount_flags: vec!["--deadline=25s".into()], ..plan(&[PATIENT]) };
+    let mut trial = Trial::idle(binary(), impatient, PLAIN)?;
+    let (voters, _) = voters_and_others(&trial)?;
+    let mut recorder = trial.recorder(0)?;
+    recorder.create("before", true)?;
+    let all: Vec<_> = voters.iter().copied().chain([META]).collect();
+    trial.cluster.kill_all(all.iter().copied())?;
+    trial.wipe(voters[0])?;
+    all.into_iter().try_for_each(|node| trial.cluster.start(node))?;
+    succeeded(recorder.rename("before", "after")?)?;
+    trial.cluster.wait_healthy()?;
+    trial.start_load()?;
+    trial.conclude().map(drop)
+}
+
 /// A bare majority commits a rename. One of them forgets it, and the other two fall silent. If the
 /// forgetful one voted, it and the two that missed the rename would elect a leader that lacks it.
 fn forget_a_commit(forget: fn(&Trial, Node) -> Result<()>) -> Result<()> {

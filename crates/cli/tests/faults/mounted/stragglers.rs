@@ -46,10 +46,7 @@ fn work_goes_on_past_a_server_that_is_ten_times_slower_as_root() -> Result<()> {
         let throttle = |node| trial.wiring().throttle(node, if node == victim { 10 } else { 100 });
         trial.cluster.plan().daemons().try_for_each(throttle)
     };
-    let lift = |trial: &Trial, _| {
-        trial.cluster.plan().daemons().try_for_each(|node| trial.wiring().throttle(node, 10_000))
-    };
-    straggle(LINKS, slow_down, lift)
+    straggle(LINKS, slow_down, |trial, _| throttle_all(trial, 10_000))
 }
 
 #[test]

@@ -1,0 +1,100 @@
+//! Background work gives way to a checkpoint, but neither a trickle nor an endless load holds it up.
+//!
+//! Each test weighs the bytes of one kind of work against those of the other. Clients are held to a top speed,
+//! by their links or by rests, so the proportions do not depend on how fast the machine is.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use harness::Node;
+use soak::{Recorder, Trial};
+
+use crate::scene::*;
+
+/// One of the servers' counters, summed.
+fn total(trial: &Trial, counter: &str) -> Result<u64> {
+    Ok(servers(&trial.cluster.status()?).filter_map(|server| server["traffic"][counter].as_u64()).sum())
+}
+
+fn await_rebuilding(trial: &Trial) -> Result<()> {
+    await_status(trial, "a rebuild to begin", |status| status["rebuild"]["seats_filling"].as_u64() > Some(0))
+}
+
+/// Reads here and there, at most 1.4 MiB/s from each of six servers: just more than counts as quiet.
+fn trickle(reader: &mut Recorder, length: u64, stop: &AtomicBool) -> Result<()> {
+    const READ: u64 = 128 << 10;
+    let file = reader.open("checkpoint")?.context("cannot open")?;
+    let mut offset = 0;
+    while !stop.load(Ordering::Relaxed) {
+        offset = (offset + 37 * READ) % (length - READ);
+        reader.read(&file, offset, READ)?;
+        thread::sleep(Duration::from_millis(15));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_trickle_of_reads_does_not_hold_back_a_rebuild() -> Result<()> {
+    let mut trial = Trial::idle(binary(), plan(&[HASTY]), PLAIN)?;
+    let (_, others) = voters_and_others(&trial)?;
+    let mut job = Job::new(&mut trial, 128)?;
+    job.checkpoint("checkpoint")?;
+    // Servers that have seen no checkpoint have nothing to compare a trickle with.
+    for node in (0..trial.cluster.plan().servers).map(Node::Store) {
+        trial.cluster.wait_healthy()?;
+        trial.cluster.restart(node)?;
+        await_status(&trial, "a restart", |status| traffic(&trial, status, node, "writes") == 0)?;
+    }
+    trial.cluster.wait_healthy()?;
+
+    let (length, stop) = (job.bytes(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| trickle(job.leader(), length, &stop));
+        let rebuilt = trial.wipe(others[0]).and_then(|()| await_rebuilt(&trial, others[0]));
+        stop.store(true, Ordering::Relaxed);
+        reader.join().expect("the reader panicked").and(rebuilt)
+    })?;
+    let (read, healed) = (total(&trial, "read_bytes")?, total(&trial, "healed_bytes")?);
+    println!("{} MiB were read while {} were rebuilt", read / MIB, healed / MIB);
+    ensure!(read < 8 * healed, "{read} bytes were read while {healed} were rebuilt");
+    trial.conclude().map(drop)
+}
+
+#[test]
+fn a_rebuild_gives_way_to_a_checkpoint_as_root() -> Result<()> {
+    let mut trial = Trial::idle(binary(), plan(&[HASTY]), LINKS)?;
+    let (_, others) = voters_and_others(&trial)?;
+    throttle_all(&trial, 100)?;
+    let mut job = Job::new(&mut trial, 384)?;
+    job.checkpoint("previous")?;
+    trial.cluster.wait_healthy()?;
+    trial.wipe(others[0])?;
+    await_rebuilding(&trial)?;
+
+    let before = total(&trial, "healed_bytes")?;
+    job.checkpoint("next")?;
+    let beside = total(&trial, "healed_bytes")? - before;
+    throttle_all(&trial, 10_000)?;
+    await_rebuilt(&trial, others[0])?;
+    let afterwards = total(&trial, "healed_bytes")? - before - beside;
+    println!("{} MiB were rebuilt beside the checkpoint, and {} afterwards", beside / MIB, afterwards / MIB);
+    ensure!(beside < afterwards / 4, "{beside} bytes were rebuilt beside it, and {afterwards} afterwards");
+    trial.conclude().map(drop)
+}
+
+#[test]
+fn checkpoints_with_no_lull_between_them_still_give_their_space_back_as_root() -> Result<()> {
+    const WRITTEN: u64 = 20;
+    let mut trial = Trial::idle(binary(), plan(&[]), LINKS)?;
+    voters_and_others(&trial)?;
+    throttle_all(&trial, 50)?;
+    let mut job = Job::new(&mut trial, 48)?;
+    (0..WRITTEN as usize).try_for_each(|number| job.rotate(number))?;
+    let held = stored(&trial) / (job.bytes() * 3 / 2);
+    println!("the disks hold {held} checkpoints");
+    ensure!(held <= WRITTEN / 2, "the disks hold {held} of {WRITTEN} checkpoints");
+    throttle_all(&trial, 10_000)?;
+    trial.conclude().map(drop)
+}
