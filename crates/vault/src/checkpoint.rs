@@ -1,4 +1,4 @@
-//! The task that moves the overlay into the index, and copies an index that has shrunk.
+//! The task that moves the overlay into the index, and lets `shrink` take a step after each time.
 //!
 //! Only changes that are durable in the log go into the index. The tables stay unlocked meanwhile: readers
 //! see the frozen overlay over the old snapshot until both give way to the new one, in one step.
@@ -7,14 +7,11 @@ use std::mem;
 use std::sync::Arc;
 
 use crate::batch::Boundary;
-use crate::error::{Error, Result};
-use crate::index::{self, Snapshot};
+use crate::error::Result;
 use crate::overlay::Overlay;
+use crate::shrink::{self, Draft};
 use crate::state::Shared;
 use crate::sweep::Litter;
-
-/// The index is copied afresh once its rows have shrunk to this fraction of their peak.
-const SHRINKAGE: u64 = 4;
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     if let Err(reason) = keep_checkpointing(&shared).await {
@@ -24,20 +21,34 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 
 async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
     let urgency = || shared.checkpoint_urgency(&shared.state.lock());
+    let mut draft = None;
     loop {
-        shared
-            .unless_stopped(shared.checkpoint_due.until_due(shared.options.checkpoint_delay, urgency))
-            .await?;
-        let is_last = shared.state.lock().closing;
-        if let Some((overlay, boundary)) = freeze(shared) {
-            shared.durable(boundary.lsn).await?;
-            let job = shared.clone();
-            shared.host.unblock(move || checkpoint(&job, overlay, boundary)).await?;
+        if draft.is_none() {
+            let due = shared.checkpoint_due.until_due(shared.options.checkpoint_delay, urgency);
+            shared.unless_stopped(due).await?;
         }
+        let is_last = shared.state.lock().closing;
+        let frozen = freeze(shared);
+        if let Some((_, boundary)) = &frozen {
+            shared.durable(boundary.lsn).await?;
+        }
+        let job = shared.clone();
+        draft = shared.host.unblock(move || update_index(&job, frozen, draft)).await?;
         if is_last {
             return Ok(());
         }
     }
+}
+
+fn update_index(
+    shared: &Shared,
+    frozen: Option<(Arc<Overlay>, Boundary)>,
+    draft: Option<Draft>,
+) -> Result<Option<Draft>> {
+    let _indexing = shared.indexing.lock();
+    let Some((overlay, boundary)) = frozen else { return shrink::step(shared, draft, &Overlay::default()) };
+    checkpoint(shared, &overlay, boundary)?;
+    shrink::step(shared, draft, &overlay)
 }
 
 fn freeze(shared: &Shared) -> Option<(Arc<Overlay>, Boundary)> {
@@ -53,40 +64,22 @@ fn freeze(shared: &Shared) -> Option<(Arc<Overlay>, Boundary)> {
     Some((overlay, state.head()))
 }
 
-fn checkpoint(shared: &Shared, overlay: Arc<Overlay>, boundary: Boundary) -> Result<()> {
-    let _indexing = shared.indexing.lock();
+fn checkpoint(shared: &Shared, overlay: &Overlay, boundary: Boundary) -> Result<()> {
     let (old, mut unswept) = {
         let state = shared.state.lock();
         (state.index.clone(), state.litter.clone().with(&state.sweeping))
     };
-    let fresh = Litter::left_by(&overlay, old.summary.boundary.next..boundary.next, &shared.segments)?;
+    let fresh = Litter::left_by(overlay, old.summary.boundary.next..boundary.next, &shared.segments)?;
     unswept = unswept.with(&fresh);
-    let new = Arc::new(old.absorb(&overlay, boundary, unswept)?);
+    let new = Arc::new(old.absorb(overlay, boundary, unswept)?);
     {
         let mut state = shared.state.lock();
-        state.index = new.clone();
+        state.index = new;
         state.frozen = None;
         state.litter = mem::take(&mut state.litter).with(&fresh);
     }
     shared.progress.raise();
     shared.sweep_due.raise();
     shared.trim_ballast();
-    if is_worth_copying(shared, &new) { shrink(shared, &new) } else { Ok(()) }
-}
-
-fn is_worth_copying(shared: &Shared, snapshot: &Snapshot) -> bool {
-    let (rows, peak) = (snapshot.summary.row_bytes, snapshot.summary.peak_row_bytes);
-    let has_room = shared.directory.space().free > peak;
-    has_room && peak > SHRINKAGE * rows && peak > shared.options.overlay_bytes / 8
-}
-
-fn shrink(shared: &Shared, snapshot: &Snapshot) -> Result<()> {
-    let copy = match snapshot.copy(shared.identity, shared.options.cache_bytes) {
-        Err(Error::Full) => return shared.directory.remove(index::DRAFT),
-        copy => copy?,
-    };
-    shared.directory.rename(index::DRAFT, index::FILE)?;
-    shared.directory.sync()?;
-    shared.state.lock().index = Arc::new(copy);
     Ok(())
 }

@@ -55,6 +55,15 @@ impl Index {
         index.commit(Summary::default(), |_, _| Ok(())).map(drop)
     }
 
+    /// An empty index in the file [`DRAFT`].
+    pub(crate) fn draft(
+        directory: &Arc<Directory>,
+        identity: Identity,
+        cache_bytes: u64,
+    ) -> Result<Snapshot> {
+        Self::open_file(directory, DRAFT, identity, cache_bytes)?.commit(Summary::default(), |_, _| Ok(()))
+    }
+
     pub(crate) fn open(directory: &Arc<Directory>, identity: Identity, cache_bytes: u64) -> Result<Snapshot> {
         let file = directory.file(FILE, Access::Cached)?;
         // Given an empty file, redb would start afresh.
@@ -119,6 +128,21 @@ impl Index {
     }
 }
 
+fn insert(
+    rows: &mut redb::Table<Raw, Raw>,
+    summary: &mut Summary,
+    key: &[u8],
+    value: &[u8],
+) -> Result<(), redb::Error> {
+    summary.row_bytes += length(key, value);
+    summary.row_bytes -= rows.insert(key, value)?.map_or(0, |old| length(key, old.value()));
+    Ok(())
+}
+
+fn length(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len()) as u64
+}
+
 fn translate(error: impl Into<redb::Error>) -> Error {
     match error.into() {
         redb::Error::Io(error) => error.into(),
@@ -164,29 +188,36 @@ impl Snapshot {
     pub(crate) fn absorb(&self, overlay: &Overlay, boundary: Boundary, litter: Litter) -> Result<Self> {
         let summary = Summary { boundary, litter, ..self.summary };
         self.index.commit(summary, |rows, summary| {
-            let length = |key: &[u8], value: &[u8]| (key.len() + value.len()) as u64;
             for key in &overlay.deleted {
                 summary.row_bytes -= rows.remove(key.as_slice())?.map_or(0, |old| length(key, old.value()));
             }
-            for (key, value) in &overlay.rows {
-                let old = rows.insert(key.as_slice(), value.as_slice())?;
-                summary.row_bytes += length(key, value);
-                summary.row_bytes -= old.map_or(0, |old| length(key, old.value()));
-            }
-            Ok(())
+            overlay.rows.iter().try_for_each(|(key, value)| insert(rows, summary, key, value))
         })
     }
 
-    /// Copies the rows into the file [`DRAFT`]. redb's own compaction would shut out readers.
-    pub(crate) fn copy(&self, identity: Identity, cache_bytes: u64) -> Result<Self> {
-        let draft = Index::open_file(&self.index.directory, DRAFT, identity, cache_bytes)?;
-        draft.commit(Summary { peak_row_bytes: 0, ..self.summary.clone() }, |rows, _| {
-            for row in self.rows.iter()? {
+    /// Adds about `bytes` of another index's rows, from `start` on, and takes its place in the log. Returns the key
+    /// to go on from, unless those were the last.
+    pub(crate) fn copy_from(
+        &self,
+        source: &Self,
+        start: &[u8],
+        bytes: u64,
+    ) -> Result<(Self, Option<Vec<u8>>)> {
+        let Summary { boundary, litter, .. } = source.summary.clone();
+        let (mut copied, mut next) = (0, None);
+        let copy = self.index.commit(Summary { boundary, litter, ..self.summary }, |rows, summary| {
+            for row in source.rows.range(start..)? {
                 let (key, value) = row?;
-                rows.insert(key.value(), value.value())?;
+                if copied > bytes {
+                    next = Some(key.value().to_vec());
+                    break;
+                }
+                copied += length(key.value(), value.value());
+                insert(rows, summary, key.value(), value.value())?;
             }
             Ok(())
-        })
+        })?;
+        Ok((copy, next))
     }
 
     /// The same rows, read past redb's cache. This must be the latest snapshot, and outlive the result.

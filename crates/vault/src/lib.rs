@@ -27,6 +27,7 @@ mod recover;
 mod scan;
 mod scrub;
 mod segments;
+mod shrink;
 mod signal;
 mod slate;
 mod state;
@@ -119,6 +120,14 @@ impl Vault {
     pub async fn room(&self) {
         let shared = &self.shared;
         shared.progress.until(|| shared.directory.check().is_err() || !shared.is_crowded()).await;
+    }
+
+    /// Like [`Vault::room`], for changes that can wait. They leave the rest of the room to those that cannot.
+    pub async fn ample_room(&self) {
+        let shared = &self.shared;
+        let is_ample =
+            || !shared.is_crowded() && shared.state.lock().live.bytes() < shared.options.overlay_bytes;
+        shared.progress.until(|| shared.directory.check().is_err() || is_ample()).await;
     }
 
     /// Resolves at the first failed write or sync, or when the index or the log is found corrupt.

@@ -38,12 +38,14 @@ pub(crate) fn open(host: Host, path: &Path, options: Options) -> Result<Shared> 
     Ok(shared)
 }
 
-/// Checks that no live blob lies in a gap between the segments that exist.
+/// Checks that no live blob lies in a gap between the segments that exist. Only a gap costs a look at the index.
 fn check_none_missing(state: &State, segments: &Segments) -> Result<()> {
     let mut expected = SegmentId::default();
     for segment in segments.list() {
         let gap = BLOBS.span(expected.at(0)..segment.at(0));
-        if let Some(row) = BLOBS.rows(state.view(), gap).next() {
+        if expected < segment
+            && let Some(row) = BLOBS.rows(state.view(), gap).next()
+        {
             return Err(row?.0.segment.corrupt("is missing"));
         }
         expected = segment.next();

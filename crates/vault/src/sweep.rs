@@ -3,6 +3,8 @@
 //! It judges by the index alone, which is durable, and touches only the log before the index's boundary,
 //! which is never replayed. So no crash can bring back a need for what it took. Each checkpoint records
 //! what is still to be swept, and sweeping twice does no harm.
+//!
+//! Segments take turns, so those that keep getting small holes do not hold up the rest.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -70,6 +72,12 @@ impl Litter {
         self
     }
 
+    /// Takes the first segment from `turn` on, going round at the end.
+    fn take_from(&mut self, turn: SegmentId) -> Option<(SegmentId, Zones)> {
+        let (&segment, _) = self.0.range(turn..).chain(&self.0).next()?;
+        self.0.remove_entry(&segment)
+    }
+
     fn add(&mut self, segment: SegmentId, zone: u64, cause: Cause) {
         let known = self.0.entry(segment).or_default().entry(zone).or_insert(cause);
         *known = cause.max(*known);
@@ -87,19 +95,21 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
         let state = shared.state.lock();
         state.closing || !state.litter.0.is_empty()
     };
+    let mut turn = SegmentId::default();
     loop {
         shared.unless_stopped(shared.sweep_due.until(is_due)).await?;
         if shared.state.lock().closing {
             return Ok(());
         }
         let job = shared.clone();
-        shared.host.unblock(move || sweep_next(&job)).await?;
+        turn = shared.host.unblock(move || sweep_next(&job, turn)).await?;
     }
 }
 
-fn sweep_next(shared: &Shared) -> Result<()> {
+/// Returns whose turn is next.
+fn sweep_next(shared: &Shared, turn: SegmentId) -> Result<SegmentId> {
     let mut state = shared.state.lock();
-    let Some((segment, zones)) = state.litter.0.pop_first() else { return Ok(()) };
+    let Some((segment, zones)) = state.litter.take_from(turn) else { return Ok(turn) };
     state.sweeping.0.insert(segment, zones.clone());
     let index = state.index.clone();
     drop(state);
@@ -108,7 +118,7 @@ fn sweep_next(shared: &Shared) -> Result<()> {
         Err(error) => return Err(error),
     }
     shared.directory.measure();
-    Ok(())
+    Ok(segment.next())
 }
 
 fn sweep(shared: &Shared, index: Arc<Snapshot>, segment: SegmentId, zones: &Zones) -> Result<()> {

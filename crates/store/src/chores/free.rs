@@ -23,7 +23,7 @@ pub(super) async fn run(server: Arc<Server>) {
         while can_wait(&server) {
             sleep(RECHECK).await;
         }
-        server.vault.room().await;
+        server.vault.ample_room().await;
         let freed = book::free_some(&mut server.vault.lock(), &server.config.tuning);
         match freed {
             Ok(true) => sleep(PAUSE).await,

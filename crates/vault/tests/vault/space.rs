@@ -1,11 +1,12 @@
 //! Freed space comes back, and a full disk stops blobs but nothing else.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
 use host::{Access, BLOCK, Host};
-use simhost::{Node, Stop};
+use simhost::{Latency, Node, Stop};
 use stripeline_vault::{Blob, Error, Options, Vault};
 
 use crate::machine::{DIRECTORY, allocated, commit, disk, open, open_with, settle, simulate};
@@ -97,6 +98,68 @@ fn the_index_shrinks_after_mass_deletes() {
         settle().await;
         assert!(allocated(&node, "index") < before / 10);
         assert_eq!(open(&node).await.unwrap().lock().range(ROWS, ..).count(), 100);
+    });
+}
+
+#[test]
+fn writers_go_on_while_the_index_is_copied_and_a_crash_loses_none_of_their_changes() {
+    const KEPT: u16 = 2000;
+    for rounds in [1, 4, 8, u16::MAX] {
+        simulate(rounds.into(), async |node| {
+            let vault = open(&node).await.unwrap();
+            let mut expected: BTreeMap<_, _> = (0..KEPT).map(|key| (key, vec![1; 100])).collect();
+            (0..5 * KEPT).for_each(|key| vault.lock().put(ROWS, &key, &vec![1; 100]));
+            settle().await;
+            node.set_disk_latency(Latency { usual: 50, slow_share: 0.0, slow: 50 });
+            (KEPT..5 * KEPT).for_each(|key| vault.lock().delete(ROWS, &key));
+            while allocated(&node, "index.new") == 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            let mut round = 0;
+            while round < rounds && allocated(&node, "index.new") > 0 {
+                vault.room().await;
+                round += 1;
+                // More than the overlay has room for, on both sides of the place that the copy has reached.
+                for key in (round % 4..KEPT).step_by(4) {
+                    let value = vec![round as u8; 100];
+                    vault.lock().put(ROWS, &key, &value);
+                    expected.insert(key, value);
+                }
+                for key in [round, KEPT - round] {
+                    vault.lock().delete(ROWS, &key);
+                    expected.remove(&key);
+                }
+                commit(&vault).await.unwrap();
+            }
+            assert!(round >= rounds.min(8), "writers had only {round} turns");
+            node.power_off();
+            let vault = open(&node).await.unwrap();
+            assert!(vault.lock().range(ROWS, ..).map(Result::unwrap).eq(expected));
+        });
+    }
+}
+
+#[test]
+fn segments_that_keep_getting_holes_do_not_hold_up_the_rest() {
+    const OLD: usize = 30;
+    const HOLES: usize = 10;
+    simulate(0, async |node| {
+        let options =
+            Options { segment_bytes: 1, batch_bytes: 1 << 20, replay_bytes: 1 << 30, ..Options::tiny() };
+        let vault = open_with(&node, options).await.unwrap();
+        let mut old = Vec::new();
+        for _ in 0..OLD {
+            old.push(fill(&vault, HOLES + 1).await);
+        }
+        let newest = fill(&vault, 1).await[0];
+        settle().await;
+        node.set_disk_latency(Latency { usual: 1000, slow_share: 0.0, slow: 1000 });
+        vault.lock().free_blob(newest);
+        for hole in 0..HOLES {
+            old.iter().for_each(|blobs| vault.lock().free_blob(blobs[hole]));
+            settle().await;
+        }
+        assert!(matches!(vault.read_blob(newest, 0..BLOB).await, Err(Error::Gone)));
     });
 }
 
