@@ -108,6 +108,12 @@ A voter peaked at 107 to 128 MB in such a run. Wrong guess: that this was the va
 gave 125 to 152 MB, and was undone. `MALLOC_ARENA_MAX=2` gave 56 to 64 MB with the same binary, so about half is the C
 library's arenas.
 
+## A field with a table of its own
+
+`Group::founded` is stored beside the groups, not in their rows. Folding it in was weighed and left. Rows are positional, and
+every build must run on the first release's disks (`golden/disks.bin`), so the old row would have to be read too, in snapshots as
+well. That is more code than the second table.
+
 ## Not done
 
 A client that can reach some voters but not the leader waits: nobody forwards for it. If every voter changes its address

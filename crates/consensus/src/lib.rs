@@ -7,6 +7,11 @@
 //! Three things are added to Raft. A retried request takes effect once (`answers`). A voter that restarts
 //! does not trust its disk (`inquiry`). And a voter's id lives and dies with its vault, so one that was wiped
 //! returns as a stranger (`replica`).
+//!
+//! ```text
+//!  replica --> seat (one run of a voter) --> inquiry, then openraft --> log, machine, snapshot --> the vault
+//!                `--> tenure, roster, muster (while it leads)     `--> network --> scrutiny --> another seat
+//! ```
 
 mod abdication;
 mod answers;

@@ -119,7 +119,7 @@ impl Tenure {
     }
 
     /// Tries until it succeeds or the tenure ends.
-    pub(crate) async fn persist<T, E, F>(&self, attempt: impl Fn() -> F) -> Result<T, Deposed>
+    async fn persist<T, E, F>(&self, attempt: impl Fn() -> F) -> Result<T, Deposed>
     where
         F: Future<Output = Result<T, E>>,
     {

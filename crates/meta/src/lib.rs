@@ -2,7 +2,7 @@
 //!
 //! Its two large modules are `namespace` and `cluster`, and each has two halves. Its commands change the
 //! replicated tables, alike on every voter. Its service runs only on the leader, for one tenure, and reaches
-//! the tables through a [`Leader`].
+//! the tables through a `Leader`.
 //!
 //! ```text
 //!  a request --> front --> office --> namespace, cluster --> leader --> Raft --> command::apply
@@ -10,9 +10,7 @@
 //!                  `--> lobby <-- greeter                    (while the node belongs to no cluster)
 //! ```
 
-pub mod cluster;
-pub mod namespace;
-
+mod cluster;
 mod command;
 mod context;
 mod format;
@@ -20,13 +18,16 @@ mod front;
 mod greeter;
 mod leader;
 mod lobby;
+mod namespace;
 mod office;
 mod service;
 mod voters;
 
-pub use command::Proposal;
-pub use consensus::Deposed;
+pub use cluster::Tuning;
 pub use greeter::WrongCluster;
-pub use leader::Leader;
 pub use service::{Config, MetaService};
-pub use voters::{Candidate, Standing};
+
+use command::Proposal;
+use consensus::Deposed;
+use leader::Leader;
+use voters::{Candidate, Standing};

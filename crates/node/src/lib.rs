@@ -52,7 +52,7 @@ pub struct Tuning {
     /// A voter's.
     pub voter: consensus::Tuning,
     /// The leader's. Any node may come to lead.
-    pub cluster: meta::cluster::Tuning,
+    pub cluster: meta::Tuning,
 }
 
 /// Why a node cannot start, or cannot go on.

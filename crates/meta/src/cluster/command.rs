@@ -14,7 +14,6 @@ use super::tables::{self, CHARTER, Charter, Duty, REVISION, SERVERS, Server};
 
 /// A change to the cluster's tables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum Command {
     /// A server has started. `settlers` are healthy members of its groups.
     Register { request: Register, settlers: Vec<(GroupId, Seat)> },
@@ -33,10 +32,8 @@ pub enum Command {
 }
 
 /// A command tells nothing: its proposer reads the tables afterwards.
-pub type Outcome = ();
-
 impl crate::Proposal for Command {
-    type Outcome = Outcome;
+    type Outcome = ();
 }
 
 /// A group's next epoch. It has no effect unless the group is still in the epoch that it was decided in.
@@ -51,7 +48,7 @@ pub struct Amendment {
 }
 
 /// Applies a committed command.
-pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, Error> {
+pub fn apply(tables: &mut Tables, command: Command) -> Result<(), Error> {
     match command {
         Command::Delivered(delivered) => return cuts::complete(tables, &delivered),
         Command::Register { request, settlers } => register(tables, request, &settlers)?,

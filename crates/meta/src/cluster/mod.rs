@@ -2,9 +2,10 @@
 //!
 //! ```text
 //!  replicated   tables <-- command (servers, groups), cuts, graves          layouts reads them
-//!                  |
-//!  the leader's  roster + pulses (from heartbeats) = survey --> steward --> commands
-//!  memory                                               `-----> status, retire
+//!                  |                                    `--> delivery
+//!  the leader's  roster + pulses (from heartbeats) = survey --> steward (sites, placement) --> commands
+//!  memory                                               |-----> founding, epochs, retire ----> commands
+//!                                                       `-----> status, findings, capacity
 //! ```
 //!
 //! Invariants:
@@ -17,7 +18,9 @@ mod capacity;
 mod command;
 mod cuts;
 mod delivery;
+mod epochs;
 mod findings;
+mod founding;
 mod graves;
 mod heartbeats;
 mod layouts;
@@ -26,6 +29,7 @@ mod pulse;
 mod retire;
 mod roster;
 mod service;
+mod sites;
 mod status;
 mod steward;
 mod survey;
@@ -36,12 +40,11 @@ mod tests;
 use std::time::Duration;
 
 pub use capacity::Capacity;
-pub use command::{Command, Outcome, apply};
+pub use command::{Command, apply};
 pub use cuts::{generation, truncate};
 pub use graves::bury;
-pub use layouts::{BadLayout, choose_layout};
+pub use layouts::choose_layout;
 pub use service::Service;
-pub use tables::groups;
 
 /// Settings that take effect while this node leads.
 #[derive(Clone, Debug)]

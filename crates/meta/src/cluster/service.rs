@@ -8,12 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::Servers;
-use layout::{Code, GroupId};
 use parking_lot::Mutex;
-use protocol::cluster::{FetchGroups, NewEpoch, Request};
+use protocol::cluster::{FetchGroups, Request};
 use protocol::meta::RequestId;
 use protocol::wire::encode;
-use protocol::{Group, Seats};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,8 +21,8 @@ use super::roster::Roster;
 use super::status::Chronicle;
 use super::steward::Steward;
 use super::survey::Survey;
-use super::tables::{self, Charter, Duty};
-use super::{Command, Tuning, delivery, layouts, placement};
+use super::tables::{self, Duty};
+use super::{Command, Tuning, delivery};
 use crate::{Candidate, Deposed, Leader, Standing};
 
 /// The steward looks at the cluster at least this often, and when reports change, but not without a rest.
@@ -80,7 +78,7 @@ impl Service {
     }
 
     /// Answers a request with its encoded reply.
-    pub async fn handle(self: &Arc<Self>, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
+    pub async fn handle(&self, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
         Ok(match request {
             Request::Register(request) => encode(&self.register(id, request).await?),
             Request::Heartbeat(report) => encode(&self.heartbeat(report).await?),
@@ -92,36 +90,6 @@ impl Service {
             Request::GetStatus(_) => encode(&self.status().await?),
             Request::Retire(request) => encode(&self.retire(id, request).await?),
         })
-    }
-
-    /// Waits until this many servers are up, and makes the groups, unless there are some already.
-    pub async fn format(
-        self: &Arc<Self>,
-        servers: usize,
-        code: Option<Code>,
-    ) -> Result<Result<(), String>, Deposed> {
-        let are_ready =
-            |survey: &Survey| survey.serving().count() >= servers && !survey.awaits_a_first_report();
-        loop {
-            let survey = self.await_survey(|it| it.roster.charter.is_some() || are_ready(it)).await?;
-            if survey.roster.charter.is_some() {
-                return Ok(Ok(()));
-            }
-            match founding(&survey, code) {
-                Ok(command) => self.propose(None, command).await?,
-                Err(reason) => return Ok(Err(reason)),
-            }
-        }
-    }
-
-    /// Gives groups new epochs, and returns once no write of an earlier epoch can become complete.
-    pub async fn fence(&self, ids: &[GroupId]) -> Result<(), Deposed> {
-        tracing::debug!(rare = "groups fenced for a lock", groups = ids.len());
-        let before = self.survey()?;
-        let old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();
-        let amendments = old.iter().map(|group| before.amendment(group, Vec::new())).collect();
-        self.propose(None, Command::Amend(amendments)).await?;
-        self.await_survey(|survey| old.iter().all(|group| survey.has_left(group.at()))).await.map(drop)
     }
 
     /// The storage servers, as possible voters.
@@ -141,21 +109,6 @@ impl Service {
             }
         };
         survey.roster.servers.values().map(candidate).collect()
-    }
-
-    async fn new_epoch(&self, request: NewEpoch) -> Result<Option<Group>, Deposed> {
-        let survey = self.survey()?;
-        let Some(group) = survey.roster.group(request.at.group) else { return Ok(None) };
-        if request.blocking {
-            self.steward.lock().note_blocked(group.id, survey.now);
-        }
-        if group.at() == request.at {
-            let settler = survey.settler(group, request.silent);
-            let amendment =
-                Amendment { at: request.at, settler, released: Seats::default(), successors: Vec::new() };
-            self.propose(None, Command::Amend(vec![amendment])).await?;
-        }
-        Ok(self.roster()?.group(group.id).cloned())
     }
 
     async fn keep_house(&self) -> Result<(), Deposed> {
@@ -210,25 +163,6 @@ impl Service {
             sleep(POLL).await;
         }
     }
-}
-
-/// The command that makes the first groups: as many as there are servers.
-pub(super) fn founding(survey: &Survey, code: Option<Code>) -> Result<Command, String> {
-    let domains = survey.serving().map(tables::Server::failure_domain).collect::<BTreeSet<_>>().len();
-    let code = code.map_or_else(|| Code::default_for(domains), Ok).map_err(|error| error.to_string())?;
-    let Tuning { unit, chunk, .. } = survey.tuning;
-    let charter = Charter { code, unit, chunk, groups: 1, newest: GroupId(0) };
-    layouts::shape(&charter, None, vec![GroupId(0)], 0).map_err(|error| error.to_string())?;
-
-    let groups = placement::grow(&survey.sites(), &[], survey.serving().count(), code.n());
-    let too_few =
-        || format!("the code {code} needs servers in {} failure domains, and there are {domains}", code.n());
-    Ok(Command::Found {
-        code,
-        unit,
-        chunk,
-        groups: groups.filter(|_| domains >= code.n()).ok_or_else(too_few)?,
-    })
 }
 
 fn narrate(survey: &Survey, command: &Command) {

@@ -17,7 +17,8 @@ use super::Service;
 use super::findings::{self, Laggards};
 use super::placement::Move;
 use super::pulse::{self, Pulse};
-use super::survey::{NEARLY_FULL, Survey};
+use super::sites::NEARLY_FULL;
+use super::survey::Survey;
 use super::tables::{Duty, Server};
 use crate::Deposed;
 

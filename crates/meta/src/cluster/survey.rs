@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use layout::Seat;
-use protocol::cluster::{SeatReport, Space};
+use protocol::cluster::SeatReport;
 use protocol::quorum::{Standing, Tally};
 use protocol::status::Health;
 use protocol::{At, Group, Seats, ServerId};
@@ -15,18 +15,9 @@ use tokio::time::Instant;
 
 use super::Tuning;
 use super::command::Amendment;
-use super::placement::{Appetite, Seating, Site};
 use super::pulse::Pulse;
 use super::roster::Roster;
 use super::tables::{Duty, Server};
-
-/// A server this full, in percent, gives up seats, if the median server has room.
-pub const NEARLY_FULL: u64 = 90;
-const ROOMY: u64 = 65;
-/// A server that one more seat would make this full takes none, if that is well above the median. So a seat
-/// that was given up does not come back.
-const FILLING: u64 = 80;
-const WELL_ABOVE: u64 = 15;
 
 pub struct Survey {
     pub roster: Arc<Roster>,
@@ -37,14 +28,6 @@ pub struct Survey {
     /// When this leader began to listen.
     pub started: Instant,
     pub now: Instant,
-}
-
-/// The servers' disks, as medians in percent.
-struct Typical {
-    /// The mean bytes in a seat.
-    seat_bytes: u64,
-    fullness: u64,
-    fullness_with_seat: u64,
 }
 
 impl Survey {
@@ -172,80 +155,10 @@ impl Survey {
         let settler = self.settler(group, successors.iter().map(|&(seat, _)| seat).collect());
         Amendment { at: group.at(), settler, released: Seats::default(), successors }
     }
-
-    /// The servers that are up or seated, for placement.
-    pub fn sites(&self) -> Vec<Site> {
-        let typical = self.typical_disk();
-        let site = |server: &Server| Site {
-            id: server.id,
-            domain: server.failure_domain(),
-            capacity: server.capacity,
-            appetite: self.appetite(server, &typical),
-        };
-        let present = |server: &&Server| self.is_up(server.id) || self.roster.is_seated(server.id);
-        self.roster.servers.values().filter(present).map(site).collect()
-    }
-
-    /// The groups, for placement.
-    pub fn seatings(&self) -> Vec<Seating> {
-        let seating = |group: &Group| Seating {
-            members: group.members.iter().map(|member| member.server).collect(),
-            formers: group
-                .members
-                .iter()
-                .flat_map(|member| &member.formers)
-                .map(|former| former.server)
-                .collect(),
-            newest: self.roster.charter.is_some_and(|charter| group.id >= charter.newest),
-        };
-        self.roster.groups.iter().map(seating).collect()
-    }
-
-    fn typical_disk(&self) -> Typical {
-        let spaces = || self.serving().filter_map(|server| Some(self.live(server.id)?.report.space));
-        let seats: usize = self.roster.groups.iter().map(|group| group.members.len()).sum();
-        let used = spaces().map(|space| space.used).fold(0, u64::saturating_add);
-        let seat_bytes = used.checked_div(seats as u64).unwrap_or(0);
-        let median_with = |more| median(spaces().map(|space| fullness_with(space, more)).collect());
-        Typical { seat_bytes, fullness: median_with(0), fullness_with_seat: median_with(seat_bytes) }
-    }
-
-    fn appetite(&self, server: &Server, typical: &Typical) -> Appetite {
-        let Some(pulse) = self.live(server.id).filter(|_| server.duty == Duty::Serve) else {
-            return Appetite::Nothing;
-        };
-        let (space, failing) = (pulse.report.space, self.is_failing(server.id));
-        let crammed = space.percent_full() >= NEARLY_FULL && typical.fullness <= ROOMY;
-        let filling =
-            fullness_with(space, typical.seat_bytes) >= FILLING.max(typical.fullness_with_seat + WELL_ABOVE);
-        if self.roster.groups.is_empty() {
-            Appetite::Share
-        } else if failing && self.roster.is_seated(server.id) {
-            Appetite::Nothing
-        } else if crammed && !self.is_unloading(server.id) {
-            Appetite::Shedding
-        } else if failing || crammed || filling {
-            Appetite::Sated
-        } else {
-            Appetite::Share
-        }
-    }
-
-    /// Whether a server is about to get back the space of a seat that it has left.
-    fn is_unloading(&self, server: ServerId) -> bool {
-        let frees = self.live(server).is_some_and(|pulse| !pulse.report.former_seats.is_empty());
-        frees || self.roster.former_groups_of(server).len() > 0
-    }
 }
 
 /// The middle value, or zero if there are none.
 pub fn median(mut values: Vec<u64>) -> u64 {
     values.sort_unstable();
     values.get(values.len() / 2).copied().unwrap_or(0)
-}
-
-/// How full a disk would be with more on it.
-fn fullness_with(space: Space, more: u64) -> u64 {
-    Space { used: space.used.saturating_add(more), free: space.free.saturating_sub(more), ..space }
-        .percent_full()
 }

@@ -24,7 +24,8 @@ pub const CUTS: Table<u64, PendingCut> = Table::new(21);
 pub const GRAVES: Table<u64, (u64, u64)> = Table::new(22);
 /// The same graves, by the count of their last change.
 pub const GRAVE_LOG: Table<u64, Grave> = Table::new(23);
-/// By group: [`Group::founded`]. Groups that are older than this table have no such seats.
+/// By group: [`Group::founded`]. Groups that are older than this table have no such seats. Rows are positional, so
+/// in [`GROUPS`] this would make older rows unreadable.
 const FOUNDED: Table<u32, Seats> = Table::new(24);
 
 /// The fields of a [`Group`], in their order, but for those in [`FOUNDED`].

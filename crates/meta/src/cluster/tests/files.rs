@@ -3,8 +3,9 @@ use std::collections::BTreeSet;
 use protocol::cluster::GraveCursor;
 use protocol::{Cut, FileId, Generation};
 
-use super::super::tables::CUTS;
-use super::super::{BadLayout, bury, choose_layout, cuts, generation, graves, groups, truncate};
+use super::super::layouts::BadLayout;
+use super::super::tables::{CUTS, groups};
+use super::super::{bury, choose_layout, cuts, generation, graves, truncate};
 use super::Cluster;
 
 const FILE: FileId = FileId(7);

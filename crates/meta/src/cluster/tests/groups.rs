@@ -163,36 +163,34 @@ async fn a_new_server_at_a_known_address_takes_the_seats_of_the_old_one() {
     assert!(!cluster.roster().servers.contains_key(&ServerId(4)));
 }
 
-#[tokio::test]
-async fn a_former_gets_the_seat_back_when_its_replacement_is_lost_and_nobody_else_can_have_it() {
+/// The first seat of the first group has passed to the only spare, which goes silent unhealed as the former returns.
+async fn former_back_and_successor_silent() -> (Cluster, ServerId) {
     let mut cluster = Cluster::formatted(4).await;
     let group = cluster.roster().groups[0].clone();
-    let first = group.member(Seat(0)).server.0;
+    let former = group.member(Seat(0)).server.0;
     let spare = (0..4).find(|&server| group.seat_of(ServerId(server)).is_none()).unwrap();
     cluster.lagging.insert(spare);
-    cluster.stop([first]);
+    cluster.stop([former]);
     cluster.pass(70);
     cluster.stop([spare]);
-    cluster.start(first);
+    cluster.start(former);
+    (cluster, ServerId(former))
+}
+
+#[tokio::test]
+async fn a_former_gets_the_seat_back_when_its_replacement_is_lost_and_nobody_else_can_have_it() {
+    let (mut cluster, former) = former_back_and_successor_silent().await;
     cluster.pass(80);
-    assert_eq!(cluster.roster().groups[0].member(Seat(0)).server, ServerId(first));
+    assert_eq!(cluster.roster().groups[0].member(Seat(0)).server, former);
 }
 
 #[tokio::test]
 async fn a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach() {
-    let mut cluster = Cluster::formatted(4).await;
-    let group = cluster.roster().groups[0].clone();
-    let first = group.member(Seat(0)).server.0;
-    let spare = (0..4).find(|&server| group.seat_of(ServerId(server)).is_none()).unwrap();
-    cluster.lagging.insert(spare);
-    cluster.stop([first]);
-    cluster.pass(70);
-    cluster.stop([spare]);
-    cluster.start(first);
+    let (mut cluster, former) = former_back_and_successor_silent().await;
     for _ in 0..50 {
-        cluster.steward.note_blocked(group.id, cluster.now);
+        cluster.steward.note_blocked(GroupId(0), cluster.now);
         cluster.pass(1);
-        assert!(cluster.roster().groups[0].has_former(ServerId(first)));
+        assert!(cluster.roster().groups[0].has_former(former));
     }
 }
 

@@ -21,7 +21,7 @@ use super::roster::Roster;
 use super::status::{self, Chronicle};
 use super::steward::Steward;
 use super::survey::Survey;
-use super::{Command, Tuning, apply, service};
+use super::{Command, Tuning, apply, founding};
 
 const DISK: Space = Space { used: 100, free: 900, total: 1000 };
 
@@ -62,7 +62,7 @@ impl Cluster {
         };
         (0..servers).for_each(|server| cluster.start(server));
         cluster.pass(1);
-        cluster.apply(service::founding(&cluster.survey(), None).unwrap());
+        cluster.apply(founding::command(&cluster.survey(), None).unwrap());
         cluster.pass(20);
         cluster
     }
