@@ -46,7 +46,7 @@ for ever. There the minute still ends, but a blank word now counts against a com
 member then has a mark, so none has reclaimed what lies beneath. What is left to time is a mark that is on its way for a whole minute.
 
 **The check.** With the simulator's plans bent toward old disks, drains, partitions and short graces, 10 of 1,500 seeds gave a wrong
-answer with no wait, and none of 4,000 failed with it.
+answer with no wait, and none of 4,000 failed with it. With the copying, none failed of 3,000 plain seeds (55 copied a fragment) or 3,000 bent ones (103).
 
 **The price.** Where a dead server meets a restart, calls that need the replacement's word wait a minute longer than they did.
 
