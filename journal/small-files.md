@@ -38,8 +38,11 @@ The kernel does not say where one call ends. Three things that we first overlook
 - **The kernel shares what one caller is told.** An old "no such name" would unhook a directory that another process has just
   made. Hence `fuse/src/told.rs`. That race is from reading the kernel's rules: we have not seen it happen.
 
-One gap is left. A call may be repeated to the letter from another directory, which lay on its path the time before, with no
-request in between: that takes `dup2`, or a `chdir` by another thread. That directory's attributes can then be a second old.
+A fourth came later. A call may be repeated to the letter from another directory, which lay on its path the time before, with no
+request in between: that takes `dup2` or `chdir`. A user was let through a directory that had just been closed to them. So for a
+relative path the mount also looks at where it starts, with one `statx` that asks nobody. We could not see the cost: old and new in turn,
+medians of 777 and 801, 1,115 and 1,084, 1,903 and 1,097 µs for a `stat` three steps deep (load average about 75). Using each answer only
+once would need no look, but would not do: an `O_PATH` open leaves its last one unused. A link outside the mount that is pointed further down still fools it.
 
 A read of another process's memory can wait for a page fault, even one on this mount. So at most half of the threads that take
 requests do it at once. A mount that may not trace its callers takes two trips for each name.

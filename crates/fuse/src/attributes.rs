@@ -28,6 +28,8 @@ impl Volume {
         self.observe(&attributes);
         if let Some(handle) = handle {
             attributes.size = self.settle_size(caller, &*self.files.get(handle)?, attributes.size).await?;
+        } else {
+            self.outlast_resizes(caller, node, attributes.size).await?;
         }
         if let Some((probe @ Step::Probed, _)) = caller.previous {
             // The kernel reads a set-id file's mode between its probe and its truncate.

@@ -12,13 +12,18 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use client::namespace::MAX_WALK;
+use protocol::FileId;
 use tokio::sync::Semaphore;
 
+use crate::descriptors::Kept;
 use crate::trails::Thread;
 
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
 const GLANCE: Duration = Duration::from_millis(1);
 const MAX_GLANCES: usize = 1000;
+
+/// All that is shown of a thread that is not asleep.
+const RUNNING: &str = "running\n";
 
 const LONGEST_PATH: usize = libc::PATH_MAX as usize;
 
@@ -34,11 +39,29 @@ impl Call {
     pub(crate) async fn of(thread: Thread) -> Option<Self> {
         for _ in 0..MAX_GLANCES {
             match shown(thread)?.as_str() {
-                "running\n" => tokio::time::sleep(GLANCE).await,
+                RUNNING => tokio::time::sleep(GLANCE).await,
                 line => return Self::parse(line),
             }
         }
         None
+    }
+
+    /// False if the thread is surely in no such call. Does not wait for it to sleep.
+    pub(crate) fn may_be(thread: Thread, is_such: fn(&Self) -> bool) -> bool {
+        shown(thread).is_some_and(|line| line == RUNNING || Self::parse(&line).as_ref().is_some_and(is_such))
+    }
+
+    pub(crate) fn is_resize(&self) -> bool {
+        matches!(self.number, libc::SYS_ftruncate | libc::SYS_fallocate)
+    }
+
+    pub(crate) fn is_stat(&self) -> bool {
+        match self.number {
+            libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_stat | libc::SYS_lstat => true,
+            _ => false,
+        }
     }
 
     /// The argument at this place, as a file descriptor.
@@ -46,10 +69,10 @@ impl Call {
         self.arguments[place] as RawFd
     }
 
-    /// Where the call's first path is, if it has one.
+    /// Which argument is the call's first path, if it has one. Its starting directory, if any, comes just before.
     #[rustfmt::skip]
     #[allow(non_upper_case_globals, reason = "they are the kernel's names")]
-    fn path_address(&self) -> Option<u64> {
+    fn path_place(&self) -> Option<usize> {
         use libc::*;
         let place = match self.number {
             SYS_chdir | SYS_execve | SYS_statfs | SYS_truncate | SYS_getxattr | SYS_lgetxattr | SYS_listxattr
@@ -65,7 +88,16 @@ impl Call {
             SYS_symlink | SYS_renameat => 1,
             _ => return None,
         };
-        Some(self.arguments[place])
+        Some(place)
+    }
+
+    /// The directory that the relative path at this place starts from. Its number may be another file system's.
+    fn start(&self, thread: Thread, place: usize) -> Option<FileId> {
+        let link = match place.checked_sub(1).map(|before| self.descriptor(before)) {
+            None | Some(libc::AT_FDCWD) => format!("/proc/{}/cwd", thread.0),
+            Some(directory) => format!("/proc/{}/fd/{directory}", thread.0),
+        };
+        Kept::at(link.as_ref()).ok().map(|kept| kept.file)
     }
 
     fn parse(line: &str) -> Option<Self> {
@@ -83,11 +115,17 @@ impl Call {
 pub(crate) struct Glance {
     call: Call,
     path: Option<PathBuf>,
+    /// Where that starts, if it is relative. `chdir` and `dup2` move it between calls that look alike.
+    start: Option<FileId>,
 }
 
 impl Glance {
     pub(crate) fn has_path(&self) -> bool {
         self.path.is_some()
+    }
+
+    pub(crate) fn starts_at(&self, directory: FileId) -> bool {
+        self.start == Some(directory)
     }
 
     /// The names that the kernel will probably look up, if its walk has begun at this mount point or elsewhere.
@@ -122,7 +160,11 @@ impl PathReader {
     pub(crate) fn glance(&self, thread: Thread) -> Option<Glance> {
         let _turn = self.0.try_acquire().ok()?;
         let call = Call::parse(&shown(thread)?)?;
-        Some(Glance { call, path: call.path_address().and_then(|address| read_path(thread, address)) })
+        let place = call.path_place();
+        let path = place.and_then(|place| read_path(thread, call.arguments[place]));
+        let is_relative = path.as_deref().is_some_and(Path::is_relative);
+        let start = place.filter(|_| is_relative).and_then(|place| call.start(thread, place));
+        Some(Glance { call, path, start })
     }
 }
 

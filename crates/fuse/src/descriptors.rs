@@ -37,7 +37,7 @@ pub(crate) struct Descriptor {
 #[derive(Clone, Copy)]
 pub(crate) struct Kept {
     pub device: Dev,
-    file: FileId,
+    pub file: FileId,
     pub size: u64,
 }
 

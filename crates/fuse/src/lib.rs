@@ -10,8 +10,9 @@
 //! - `lanes` lets the ranks on one node grow a file side by side;
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
+//! - `resizes` keeps `stat` true during an `ftruncate`;
 //! - `splices` keeps `sendfile` out of the page cache;
-//! - `descriptors` acts for those two on a caller's own open file;
+//! - `descriptors` acts for those three on a caller's own open file;
 //! - `seeks` lets a guest compare and move a file position in one step;
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
 //! - `signals` lets a waiting caller be killed.
@@ -32,6 +33,7 @@ mod names;
 mod page_limit;
 mod replies;
 mod requests;
+mod resizes;
 mod routes;
 mod seeks;
 mod signals;

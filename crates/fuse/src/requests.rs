@@ -302,7 +302,9 @@ impl Filesystem for Door {
         reply: ReplyEmpty,
     ) {
         self.volume.files.close(file);
-        self.volume.padding.forget_if(node, || !self.volume.lanes.is_open(node));
+        let is_closed = || !self.volume.lanes.is_open(node);
+        self.volume.padding.forget_if(node, is_closed);
+        self.volume.resizes.forget_if(node, is_closed);
         reply.ok();
     }
 

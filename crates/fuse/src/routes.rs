@@ -5,8 +5,8 @@
 //! The path is only a guess at what the kernel will ask. Two rules keep the answers fresh:
 //!
 //! - A route serves only the call that it was fetched in. A lookup always follows a request for attributes in
-//!   the same call. A request for attributes belongs to a new call if the caller's arguments or path have
-//!   changed, or else if it is for an inode at which a walk has begun, since a repeated call begins there too.
+//!   the same call. A request for attributes belongs to a new call if the caller's arguments, path or starting
+//!   directory have changed, or else if it is for an inode at which a walk begins, as a repeated call's does too.
 //! - It never takes back what the kernel has been told since: see [`Told`].
 
 use std::collections::HashMap;
@@ -53,7 +53,8 @@ impl Route {
             self.beginnings.clear();
         }
         let is_same = call == self.call && call.as_ref().is_some_and(Glance::has_path);
-        if !is_same || self.beginnings.contains(&id) || self.beginnings.len() == MAX_BEGINNINGS {
+        let may_begin = self.beginnings.contains(&id) || call.as_ref().is_some_and(|call| call.starts_at(id));
+        if !is_same || may_begin || self.beginnings.len() == MAX_BEGINNINGS {
             self.clear();
         }
         self.call = call;

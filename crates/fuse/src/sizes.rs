@@ -46,19 +46,6 @@ impl Volume {
         }
     }
 
-    /// While an `ftruncate` or `fallocate` runs, the kernel gives every `stat` of that node its own size, and takes
-    /// none from us. The probe before such a call is the last chance to make that size true.
-    pub(crate) async fn prepare_resize(&self, caller: &Caller, node: INodeNo) {
-        let Some(thread) = caller.thread else { return };
-        let resizes = |call: &Call| matches!(call.number, libc::SYS_ftruncate | libc::SYS_fallocate);
-        let call = Call::of(thread).await.filter(resizes);
-        if let Some(resized) = call.and_then(|call| self.descriptor(thread, call.descriptor(0), node))
-            && let Ok(Err(error)) = tokio::task::spawn_blocking(move || resized.refresh_size()).await
-        {
-            tracing::warn!("cannot tell the kernel a file's size: {error}");
-        }
-    }
-
     /// No message lowers the kernel's size for certain, but a `stat` can be repeated.
     async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) {
         let Some(thread) = caller.thread else { return };

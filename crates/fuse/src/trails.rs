@@ -4,6 +4,7 @@
 //! before. A step is remembered until that thread's very next request, and no longer.
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use fuser::Request;
@@ -19,6 +20,13 @@ const FORGOTTEN: Duration = Duration::from_secs(10);
 /// A thread that makes system calls on the mount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Thread(pub u32);
+
+impl Thread {
+    /// Whether it belongs to the mount's own process.
+    pub(crate) fn is_ours(self) -> bool {
+        Path::new(&format!("/proc/self/task/{}", self.0)).exists()
+    }
+}
 
 /// A request that gives the next one its meaning.
 #[derive(Clone, Copy)]

@@ -12,6 +12,7 @@ use crate::attributes::SetIdFiles;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::lanes::Lanes;
+use crate::resizes::Resizes;
 use crate::routes::Routes;
 use crate::sizes::Padding;
 use crate::told::Told;
@@ -33,6 +34,7 @@ pub(crate) struct Volume {
     pub files: OpenFiles,
     pub lanes: Lanes,
     pub padding: Padding,
+    pub resizes: Resizes,
     pub trails: Trails,
     pub routes: Routes,
     pub told: Told,
@@ -51,6 +53,7 @@ impl Volume {
             files: OpenFiles::default(),
             lanes: Lanes::default(),
             padding: Padding::default(),
+            resizes: Resizes::default(),
             trails: Trails::default(),
             routes: Routes::new(mount_point),
             told: Told::default(),

@@ -113,6 +113,27 @@ fn a_stat_sees_another_mounts_write_while_a_thread_resizes_the_file() {
 }
 
 #[test]
+fn a_stat_sees_a_write_that_another_mount_made_after_a_thread_began_to_resize_the_file() {
+    let truncate = |file: &File, size| file.set_len(size).unwrap();
+    let allocate = |file: &File, size| fallocate(file, FallocateFlags::empty(), 0, size).unwrap();
+    for (name, resize) in [("late-truncate", truncate as fn(&File, u64)), ("late-allocate", allocate)] {
+        let [here, there] = files(name);
+        let is_missed = |&size: &u64| {
+            thread::scope(|scope| {
+                for _ in 0..=size / 10 % 3 {
+                    scope.spawn(|| resize(&there, size + 1));
+                }
+                thread::sleep(std::time::Duration::from_micros(rand::random_range(0..2000)));
+                here.write_all_at(b"x", size - 1).unwrap();
+                there.metadata().unwrap().len() < size
+            })
+        };
+        let missed: Vec<u64> = (1..=200).map(|round| round * 10).filter(is_missed).collect();
+        assert_eq!(missed, [0; 0], "{name}");
+    }
+}
+
+#[test]
 fn names_and_modes_change_at_once_on_every_mount() {
     let [here, there] = directories("names");
     assert!(!there.join("a").exists());

@@ -34,6 +34,13 @@ fn set_mode(path: &Path, mode: u32) {
     fs::set_permissions(path, PermissionsExt::from_mode(mode)).unwrap();
 }
 
+/// The same descriptor, now for another file.
+fn redirected(descriptor: File, to: &File) -> File {
+    let mut descriptor = descriptor.into();
+    rustix::io::dup2(to, &mut descriptor).unwrap();
+    descriptor.into()
+}
+
 #[tokio::test]
 async fn a_call_on_a_deep_path_asks_the_service_one_question() {
     let cluster = launch(&[]);
@@ -81,6 +88,23 @@ fn a_repeated_call_that_passes_through_its_own_starting_point_sees_that_closed()
             let found = syscalls::as_user(NOBODY, || syscalls::stat_at(&start, path));
             assert_eq!(errno(found), (mode == 0o700).then_some(libc::EACCES));
         }
+    }
+}
+
+#[test]
+fn a_repeated_call_whose_start_has_moved_down_its_path_sees_that_closed() {
+    let [here, there] = directories("moved");
+    fs::create_dir_all(here.join("a/a")).unwrap();
+    let [upper, lower] = [there.clone(), there.join("a")].map(|path| File::open(path).unwrap());
+    let mut start = upper.try_clone().unwrap();
+    for _ in 0..ROUNDS {
+        set_mode(&here.join("a"), 0o755);
+        start = redirected(start, &upper);
+        syscalls::as_user(NOBODY, || syscalls::stat_at(&start, c"a")).unwrap();
+        start = redirected(start, &lower);
+        set_mode(&here.join("a"), 0o700);
+        let found = syscalls::as_user(NOBODY, || syscalls::stat_at(&start, c"a"));
+        assert_eq!(errno(found), Some(libc::EACCES));
     }
 }
 
