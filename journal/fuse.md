@@ -158,6 +158,25 @@ runs. With those threads starved of a core, **143 of 1,574** seeks gave the old 
 mount calls `stat` on the caller's descriptor until it is not: 0 of 1,306. An old reply could still land after that look and raise the size, if the file had
 both grown and been cut since the kernel last heard. Calling `stat` for every seek would close that too, and double its cost.
 
+## A `stat` against a resize
+
+While a thread is in `ftruncate` or `fallocate`, the kernel answers `stat` with its own size. We refreshed that before each resize, and listed the writes
+that return during one as a narrow race. It is not narrow, for a truncate takes as long as several writes. Now a `stat` that finds a resize under way, and the
+kernel's size wrong, repeats the refresh until it takes (`fuse/src/resizes.rs`). Writes missed of 500, with one resizing thread and with three:
+
+| | before | after |
+|---|---|---|
+| `ftruncate` | 337 and 380 | 0 and 0, in four runs |
+| `fallocate` | 51 and 107 | 0 and 0, in four runs |
+| `truncate` by name | 181 and 132 | **177 and 80** |
+
+Such a `stat` is slower: amid endless growth and `fallocate`, medians of 5.0 to 7.4 ms against 1.3 to 1.5. Any other costs the same (304 to 386 µs against 388 to 427).
+A truncate by name has no descriptor through which to see or refresh the kernel's size, and its name may lead to another lane.
+
+We thought of three other cures, and built none. Waiting for the resize to end needs a sign of that, and `/proc` shows a thread that has yet to take our reply
+just as one that has gone back to computing. A lock of ours around each resize would deadlock if, as we believe, `fallocate` probes under the inode's lock and
+`ftruncate` before it. A store could land after the truncate, and undo it in the kernel.
+
 ## A read that starts at the kernel's size
 
 `fuse_direct_IO` (for `libaio`), `generic_copy_file_checks` and `filemap_splice_read` each compare the offset with `i_size` and return 0 before anything reaches
@@ -179,4 +198,39 @@ reader's kernel has been told, which would put all readers on the path of a chec
 - A size that is too large survives `fstat` only if the reply is dropped, and the notification that drops it also drops a seek's reply, and the short read that
   tells a splice where to stop. The kernel notes the version before we see the request, so no lock of ours can order them.
 
-Each mends an early end of file in a rare call by harming a common one. So this exception stays.
+Each mends an early end of file in a rare call by harming a common one.
+
+### A second attempt
+
+We built three more, as roughly. Times are the range of three medians of 1,000 calls, the designs in turn (5 servers, load average about 55).
+
+- **fanotify.** `FAN_ACCESS_PERM` holds every read before the kernel looks at the size. A watcher looked at the caller, and called `fstat` unless it was a plain
+  read. Each event opens the file, and the mount answered those opens without asking anyone.
+- **A lane for each open**, with a size of 1 TiB that is true only for a seek, and is raised again 100 µs later.
+- **No `FOPEN_DIRECT_IO`**, only for an `O_DIRECT` open by a process that has an AIO context.
+
+| Wrong answers of 200 | as it is | fanotify | a lane each | only with a context |
+|---|---|---|---|---|
+| `libaio` with `O_DIRECT` | 200 | 0 | 0 | 0 |
+| the same, if `io_setup` comes after the open | 200 | 0 | 0 | 200 |
+| without `O_DIRECT` | 200 | 0 | 0 | 200 |
+| the same amid `fstat` | 179 | 6 | 13 | 184 |
+| the same after a seek to the end | 200 | 0 | 20 | 200 |
+| `copy_file_range` | 200 | 200 | 0 | 200 |
+| a first `splice` | 200 | 0 | 0 | 200 |
+| a seek amid `fstat` of other opens, and of its own | 0 and 0 | 0 and 0 | **3 and 143** | 0 and 0 |
+| a first `sendfile` amid `fstat`, of 100 | 0 | 0 | **58** | 0 |
+| where `RWF_APPEND` writes | the end | the end | **1 TiB** | the end |
+| writing to a running program | `ETXTBSY` | **allowed** | **allowed** | `ETXTBSY` |
+| a shared mapping with `O_DIRECT` | refused | refused | refused | **allowed** |
+| a plain read of 4 KiB, µs | 447 to 493 | **501 to 704** | 430 to 538 | 407 to 555 |
+| the same with `O_DIRECT` | 429 to 469 | **540 to 724** | 329 to 662 | **1,042 to 1,391** |
+| through `libaio` | 417 to 482 | 1,023 to 2,498 | 350 to 610 | 997 to 1,070 |
+
+- fanotify came closest, and a second `fstat` would probably mend its 6. But a copy's length is cut to the size before the event is sent. And the kernel decides whether a file
+  will have events before it tells us of the open, so files cannot be picked then. Marking the whole mount and ignoring its events would let us pick them later, and cost
+  plain reads nothing (363 to 419 µs), but that alone loses `ETXTBSY`. Picking is also a guess, since a context can be made at any time. It needs root, so it would replace nothing.
+- A lane of its own does not help a descriptor that threads or children share. Worse, the kernel takes the offset of `RWF_APPEND` from its size, and does not tell us.
+- The third mends one case in seven, and brings back the faults of the first attempt for those programs.
+
+A copy has no hook of any kind before the comparison. Only a size that is too large can reach it, and that is the design that damages files. So this exception stays.
