@@ -15,10 +15,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon, Role};
 use crate::workload::Workload;
-use crate::{Failure, inspection};
+use crate::{Failure, bent, inspection};
 
 /// The rare paths at which faults like to strike.
-pub(crate) const CUES: [&str; 15] = [
+const CUES: [&str; 15] = [
     "second round",
     "skipped a member",
     "floor set",
@@ -35,21 +35,8 @@ pub(crate) const CUES: [&str; 15] = [
     "formers released",
     "snapshot installed",
 ];
-/// Those at which seats and votes change hands, or a compaction is half done.
-pub(crate) const UPHEAVAL_CUES: [&str; 9] = [
-    "registration",
-    "move",
-    "replace",
-    "took over from a former",
-    "fence lifted",
-    "formers released",
-    "compaction sent",
-    "new voter",
-    "voters changed",
-];
 /// How long a fault lies in wait for its cue.
 const AMBUSH: Duration = Duration::from_secs(8);
-const LONGEST_MILLIS: u64 = 30_000;
 /// By this time after a loss, the cluster's word on its health is no longer about what went before.
 const NOTICE: Duration = Duration::from_secs(2);
 pub(crate) const HOUR_MILLIS: i64 = 3_600_000;
@@ -118,17 +105,6 @@ impl Fault {
         (2, Self::Rot),
     ];
 
-    /// Those that make seats and votes change hands.
-    pub(crate) const UPHEAVALS: [(u32, Self); 7] = [
-        (8, Self::Isolation),
-        (6, Self::PowerLoss),
-        (6, Self::Growth),
-        (6, Self::Drain),
-        (6, Self::Destruction),
-        (4, Self::Wipe),
-        (3, Self::Decapitation),
-    ];
-
     /// Whether the design promises that applications ride it out.
     pub(crate) fn is_single(self) -> bool {
         !matches!(self, Self::Blackout | Self::Partition | Self::BlindSpot | Self::FullDisk)
@@ -157,7 +133,7 @@ impl<'a> Faults<'a> {
 
     /// One episode, from beginning to end.
     pub(crate) async fn strike(&self, fault: Fault) -> Result<(), Failure> {
-        let culprit = self.await_cue().await;
+        let culprit = self.await_cue(fault).await;
         let alone = fault.is_loss() || self.cluster.plan.gentle;
         if alone && self.loss_unhealed.replace(true) {
             return Ok(());
@@ -184,19 +160,28 @@ impl<'a> Faults<'a> {
     }
 
     /// Waits for a moment at which a fault is likely to hurt. May name the machine to aim at.
-    async fn await_cue(&self) -> Option<Node> {
+    async fn await_cue(&self, fault: Fault) -> Option<Node> {
+        if self.cluster.plan.bent && (fault.is_loss() || self.dice.chance(0.5)) {
+            let culprit = self.ambush(&bent::CUES).await;
+            if self.dice.chance(0.5) {
+                self.workload.burst();
+                sleep(self.dice.millis(0..=40)).await;
+            }
+            return culprit;
+        }
         match self.dice.range(0..3) {
             0 => sleep(self.dice.millis(0..=100)).await,
             1 => drop(timeout(AMBUSH, self.workload.next_acknowledgement()).await),
-            _ => {
-                let cues = [0; 4]
-                    .map(|_| Box::pin(self.cluster.world.next_rare(self.dice.pick(self.cluster.plan.cues))));
-                let (culprit, ..) = timeout(AMBUSH, select_all(cues)).await.ok()?;
-                sleep(self.dice.millis(0..=10)).await;
-                return culprit.filter(|_| self.dice.chance(0.5));
-            }
+            _ => return self.ambush(&CUES).await,
         }
         None
+    }
+
+    async fn ambush(&self, cues: &[&str]) -> Option<Node> {
+        let cues = [0; 4].map(|_| Box::pin(self.cluster.world.next_rare(self.dice.pick(cues))));
+        let (culprit, ..) = timeout(AMBUSH, select_all(cues)).await.ok()?;
+        sleep(self.dice.millis(0..=10)).await;
+        culprit.filter(|_| self.dice.chance(0.5))
     }
 
     async fn inflict(&self, fault: Fault, culprit: Option<Node>) {
@@ -410,8 +395,9 @@ impl<'a> Faults<'a> {
     }
 
     fn time(&self) -> Duration {
-        let least = if self.cluster.plan.gentle { LONGEST_MILLIS } else { self.dice.pick(&[1, 1000]) };
-        self.dice.millis(least..=LONGEST_MILLIS)
+        let (shortest, longest) = self.cluster.plan.fault_millis;
+        let least = if self.cluster.plan.gentle { longest } else { self.dice.pick(shortest) };
+        self.dice.millis(least..=longest)
     }
 
     fn slowness(&self) -> Latency {

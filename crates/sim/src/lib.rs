@@ -9,6 +9,7 @@
 //!  verdict   the checker judges all that clients saw; then the files go, and so must their space
 //! ```
 
+mod bent;
 mod cluster;
 #[cfg(test)]
 mod crowds;

@@ -6,13 +6,13 @@ use std::time::Duration;
 use layout::Code;
 use simhost::{Dice, Latency};
 
-use crate::faults::{self, Fault, HOUR_MILLIS};
+use crate::faults::{Fault, HOUR_MILLIS};
 use crate::workload::Deed;
 
 /// Longer than any outage in a run.
-const AGES: Duration = Duration::from_secs(600);
+pub(crate) const AGES: Duration = Duration::from_secs(600);
 /// Shorter than most outages.
-const IMPATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const IMPATIENCE: Duration = Duration::from_secs(2);
 
 /// The shape of one run.
 #[derive(Clone, Debug)]
@@ -49,12 +49,14 @@ pub struct Plan {
     pub(crate) clock_skew: i64,
     pub(crate) deeds: Vec<(u32, Deed)>,
     pub(crate) faults: Vec<(u32, Fault)>,
-    /// The rare paths at which faults like to strike.
-    pub(crate) cues: &'static [&'static str],
+    /// How long faults last, in milliseconds: from one of the first, up to the second.
+    pub(crate) fault_millis: (&'static [u64], u64),
     /// The share of bursts that meet a new fault.
     pub(crate) fault_share: f64,
     /// One long fault at a time, on one daemon. Then every call must succeed, and soon.
     pub(crate) gentle: bool,
+    /// See [`crate::bent`].
+    pub(crate) bent: bool,
     /// Whether two servers are lost together once all has healed, if the cluster should survive that.
     pub(crate) twin_loss: bool,
 }
@@ -65,30 +67,6 @@ impl Plan {
         let plan = Self::draw_stormy(dice);
         let has_slack = plan.code.m() > 1 && plan.servers > plan.code.n();
         if has_slack && dice.chance(0.15) { plan.gentled() } else { plan }
-    }
-
-    /// Bent toward what drawn plans seldom reach: small clusters whose seats and votes change hands again and again,
-    /// amid compactions, with clients that do not wait long.
-    pub fn draw_bent(dice: &Dice) -> Self {
-        let plan = Self::draw_stormy(dice);
-        let code: Code =
-            dice.pick(&["1+2", "1+2", "2+1", "2+2", "2+2", "3+2", "2+3"]).parse().expect("a valid code");
-        let upheavals = some_of(dice, Fault::UPHEAVALS);
-        Self {
-            code,
-            servers: code.n() + dice.pick(&[0, 1, 1, 1, 2]),
-            metadata_nodes: dice.pick(&[1, 1, 2]),
-            chunk: plan.chunk / plan.code.k() as u32 * code.k() as u32,
-            grace: Duration::from_secs(dice.pick(&[3, 3, 6])),
-            compact_after: Duration::from_millis(dice.pick(&[50, 500])),
-            compact_slack: 0,
-            deadline: dice.pick(&[AGES, IMPATIENCE]),
-            bursts: dice.range(15..=40),
-            burst_calls: dice.pick(&[1, 2, 3]),
-            faults: [plan.faults, upheavals].concat(),
-            cues: &faults::UPHEAVAL_CUES,
-            ..plan
-        }
     }
 
     /// A drawn workload on a given cluster, with sound hardware and no faults, for a test to add its own.
@@ -115,7 +93,7 @@ impl Plan {
         Self { gentle: true, deadline: AGES, latency: Latency::QUICK, disk_latency: Latency::QUICK, ..self }
     }
 
-    fn draw_stormy(dice: &Dice) -> Self {
+    pub(crate) fn draw_stormy(dice: &Dice) -> Self {
         let (k, m) = dice.weighted(&[
             (5, (1, 2)),
             (6, (2, 2)),
@@ -154,9 +132,10 @@ impl Plan {
             clock_skew: dice.pick(&[0, 20, HOUR_MILLIS]),
             deeds: some_of(dice, Deed::OCCASIONAL).into_iter().chain(Deed::USUAL).collect(),
             faults: some_of(dice, Fault::ALL),
-            cues: &faults::CUES,
+            fault_millis: (&[1, 1000], 30_000),
             fault_share: dice.pick(&[0.2, 0.5, 0.9]),
             gentle: false,
+            bent: false,
             twin_loss: dice.chance(0.2),
         }
     }
@@ -211,7 +190,7 @@ fn latency(dice: &Dice) -> Latency {
 }
 
 /// About half of the choices, each with its weight scaled at random.
-fn some_of<T>(dice: &Dice, choices: impl IntoIterator<Item = (u32, T)>) -> Vec<(u32, T)> {
+pub(crate) fn some_of<T>(dice: &Dice, choices: impl IntoIterator<Item = (u32, T)>) -> Vec<(u32, T)> {
     let kept = choices.into_iter().filter(|_| dice.chance(0.5));
     kept.map(|(weight, choice)| (weight * dice.pick(&[1, 1, 2, 5]), choice)).collect()
 }

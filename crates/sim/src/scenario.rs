@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use crate::cluster::Cluster;
 use crate::faults::{self, Fault, Faults};
 use crate::workload::{Worker, Workload};
-use crate::{Plan, inspection};
+use crate::{Plan, bent, inspection};
 
 /// How long each thing that must happen may take, in simulated time.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(400);
@@ -54,7 +54,7 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn simulate(seed: u64, tracing: Tracing, plan: fn(&Dice) -> Plan) -> Report {
-    stage(seed, tracing, plan, storm)
+    stage(seed, tracing, plan, storms)
 }
 
 /// Runs `trouble` on a healthy cluster, and then demands all that must follow in the calm.
@@ -117,11 +117,28 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     inspection::await_emptiness(cluster).await
 }
 
-/// Returns when the last fault has been undone, and the last loss has healed.
-async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+async fn storms(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (plan, dice) = (&cluster.plan, cluster.world.dice().fork());
     let faults = Faults::new(cluster, workload);
-    let mut episodes = FuturesUnordered::new();
+    storm(plan, &dice, &faults, workload).await?;
+    if plan.bent {
+        for _ in 1..bent::STORMS {
+            bent::lull(cluster, workload).await?;
+            storm(plan, &dice, &faults, workload).await?;
+        }
+    }
+    if plan.has(Fault::Rot) {
+        // Nothing overwrites this, so only a reader or the scrubber can find it.
+        faults.rot();
+    }
+    tracing::debug!("the storm is over");
+    Ok(())
+}
+
+/// Returns when the last fault has been undone, and the last loss has healed.
+async fn storm(plan: &Plan, dice: &Dice, faults: &Faults<'_>, workload: &Workload) -> Result<(), Failure> {
+    let opening = if plan.bent { bent::opening(dice) } else { Vec::new() };
+    let mut episodes: FuturesUnordered<_> = opening.into_iter().map(|fault| faults.strike(fault)).collect();
     for _ in 0..plan.bursts {
         timeout(dice.millis(20..=8000), carry_on(&mut episodes)).await.unwrap_or(Ok(()))?;
         faults.back_up();
@@ -130,13 +147,7 @@ async fn storm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
             episodes.push(faults.strike(dice.weighted(&plan.faults)));
         }
     }
-    episodes.try_collect::<()>().await?;
-    if plan.has(Fault::Rot) {
-        // Nothing overwrites this, so only a reader or the scrubber can find it.
-        faults.rot();
-    }
-    tracing::debug!("the storm is over");
-    Ok(())
+    episodes.try_collect().await
 }
 
 /// Drives the episodes, and returns only if one fails.
