@@ -1,4 +1,4 @@
-//! Tells the linker the library's name, and that `dlclose` must leave it be, for its threads never end.
+//! Tells the linker the library's name, and that `dlclose` must leave it be, for its threads outlive its calls.
 
 fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libstripeline.so,-z,nodelete");

@@ -10,13 +10,16 @@
 use std::fs::File;
 use std::num::NonZero;
 use std::os::fd::IntoRawFd;
+use std::sync::Mutex;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender, SyncSender};
+use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
 use host::Host;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::lock;
 use crate::pool::Pool;
 
 /// Enough for one rank to encode while it sends. A rank that is bound to one core gets one.
@@ -32,7 +35,9 @@ type Job = Box<dyn FnOnce() + Send>;
 pub(crate) struct Annex {
     pub(crate) host: Host,
     pub(crate) pool: Pool,
-    porter: SyncSender<Job>,
+    /// `None` dismisses it.
+    porter: SyncSender<Option<Job>>,
+    thread: Mutex<Option<JoinHandle<()>>>,
 }
 
 /// Keeps the thread that started some work waiting, for as long as any clone lives.
@@ -43,18 +48,26 @@ pub(crate) struct Errand {
 
 impl Annex {
     pub(crate) fn open() -> io::Result<Self> {
-        let (porter, jobs) = mpsc::sync_channel::<Job>(QUEUE);
+        let (porter, jobs) = mpsc::sync_channel::<Option<Job>>(QUEUE);
         let (opened, outcome) = mpsc::channel();
         let work = move || match furnish() {
             Ok(runtime) => {
                 let _inside = runtime.enter();
                 let _ = opened.send(Ok(Host::real()));
-                jobs.into_iter().for_each(|job| job());
+                jobs.into_iter().map_while(|job| job).for_each(|job| job());
             }
             Err(error) => drop(opened.send(Err(error))),
         };
-        without_signals(|| thread::Builder::new().name("stripeline".into()).spawn(work))?;
-        Ok(Self { host: outcome.recv().map_err(io::Error::other)??, pool: Pool::default(), porter })
+        let thread = without_signals(|| thread::Builder::new().name("stripeline".into()).spawn(work))?;
+        let host = outcome.recv().map_err(io::Error::other)??;
+        Ok(Self { host, pool: Pool::default(), porter, thread: Mutex::new(Some(thread)) })
+    }
+
+    /// Returns when all its threads have ended.
+    pub(crate) fn close(&self) {
+        let _ = self.porter.send(None);
+        let _ = lock(&self.thread).take().map(JoinHandle::join);
+        self.pool.empty();
     }
 
     /// Runs `work` inside, and waits until it and its errand are over. Meanwhile it calls `chores` now and then.
@@ -71,7 +84,7 @@ impl Annex {
             let _errand = errand;
             let _ = done.send(work.await);
         };
-        let _ = self.porter.send(Box::new(move || host.detach(report)));
+        let _ = self.porter.send(Some(Box::new(move || host.detach(report))));
         while over.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
             chores();
         }

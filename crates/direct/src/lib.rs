@@ -27,7 +27,8 @@ pub use descriptor::layout_of;
 use descriptor::{Descriptor, Pass};
 use process::Process;
 pub use protocol::guest::Right;
-use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{OFlags, fcntl_getfl, tell};
 use rustix::process::{Resource, getrlimit};
 use stay::Visit;
 pub use transfer::Extent;
@@ -59,7 +60,7 @@ impl<'a> Shortcut<'a> {
             return None;
         }
         let pass = ask(&descriptor, right)?;
-        let visit = Process::current().visit(&descriptor, pass)?;
+        let visit = Process::current()?.visit(&descriptor, pass)?;
         Some(Self { descriptor, right, visit })
     }
 
@@ -85,6 +86,16 @@ impl<'a> Shortcut<'a> {
     /// Moves the file position to `to` if it is at `from`, in one step for all who share it. Returns whether it did.
     pub fn shift(&self, from: u64, to: u64) -> bool {
         self.descriptor.shift(from, to)
+    }
+}
+
+/// Prepares for a read that the kernel would answer by itself, with no bytes, if it began beyond the size that it
+/// keeps. It starts at `start`, or else at the file position. Leaves `errno` alone.
+pub fn catch_up_size(fd: BorrowedFd, start: Option<u64>) {
+    let Some(descriptor) = Descriptor::recognize(fd) else { return };
+    if start.or_else(|| tell(fd).ok()).is_some_and(|start| start >= descriptor.cached_size()) {
+        // The mount measures a file that is polled. An `fstat` would ask the metadata service too.
+        let _ = poll(&mut [PollFd::new(&fd, PollFlags::IN)], Some(&Timespec::default()));
     }
 }
 

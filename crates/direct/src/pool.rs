@@ -37,6 +37,10 @@ impl Pool {
         ends.truncate(MOST_BLOCKS);
         block
     }
+
+    pub(crate) fn empty(&self) {
+        self.0.lock().clear();
+    }
 }
 
 async fn expire(ends: Arc<Mutex<VecDeque<BytesMut>>>) {

@@ -1,14 +1,16 @@
-//! The library that `stripeline run` preloads. It stands in for libc's reads and writes, and for nothing else.
+//! The library that `stripeline run` preloads. It stands in for libc's reads and writes.
 //!
 //! Each function offers its `call` to the shortcut. If that declines, the next library's function of the same
-//! name gets it, with `errno` as it was. So every complaint about an argument is the kernel's own.
+//! name gets it, with `errno` as it was. So every complaint about an argument is the kernel's own. Copies, splices
+//! and asynchronous reads always go that way, once `sizes` has prepared for them.
 
 #![allow(unsafe_code, reason = "these are C functions")]
 
 mod call;
 mod position;
+mod sizes;
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_int, c_uint, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use call::{At, Memory, offer};
@@ -87,6 +89,12 @@ interpose! {
         if len <= room { offer(fd, Read, Memory::Whole(base, len), At::Position) } else { None };
     [__pread_chk, __pread64_chk](fd: c_int, base: *mut c_void, len: size_t, offset: off64_t, room: size_t) =>
         if len <= room { offer(fd, Read, Memory::Whole(base, len), At::Offset(offset)) } else { None };
+
+    [copy_file_range, splice]
+        (from: c_int, start: *mut off64_t, to: c_int, place: *mut off64_t, len: size_t, flags: c_uint) =>
+        sizes::prepare(from, start);
+    [sendfile, sendfile64](to: c_int, from: c_int, start: *mut off64_t, len: size_t) =>
+        sizes::prepare(from, start);
 }
 
 const _: () =

@@ -93,6 +93,21 @@ fn a_thread_can_be_cancelled_at_a_large_call() {
 }
 
 #[test]
+fn a_program_ends_with_its_last_thread_and_its_output_is_flushed() {
+    let site = Site::new();
+    for name in ["last_thread", "surviving_threads"] {
+        let mut scene = site.scene(name);
+        let passed = site.through_mounts(|| assert_eq!(succeed(&mut scene), "flushed\n"));
+        assert!(passed < 5 * CHATTER, "{passed} bytes went through the mounts");
+    }
+}
+
+#[test]
+fn copies_splices_and_asynchronous_reads_see_what_another_mount_has_appended() {
+    play("kept_size");
+}
+
+#[test]
 fn bad_calls_get_the_kernels_errors() {
     play("refusals");
 }

@@ -2,6 +2,8 @@
  * mount. Every call is large enough for the shortcut, unless it is said to go through the kernel. */
 #include "expect.h"
 
+#include <dlfcn.h>
+#include <linux/aio_abi.h>
 #include <pthread.h>
 #include <signal.h>
 #include <sys/mman.h>
@@ -263,6 +265,68 @@ static void cancellation(void) {
     expect_pattern(BLOCK);
 }
 
+static void *write_once(void *unused) {
+    EXPECT(write(file, pattern(lseek(file, 0, SEEK_CUR), MIB), MIB) == MIB);
+    return unused;
+}
+
+static void write_in_a_thread(void) {
+    pthread_t thread;
+    EXPECT(pthread_create(&thread, NULL, write_once, NULL) == 0 && pthread_join(thread, NULL) == 0);
+}
+
+/* The line stays in stdio's buffer until the process exits. */
+static void last_thread(void) {
+    write_in_a_thread();
+    puts("flushed");
+    pthread_exit(NULL);
+}
+
+static void *outlive(void *first) {
+    EXPECT(pthread_join((pthread_t)first, NULL) == 0);
+    for (int turn = 0; turn < 3; turn++) write_in_a_thread();
+    expect_pattern(4 * MIB);
+    return NULL;
+}
+
+static void surviving_threads(void) {
+    EXPECT(pthread_create(&(pthread_t){0}, NULL, outlive, (void *)pthread_self()) == 0);
+    last_thread();
+}
+
+static ssize_t read_asynchronously(int fd, void *bytes, off_t at) {
+    int (*submit)(aio_context_t, long, struct iocb **) = dlsym(RTLD_DEFAULT, "io_submit");
+    struct iocb request = {.aio_fildes = fd, .aio_buf = (uintptr_t)bytes, .aio_nbytes = KIB, .aio_offset = at};
+    struct io_event event;
+    aio_context_t context = 0;
+    EXPECT(submit && submit(context, 1, &(struct iocb *){&request}) == -EINVAL);
+    EXPECT(syscall(SYS_io_setup, 1, &context) == 0 && submit(context, 1, &(struct iocb *){&request}) == 1);
+    EXPECT(syscall(SYS_io_getevents, context, 1, 1, &event, NULL) == 1);
+    return event.res;
+}
+
+/* Each call is its open file's first, and starts where the file ended before the other mount made it grow. */
+static void kept_size(void) {
+    unsigned char found[KIB];
+    int other = open(arguments[2], O_WRONLY), copy = open("copy", O_RDWR | O_CREAT, 0644), ends[2];
+    EXPECT(pipe(ends) == 0);
+    for (int way = 0; way < 7; way++) {
+        int fd = open("file", O_RDONLY);
+        off_t at = way * KIB, *start = way % 2 ? NULL : &(off_t){at};
+        EXPECT(start || lseek(fd, at, SEEK_SET) == at);
+        EXPECT(write(other, pattern(at, KIB), KIB) == KIB);
+        switch (way / 2) {
+        case 0: EXPECT(sendfile(ends[1], fd, start, KIB) == KIB && read(ends[0], found, KIB) == KIB); break;
+        case 1: EXPECT(splice(fd, start, ends[1], NULL, KIB, 0) == KIB && read(ends[0], found, KIB) == KIB); break;
+        case 2:
+            EXPECT(copy_file_range(fd, start, copy, &(off_t){0}, KIB, 0) == KIB && pread(copy, found, KIB, 0) == KIB);
+            break;
+        case 3: EXPECT(read_asynchronously(fd, found, at) == KIB);
+        }
+        EXPECT(is_pattern(found, at, KIB) && close(fd) == 0);
+    }
+}
+
 static void refusals(void) {
     unsigned char *bytes = pattern(0, BLOCK);
     write_next(file);
@@ -364,6 +428,9 @@ int main(int count, char **given) {
     SCENE(mixed_with_the_kernel);
     SCENE(cached_pages);
     SCENE(cancellation);
+    SCENE(last_thread);
+    SCENE(surviving_threads);
+    SCENE(kept_size);
     SCENE(refusals);
     SCENE(many_files);
     SCENE(lapsed_lock);

@@ -1,0 +1,56 @@
+//! Calls that stay with the kernel, but that it would end at the size that it keeps, however the file has grown since.
+
+use std::ffi::{c_int, c_long, c_void};
+use std::os::fd::BorrowedFd;
+
+use libc::{iocb, off64_t, ssize_t};
+
+use crate::Next;
+
+/// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
+const READS: [u16; 2] = [0, 7];
+
+/// Prepares for a call that reads from `*start`, or from the position if that is null. It never makes the call.
+///
+/// # Safety
+/// `start` must be as the system call requires.
+pub(crate) unsafe fn prepare(fd: c_int, start: *const off64_t) -> Option<ssize_t> {
+    if fd >= 0 {
+        // SAFETY: the caller's promise, and a number that is not open gives errors.
+        unsafe {
+            direct::catch_up_size(BorrowedFd::borrow_raw(fd), start.as_ref().map(|&start| start as u64))
+        };
+    }
+    None
+}
+
+/// libaio's function, which returns its error negated.
+///
+/// # Safety
+/// As for that one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn io_submit(
+    context: *mut c_void,
+    count: c_long,
+    requests: *const *const iocb,
+) -> c_int {
+    static NEXT: Next = Next::new("io_submit\0");
+    // SAFETY: the caller answers for the memory, and the next function has this one's signature.
+    unsafe {
+        let listed = 0..if requests.is_null() { 0 } else { count };
+        for request in listed.map_while(|nth| (*requests.offset(nth as isize)).as_ref()) {
+            if READS.contains(&request.aio_lio_opcode) {
+                prepare(request.aio_fildes as c_int, &request.aio_offset);
+            }
+        }
+        let next: Option<unsafe extern "C" fn(*mut c_void, c_long, *const *const iocb) -> c_int> =
+            std::mem::transmute(NEXT.find());
+        // A libaio that came with a plug-in is hidden from us.
+        next.map(|next| next(context, count, requests)).unwrap_or_else(|| {
+            match libc::syscall(libc::SYS_io_submit, context, count, requests) {
+                -1 => -*libc::__errno_location(),
+                submitted => submitted as c_int,
+            }
+        })
+    }
+}
