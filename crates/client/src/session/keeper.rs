@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::FileId;
 use protocol::namespace::{
-    BeginLease, Close, Declare, EndLease, LEASE_TIME, LeaseId, RenewLease, Setback, Term,
+    BeginLease, Close, Declare, EndLease, LEASE_TIME, LeaseId, RenewLease, Retake, Setback, Term,
 };
 use tokio::time::{Instant, sleep};
 
@@ -15,7 +15,8 @@ use crate::{MetaLink, Result};
 
 /// Closes are gathered for this long, so that a stream of small files shares a commit.
 const CLOSE_DELAY: Duration = Duration::from_millis(100);
-const MAX_CLOSES: usize = 4096;
+/// The most holds that one request takes or closes.
+const MAX_HOLDS: usize = 4096;
 /// The pause after an error that the link does not retry by itself, such as a wrong key.
 const PAUSE: Duration = Duration::from_secs(1);
 /// How long a client that is ending tries to give its lease back. It covers an election.
@@ -35,13 +36,16 @@ impl Session {
 
     /// Takes a new lease, with a hold on each file that is open here.
     pub(super) async fn take_lease(&self, link: &MetaLink) -> Result<()> {
-        let holds = {
+        let holds: Vec<_> = {
             let mut state = self.state.lock();
             state.closed.clear();
             state.files.iter().map(|(&id, open)| (open.hold, id)).collect()
         };
-        let sent = Instant::now();
-        let lease = link.call(BeginLease { holds }).await??;
+        let (sent, mut pages) = (Instant::now(), holds.chunks(MAX_HOLDS).map(<[_]>::to_vec));
+        let lease = link.call(BeginLease { holds: pages.next().unwrap_or_default() }).await??;
+        for holds in pages {
+            link.call(Retake { lease, holds }).await??;
+        }
         self.state.lock().lease = Some(lease);
         self.note_renewal(sent);
         Ok(())
@@ -104,7 +108,7 @@ impl Session {
             sleep(CLOSE_DELAY).await;
             let (lease, closed) =
                 self.until(|state| Some((state.lease?, mem::take(&mut state.closed)))).await;
-            for holds in closed.chunks(MAX_CLOSES) {
+            for holds in closed.chunks(MAX_HOLDS) {
                 // A lease that has lapsed has no holds left to close.
                 if let Err(error) = self.patient.call(Close { lease, holds: holds.to_vec() }).await {
                     tracing::warn!(%error, "cannot close files; they stay open until the lease ends");

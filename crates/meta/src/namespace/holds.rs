@@ -4,7 +4,7 @@
 //! `HOLDS` and `HOLDERS`.
 
 use protocol::namespace::{
-    BeginLease, Changes, Close, Hold, HoldId, Inode, LeaseId, Open, Refusal, SetAttributes,
+    BeginLease, Changes, Close, Hold, HoldId, Inode, LeaseId, Open, Refusal, Retake, SetAttributes,
 };
 use protocol::{FileId, Timestamp};
 use vault::Tables;
@@ -15,14 +15,20 @@ use super::{Edit, Stop, attributes, remove, require};
 pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
     let lease = LeaseId(schema::count(edit.tables, |counts| counts.last_lease += 1)?.last_lease);
     edit.tables.put(LEASES, &lease.0, &());
-    for (id, file) in call.holds {
+    retake(edit, Retake { lease, holds: call.holds })?;
+    Ok(lease)
+}
+
+pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), Stop> {
+    require(exists(edit.tables, lease)?, Refusal::Lapsed)?;
+    for (id, file) in holds {
         let hold = Hold { lease, id };
         let is_file = edit.tables.get(INODES, &file.0)?.is_some_and(|node| node.layout().is_ok());
         if is_file && is_unused(edit.tables, hold)? {
             take(edit.tables, hold, file);
         }
     }
-    Ok(lease)
+    Ok(())
 }
 
 pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {

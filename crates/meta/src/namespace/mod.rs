@@ -24,7 +24,7 @@ mod xattr;
 use bytes::Bytes;
 use protocol::namespace::{
     Answer, BeginLease, Close, Create, EndLease, Link, Make, Open, Refusal, RemoveDirectory, RemoveXattr,
-    Rename, SetAttributes, SetStriping, SetXattr, Unlink,
+    Rename, Retake, SetAttributes, SetStriping, SetXattr, Unlink,
 };
 use protocol::{FileId, Timestamp, wire};
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,7 @@ enum Change {
     BeginLease(BeginLease),
     EndLease(EndLease),
     LeaveLimbo(Vec<FileId>),
+    Retake(Retake),
 }
 
 /// The encoded reply to the request that a command came from. A retry gets the same.
@@ -84,6 +85,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::Open(call) => encode(holds::open(edit, call)),
         Change::Close(call) => encode(holds::close(edit, call)),
         Change::BeginLease(call) => encode(holds::begin_lease(edit, call)),
+        Change::Retake(call) => encode(holds::retake(edit, call)),
         Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }

@@ -100,6 +100,7 @@ impl Service {
             Request::Open(call) => Change::Open(call),
             Request::Close(call) => Change::Close(call),
             Request::BeginLease(call) => Change::BeginLease(call),
+            Request::Retake(call) => Change::Retake(call),
         };
         if change.truncates() {
             self.commit_truncate(id, change).await

@@ -5,6 +5,7 @@ use std::pin::pin;
 use client::namespace::{Changes, OpenOptions, ROOT, Refusal, SetTime, Time};
 use client::{Client, Error};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
 use protocol::meta::Counters;
 use protocol::namespace::LEASE_TIME;
@@ -55,6 +56,36 @@ fn a_client_that_outlives_its_lease_keeps_the_files_that_still_have_names() {
         kept.write(0, b"held again").await.unwrap();
         assert_eq!(other.stat(kept.id()).await.unwrap().size, 10);
         assert!(matches!(doomed.write(0, b"x").await, Err(Error::Stale)));
+    });
+}
+
+#[test]
+fn a_client_that_outlives_its_lease_takes_its_holds_again_page_by_page() {
+    outlive_a_lease_with(9_000);
+}
+
+#[test]
+#[ignore = "long: cargo test -p stripeline-node --test service -- --ignored"]
+fn a_client_that_outlives_its_lease_keeps_more_files_than_one_request_could_name() {
+    outlive_a_lease_with(360_000);
+}
+
+fn outlive_a_lease_with(files: u32) {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (sleeper, other) = (site.client("a").await, site.client("b").await);
+        let create = async |name: u32| sleeper.create_path(&name.to_string(), OpenOptions::default()).await;
+        let handles: Vec<_> = stream::iter(0..files).map(create).buffered(1000).try_collect().await.unwrap();
+        other.remove_path("0").await.unwrap();
+        site.world.node("a").pause();
+        await_burial(&other, handles[0].id()).await;
+
+        site.world.node("a").resume();
+        sleeper.create_path("new", OpenOptions::default()).await.unwrap();
+        let sample = [1, handles.len() / 2, handles.len() - 1];
+        try_join_all(sample.map(async |name| other.remove_path(&name.to_string()).await)).await.unwrap();
+        sleep(LEASE_TIME * 2).await;
+        try_join_all(sample.map(|name| handles[name].write(0, b"held again"))).await.unwrap();
     });
 }
 

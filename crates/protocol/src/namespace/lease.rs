@@ -41,6 +41,15 @@ pub struct BeginLease {
     pub holds: Vec<(HoldId, FileId)>,
 }
 
+/// Adds to a new lease the holds that its [`BeginLease`] had no room for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retake {
+    /// The lease.
+    pub lease: LeaseId,
+    /// As in [`BeginLease`].
+    pub holds: Vec<(HoldId, FileId)>,
+}
+
 /// Gives a lease back, with all its holds and locks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EndLease(pub LeaseId);

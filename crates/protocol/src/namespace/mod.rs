@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
 pub use lease::{
-    BeginLease, Close, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Setback, Term,
+    BeginLease, Close, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Retake, Setback, Term,
 };
 pub use lock::{Claim, Declare, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict, Wish};
 pub use refusal::{Answer, Refusal};
@@ -64,6 +64,7 @@ crate::calls! {
         AwaitCut => (),
         Walk => Answer<Walked>,
         SetUnderLock => Answer<Inode>,
+        Retake => Answer<()>,
     }
 }
 
