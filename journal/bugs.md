@@ -260,9 +260,12 @@ Each was first shown by its test.
   `fsck_never_claims_success_because_its_report_cannot_be_written`.
 - **`local up` failed if a mount had died**, as after a reboot, and if `STRIPELINE_HTTP` was set:
   `local_up_gets_a_mount_that_has_died_mounted_again`, `a_local_cluster_leaves_alone_the_status_port_that_the_environment_names`.
+- **The preload library's threads outlived a program that ended by `pthread_exit`.** They now [end before it](preload.md):
+  `a_program_ends_with_its_last_thread_and_its_output_is_flushed`.
+- **A client with 360,000 open files could never take a new lease**, so every open failed. Its holds no longer fitted one request
+  of 2 MiB; each takes from 2 to 20 bytes as ids grow. They now go in pages of 4,096. A limit on open files would have been simpler, but
+  a safe one is about 100,000, which 128 ranks can reach: `a_client_that_outlives_its_lease_keeps_more_files_than_one_request_could_name`.
 
-Not fixed, and told in [APPLICATIONS.md](../docs/APPLICATIONS.md): the preload library's threads outlive a program that
-ends by `pthread_exit`. They cannot call `exit` for it, as its buffers would be flushed to their descriptors.
 ## The checker gave up on names
 
 *Seeds 1096917 and 1098398.* A long outage fails some eighty creates of three names, each of which may yet take effect. The

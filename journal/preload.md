@@ -8,7 +8,7 @@ of 130 to 270. They can rank choices that differ widely, and no more. `docs/PERF
 DAOS's libioil keeps a table by descriptor, and so must watch `open`, `dup`, `close`, `fcntl`, `fork` and `mmap`, and
 still misses raw system calls and inherited locks. We began from that shape, and then dropped the table: each large
 call asks the mount, by one ioctl, which file it has and whether it may go around. The answer is a fresh capability, so
-that is renewal too. The library exports nothing but reads and writes.
+that is renewal too. The library exports nothing but calls that move bytes.
 
 The price is a trip to the mount for each call, two if the file grows, and that a stopped mount stops its guests. So small
 calls stay with the kernel. One rank, uncapped, MiB/s written:
@@ -105,3 +105,30 @@ that by defining `lseek` themselves, and using the position after the library's 
 
 A descriptor and two offsets do not fit in a seek's argument, so an ioctl proposes the move first. A write pays for neither unless it
 fails. A read that loses goes to the kernel and does not try again, for a stream of small reads could starve it.
+
+MiB/s of one fio job, three runs each, on six local servers at a load of 100. `pread` and `pwrite` make no shift, so they stand for what we had.
+
+| call | at the position | at an offset | FUSE |
+|---|---|---|---|
+| write 1 MiB | 188, 180, 185 | 209, 185, 212 | 171, 167, 195 |
+| read 1 MiB | 382, 432, 400 | 421, 391, 468 | 457, 404, 417 |
+| write 64 KiB | 30, 24, 25 | 29, 28, 26 | 22, 21, 22 |
+| read 64 KiB | 53, 53, 11 | 56, 62, 45 | 54, 23, 67 |
+
+So a read's two more trips to the mount may cost a tenth, but writes, which make none, differ as much. If a quiet machine shows a cost,
+the proposal could ride on the pass.
+
+What remains is that a write's claim can be seen before the write ends. If it fails, a seek that was made meanwhile to the very end of its range
+is undone with the claim. Holding the lock for the whole call would cure that, but the kernel holds the inode's lock with it.
+
+## Ending with the last thread
+
+glibc has a process's last thread call `exit`. So threads that end when idle are no cure: one of ours would be last, and would flush
+stdio into our own table of descriptors. Ours must end *before* the program's last. Each thread that uses them has a destructor, and the last of those
+closes the annex and joins it. The thread that loaded the library counts too, or a program that starts a thread for each checkpoint would connect
+afresh each time.
+
+## Calls that stop at the kept size
+
+Before a copy, splice or `libaio` read, the library has the file measured. An `fstat` before each would send reads to the metadata service, against
+promise 6, and make every asynchronous read wait. A `poll` asks only the storage servers, and is made only if the call starts at or beyond the kept size.

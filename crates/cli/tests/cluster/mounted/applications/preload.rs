@@ -96,7 +96,9 @@ fn a_thread_can_be_cancelled_at_a_large_call() {
 fn a_program_ends_with_its_last_thread_and_its_output_is_flushed() {
     let site = Site::new();
     for name in ["last_thread", "surviving_threads"] {
-        let mut scene = site.scene(name);
+        // The library's threads block every signal that the program could send itself.
+        let mut scene = site.run("timeout");
+        scene.args(["--signal=KILL", "120"]).args(site.scene(name).get_args().skip(2));
         let passed = site.through_mounts(|| assert_eq!(succeed(&mut scene), "flushed\n"));
         assert!(passed < 5 * CHATTER, "{passed} bytes went through the mounts");
     }
