@@ -1,6 +1,7 @@
 //! Putting one question to many groups: a file's size, or facts to be stored.
 //!
 //! First each server gets one message for all its groups. A group that this leaves open is asked again alone.
+//! Before all that, a few members are asked for the size of a small file that is at rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::Code;
 use parking_lot::Mutex;
-use protocol::quorum::{Doubt, Standing, Tally};
+use protocol::quorum::{Doubt, Standing, Tally, read_quorum};
 use protocol::size::{self, Outline};
 use protocol::store::{Announce, Answer, Extent, MAX_ITEMS, Measure, Request};
 use protocol::wire::Call;
@@ -51,6 +52,25 @@ struct HowLong {
     known: Mutex<Outline>,
     /// Whether it is enough to hear that the file has spilled, since all its groups must then be asked.
     stops_at_spill: bool,
+}
+
+impl HowLong {
+    /// Asks a read quorum and one spare. Returns whether that was enough, as it is once the last record is marked.
+    async fn sample(&self, roster: &Roster) -> bool {
+        let (code, call) = (roster.group.code, self.call(&[(0, roster.group.at())]));
+        let ask = |seat| roster.peer(seat).call(call.clone(), Bytes::new()).map(move |reply| (seat, reply));
+        let seats = code.seats().chain(code.seats()).skip(self.file.0 as usize % code.n());
+        let mut calls: FuturesUnordered<_> = seats.take(read_quorum(code) + 1).map(ask).collect();
+        let mut answers = BTreeMap::new();
+        while let Some((seat, reply)) = calls.next().await {
+            answers.extend(reply.ok().and_then(|(mut one, _)| one.pop()?.ok()).map(|extent| (seat, extent)));
+            match self.judge_all(roster, &answers) {
+                Err(Doubt::TooFew) => {}
+                verdict => return verdict.is_ok(),
+            }
+        }
+        false
+    }
 }
 
 impl Question for HowLong {
@@ -99,7 +119,9 @@ impl Servers {
 
     /// What these groups together know of a file's size.
     pub(crate) async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
-        self.how_long(HowLong { file, known: Mutex::default(), stops_at_spill: false }, groups).await
+        let question = HowLong { file, known: Mutex::default(), stops_at_spill: false };
+        self.canvass(&question, groups).await?;
+        Ok(question.known.into_inner())
     }
 
     /// What a file's first group knows of its size. `None` as soon as one member says that it has spilled.
@@ -109,12 +131,12 @@ impl Servers {
         first: GroupId,
     ) -> Result<Option<Outline>, Error> {
         let question = HowLong { file, known: Mutex::default(), stops_at_spill: true };
-        Ok(Some(self.how_long(question, &[first]).await?).filter(|outline| !outline.spilled))
-    }
-
-    async fn how_long(&self, question: HowLong, groups: &[GroupId]) -> Result<Outline, Error> {
-        self.canvass(&question, groups).await?;
-        Ok(question.known.into_inner())
+        let roster = self.roster(first)?;
+        let is_at_rest = !roster.group.code.seats().any(|seat| roster.peer(seat).may_lack_marks(file));
+        if !is_at_rest || !timeout(self.hedge(), question.sample(&roster)).await.unwrap_or(false) {
+            self.canvass(&question, &[first]).await?;
+        }
+        Ok(Some(question.known.into_inner()).filter(|outline| !outline.spilled))
     }
 
     async fn canvass<Q: Question>(&self, question: &Q, groups: &[GroupId]) -> Result<(), Error> {

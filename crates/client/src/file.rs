@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::{Bytes, BytesMut};
-use futures::future::{BoxFuture, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, pending, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
 use protocol::size::{Outline, Reach};
@@ -190,7 +190,11 @@ impl File {
         let mut attempts = Attempts::default();
         loop {
             let len = (end - offset) as usize;
-            let coverage = self.read_pieces(offset, &mut out[..len]).await?;
+            let survey = self.survey(Route::Direct).shared();
+            let reading = self.read_pieces(offset, &mut out[..len]);
+            // A read that runs past the end of a small file will need its size, so it asks for both at once.
+            let overruns = (1..end).contains(&known.end) && !self.shared.spill_seen.load(SeqCst);
+            let coverage = if overruns { alongside(reading, survey.clone()).await? } else { reading.await? };
             // A hole is zeros only below a size that was known before the lookup. Otherwise a write
             // could fill it and a later one extend the file, both between the lookup and the size.
             let is_inside =
@@ -199,7 +203,7 @@ impl File {
                 return Ok(len);
             }
             attempts.pause().await;
-            known = self.survey(Route::Direct).await?.reach;
+            known = survey.await?.reach;
             end = known.end.clamp(offset, end);
             if coverage.reaches(known) || sabotaged(Sabotage::SizeAfterLookup) {
                 return Ok((end - offset) as usize);
@@ -291,6 +295,15 @@ impl File {
             }
         }
         servers.outline(*id, &layout.groups).await
+    }
+}
+
+/// The result of `work`. Until there is one, `other` runs too.
+async fn alongside<T>(work: impl Future<Output = T>, other: impl Future) -> T {
+    tokio::select! {
+        biased;
+        result = work => result,
+        never = other.then(|_| pending()) => never,
     }
 }
 

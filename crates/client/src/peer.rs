@@ -9,7 +9,7 @@ use host::Host;
 use parking_lot::Mutex;
 use protocol::store::{Answer, Envelope, Marks, Refusal, Request};
 use protocol::wire::{self, Call};
-use protocol::{MAX_MARKS, Mark, ServerId};
+use protocol::{FileId, MAX_MARKS, Mark, ServerId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use transport::{Link, Message};
@@ -184,6 +184,11 @@ impl Peer {
         if !std::mem::replace(&mut outbox.timer_runs, true) {
             host.detach(self.clone().post_marks());
         }
+    }
+
+    /// Whether a write of this client's to the file may have returned, and not been marked here yet.
+    pub(crate) fn may_lack_marks(&self, file: FileId) -> bool {
+        self.trailing() > 0 || self.outbox.lock().marks.iter().any(|mark| mark.header.file == file)
     }
 
     pub(crate) fn take_marks(&self) -> Vec<Mark> {

@@ -53,11 +53,11 @@ impl Coverage {
     }
 
     /// Whether records covered all that was read below the end of the file, and no truncate came between
-    /// any lookup and this later measure. The file has only grown since, so the read reached its end.
-    pub(crate) fn reaches(&self, later: Reach) -> bool {
-        self.oldest_generation == Some(later.generation)
-            && self.generation == later.generation
-            && self.holes.as_ref().is_some_and(|holes| holes.start == later.end)
+    /// any lookup and this measure, which was made during the read. No hole is then given for data.
+    pub(crate) fn reaches(&self, size: Reach) -> bool {
+        self.oldest_generation == Some(size.generation)
+            && self.generation == size.generation
+            && self.holes.as_ref().is_some_and(|holes| holes.start == size.end)
     }
 
     fn note_holes(&mut self, more: Range<u64>) {
