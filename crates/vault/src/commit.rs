@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::batch::Batch;
 use crate::error::{Error, Result};
+use crate::runway::Runway;
 use crate::signal::Urgency;
 use crate::state::Shared;
 
@@ -27,6 +28,7 @@ const FULL_PATIENCE: Duration = Duration::from_secs(30);
 struct Writer {
     /// The segment that the next batch goes in.
     file: Option<Arc<dyn DiskFile>>,
+    runway: Runway,
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
@@ -94,6 +96,7 @@ impl Writer {
         }
         let bytes = batch.render(shared.identity);
         shared.directory.with_room(|| file.write_at(outline.start.next.offset, bytes))?;
+        self.runway.extend(shared, &*file, &outline)?;
         file.sync().map_err(Error::failed_sync)?;
         self.file = (!outline.ends_segment).then_some(file);
         shared.directory.check()

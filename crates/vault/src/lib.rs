@@ -24,6 +24,7 @@ mod overlay;
 mod pages;
 mod raw;
 mod recover;
+mod runway;
 mod scan;
 mod scrub;
 mod segments;

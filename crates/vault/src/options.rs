@@ -17,6 +17,8 @@ pub struct Options {
     pub segment_bytes: u64,
     /// The length at which a batch takes no more guards.
     pub batch_bytes: u64,
+    /// How far the log is filled with zeros ahead of small batches.
+    pub runway_bytes: u64,
     /// The table changes in memory that start a checkpoint.
     pub overlay_bytes: u64,
     /// The growth of the log that starts a checkpoint.
@@ -37,6 +39,7 @@ impl Default for Options {
             ballast_bytes: 16 * MIB,
             segment_bytes: 64 * MIB,
             batch_bytes: 16 * MIB,
+            runway_bytes: 256 << 10,
             overlay_bytes: 8 * MIB,
             replay_bytes: 256 * MIB,
             cache_bytes: 16 * MIB,
@@ -54,6 +57,7 @@ impl Options {
             ballast_bytes: 256 << 10,
             segment_bytes: 64 << 10,
             batch_bytes: 32 << 10,
+            runway_bytes: 16 << 10,
             overlay_bytes: 16 << 10,
             replay_bytes: 256 << 10,
             cache_bytes: 256 << 10,

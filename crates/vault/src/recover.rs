@@ -1,6 +1,6 @@
 //! Opening a vault: the index, then the log from the index's boundary on.
 //!
-//! Nothing is written after a batch until that batch is durable. So a batch with anything after it was
+//! Nothing but zeros is written after a batch until that batch is durable. So a batch with another after it was
 //! once whole, and damage to it is corruption; only the very last can be torn, and is then cut off. The
 //! last is also the only one whose blobs are checked, or even read.
 
@@ -30,7 +30,8 @@ pub(crate) fn open(host: Host, path: &Path, options: Options) -> Result<Shared> 
     directory.sync()?;
     let index = Index::open(&directory, identity, options.cache_bytes)?;
     let segments = Segments::find(directory.clone())?;
-    let (replayed, head) = Log::new(&segments, identity)?.replay(index.summary.boundary)?;
+    let indexed = index.summary.boundary;
+    let (replayed, head) = Log::new(&segments, identity, indexed.next)?.replay(indexed)?;
     let state = State::new(index, replayed, head);
     check_none_missing(&state, &segments)?;
     let shared = Shared::new(host, options, identity, directory, segments, state);
@@ -56,16 +57,18 @@ fn check_none_missing(state: &State, segments: &Segments) -> Result<()> {
 struct Log<'a> {
     segments: &'a Segments,
     identity: Identity,
-    /// The end of the last segment that is not empty.
-    end: Position,
+    /// The latest place at which a batch is known to have been begun.
+    last: Position,
 }
 
 impl<'a> Log<'a> {
-    fn new(segments: &'a Segments, identity: Identity) -> Result<Self> {
-        let mut log = Self { segments, identity, end: Position::default() };
-        for segment in segments.list().into_iter().rev() {
-            log.end = segment.at(log.length(segment)?);
-            if log.end.offset > 0 {
+    /// The log from `start` on.
+    fn new(segments: &'a Segments, identity: Identity, start: Position) -> Result<Self> {
+        let mut log = Self { segments, identity, last: start };
+        for segment in segments.list().into_iter().rev().take_while(|&segment| segment >= start.segment) {
+            let (from, length) = (start.max(segment.at(0)), log.length(segment)?);
+            if length > 0 {
+                log.last = log.last_header(from, length)?.unwrap_or(from);
                 break;
             }
         }
@@ -107,17 +110,17 @@ impl<'a> Log<'a> {
         if length < offset {
             return Err(segment.corrupt("is cut short"));
         }
-        let damaged = || Err(segment.corrupt(&format!("has a damaged batch at offset {offset}")));
+        let is_last = self.last <= boundary.next;
         let head = self.segments.read(segment, offset..offset + HEADER_BYTES)?;
-        let Some(header) = head.and_then(|head| Header::decode(&head, self.identity, boundary)) else {
-            let is_last = self.end.segment <= segment && !self.has_header_after(boundary.next, length)?;
-            return if is_last { Ok(None) } else { damaged() };
-        };
-        let is_last = self.end <= segment.at(header.outline.end_offset());
-        match self.intact_changes(&header, length, is_last)? {
-            Some(changes) => Ok(Some((header.outline, changes))),
-            None if is_last => Ok(None),
-            None => damaged(),
+        if let Some(header) = head.and_then(|head| Header::decode(&head, self.identity, boundary))
+            && let Some(changes) = self.intact_changes(&header, length, is_last)?
+        {
+            return Ok(Some((header.outline, changes)));
+        }
+        if is_last {
+            Ok(None)
+        } else {
+            Err(segment.corrupt(&format!("has a damaged batch at offset {offset}")))
         }
     }
 
@@ -135,16 +138,19 @@ impl<'a> Log<'a> {
         read(outline.changes(), header.change_sum)
     }
 
-    fn has_header_after(&self, Position { segment, offset }: Position, length: u64) -> Result<bool> {
-        for start in (offset + BLOCK as u64..length).step_by(SEARCH_BYTES as usize) {
+    /// Searches a segment backwards, from its `length` down to a position.
+    fn last_header(&self, Position { segment, offset }: Position, length: u64) -> Result<Option<Position>> {
+        for start in (offset as usize..length as usize).step_by(SEARCH_BYTES as usize).rev() {
+            let start = start as u64;
             let bytes = self.segments.read(segment, start..length.min(start + SEARCH_BYTES))?;
             let bytes = bytes.unwrap_or_default();
-            let mut blocks = bytes.chunks(BLOCK).zip((start..).step_by(BLOCK));
-            if blocks.any(|(block, offset)| Header::is_at(block, self.identity, segment.at(offset))) {
-                return Ok(true);
+            let place = |nth: usize| segment.at(start + (nth * BLOCK) as u64);
+            let mut blocks = bytes.chunks(BLOCK).enumerate().map(|(nth, block)| (block, place(nth)));
+            if let Some((_, found)) = blocks.rfind(|&(block, at)| Header::is_at(block, self.identity, at)) {
+                return Ok(Some(found));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Removes a torn tail for good, so that nothing of it can ever seem to follow a later batch.

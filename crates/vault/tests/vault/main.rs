@@ -7,5 +7,6 @@ mod damage;
 mod machine;
 mod model;
 mod real_disk;
+mod runway;
 mod space;
 mod tables;

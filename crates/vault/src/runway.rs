@@ -1,0 +1,45 @@
+//! Zeros that are written ahead of a run of small batches.
+//!
+//! A sync that must also record a file's new length and blocks takes twice as long as one that need not. Large
+//! batches hardly notice, and would pay for every byte twice, so they get none. Zeros go only beyond the last batch.
+
+use host::{BLOCK, DiskFile};
+
+use crate::aligned::AlignedBuffer;
+use crate::batch::Outline;
+use crate::error::{Error, Result};
+use crate::segments::Position;
+use crate::state::Shared;
+
+const SMALL_BATCH: u64 = 4 * BLOCK as u64;
+/// After this many small batches in a row, more are expected.
+const RUN: u32 = 16;
+
+#[derive(Default)]
+pub(crate) struct Runway {
+    end: Position,
+    small_batches: u32,
+}
+
+impl Runway {
+    /// Lays more after a batch that has used it up. The batch's own sync covers it.
+    pub(crate) fn extend(&mut self, shared: &Shared, file: &dyn DiskFile, batch: &Outline) -> Result<()> {
+        let is_small = batch.length() <= SMALL_BATCH;
+        self.small_batches = if is_small { self.small_batches.saturating_add(1) } else { 0 };
+        let (start, options) = (batch.segment().at(batch.end_offset()), &shared.options);
+        let has_room = shared.directory.space().free > options.reserve_bytes + options.runway_bytes;
+        if self.small_batches < RUN || start < self.end || batch.ends_segment || !has_room {
+            return Ok(());
+        }
+        let length = options.runway_bytes.min(options.segment_bytes.saturating_sub(start.offset));
+        let length = length.next_multiple_of(BLOCK as u64);
+        self.end = start.segment.at(start.offset + length);
+        let mut memory = AlignedBuffer::default();
+        let zeros = memory.get(length as usize);
+        zeros.fill(0);
+        match file.write_at(start.offset, zeros).map_err(Error::from) {
+            Err(Error::Full) => Ok(()),
+            outcome => outcome,
+        }
+    }
+}
