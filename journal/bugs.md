@@ -441,3 +441,10 @@ the vault. So the leader now asks the others for their logs and tells the best t
 seed's call then took 0.2 s. One that has restarted refuses unless its log is as good as the best that it saw, as it would refuse a vote.
 `a_leader_whose_vault_fails_names_a_successor_so_that_no_call_waits_for_an_election` fails the disk instead, since a leader
 that has long run has its pages cached, and meets rot only at its hourly scrub.
+
+## A reader's hedge fed on itself during an outage
+
+*Bent seed 11100993.* Every member answered, but they were no witness set. Each such attempt ends at its hedge, and its time went into the mean of
+which the hedge is three times. After two minutes a reader slept for 10 s between attempts, and it slept through every spell of health until its
+deadline. Drawn seeds hid that, for their one calm lasts. Only a lookup that succeeds is timed now. After an outage of a minute a read had returned
+15.7 s later than a write: `a_read_that_waited_out_an_outage_returns_as_soon_after_it_as_a_write`.

@@ -195,9 +195,11 @@ impl Reading<'_> {
                 }
             }
         };
-        self.servers.note_read(began.elapsed());
         self.servers.abandon(round.into_stragglers());
-        Ok((outcome?, answers))
+        let plan = outcome?;
+        // One that came to nothing lasted as long as the hedge, which would so feed on itself.
+        self.servers.note_read(began.elapsed());
+        Ok((plan, answers))
     }
 
     /// Whom to ask first, and for which columns.

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use checker::Call;
 use client::namespace::{OpenOptions, Permissions, ROOT, Striping};
+use futures::FutureExt;
 use futures::future::join;
 use simhost::{Dice, Latency, Node};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Plan;
 use crate::cluster::{Cluster, Role};
@@ -190,6 +191,26 @@ fn no_compaction_begins_while_a_member_stays_silent() {
         assert_eq!(cluster.world.count_rare("floor set"), 0);
         victim.resume();
         timeout(SECOND * 15, cluster.world.next_rare("compaction")).await.expect("it is seen to be back");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_read_that_waited_out_an_outage_returns_as_soon_after_it_as_a_write() {
+    let plan = |dice: &Dice| Plan::quiet(dice, "1+2", 3);
+    passes(3, plan, async |cluster, workload| {
+        let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
+        worker.create("a", false).await.expect("all is well");
+        worker.write(0, span).await.expect("all is well");
+        // Every member answers, but they are no witness set until the lost one's successor has waited for it.
+        cluster.scrap(&cluster.with_role(Role::Store)[0]);
+        servers(cluster)[0].kill();
+        cluster.add(Role::Store);
+        sleep(SECOND * 2).await;
+        let (wrote, read) =
+            join(worker.write(0, span).map(|_| Instant::now()), worker.read(0, span).map(|_| Instant::now()))
+                .await;
+        assert!(read < wrote + SECOND * 2, "the read came {:?} later", read - wrote);
         Ok(())
     });
 }
