@@ -26,6 +26,10 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs a job that may block, away from the tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// The same machine, but running its blocking jobs on one thread of their own, if it has threads to give.
+    fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
+        None
+    }
     /// The time of day, which may be wrong and may jump.
     fn wall_clock(&self) -> SystemTime;
     /// A number that nobody else can predict.
@@ -95,6 +99,12 @@ impl Host {
         let (done, result) = tokio::sync::oneshot::channel();
         self.0.spawn_blocking(Box::new(move || drop(done.send(job()))));
         task::outcome(result).await
+    }
+
+    /// A handle for a series of blocking jobs that allocate much. Allocators keep a heap for each thread, so
+    /// such jobs would leave memory behind on every thread that they visited.
+    pub fn with_own_thread(&self) -> Self {
+        self.0.with_own_thread().map_or_else(|| self.clone(), Self)
     }
 
     /// The time of day, in nanoseconds since 1970. It may be wrong and may jump.

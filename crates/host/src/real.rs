@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -27,21 +28,36 @@ const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 
-pub(crate) struct Computer(Handle);
+type Job = Box<dyn FnOnce() + Send>;
+
+pub(crate) struct Computer {
+    runtime: Handle,
+    /// Where blocking jobs go, if not to the runtime's pool. Each caller waits for its own, which bounds them.
+    own_thread: Option<mpsc::Sender<Job>>,
+}
 
 impl Computer {
     pub(crate) fn new() -> Self {
-        Self(Handle::current())
+        Self { runtime: Handle::current(), own_thread: None }
     }
 }
 
 impl Machine for Computer {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.0.spawn(task);
+        self.runtime.spawn(task);
     }
 
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.0.spawn_blocking(job);
+    fn spawn_blocking(&self, job: Job) {
+        match &self.own_thread {
+            Some(thread) => drop(thread.send(job)),
+            None => drop(self.runtime.spawn_blocking(job)),
+        }
+    }
+
+    fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
+        let (jobs, queue) = mpsc::channel::<Job>();
+        thread::Builder::new().spawn(move || queue.into_iter().for_each(|job| job())).ok()?;
+        Some(Arc::new(Self { runtime: self.runtime.clone(), own_thread: Some(jobs) }))
     }
 
     fn wall_clock(&self) -> SystemTime {
@@ -81,7 +97,7 @@ impl Machine for Computer {
         }
         let handle = File::open(&path)?;
         handle.try_lock()?;
-        Ok(Arc::new(Directory { path, handle, ring: Ring::start(&self.0).ok() }))
+        Ok(Arc::new(Directory { path, handle, ring: Ring::start(&self.runtime).ok() }))
     }
 }
 
@@ -212,6 +228,16 @@ mod tests {
         sockopt::set_socket_linger(&caller, Some(Duration::ZERO)).unwrap();
         drop(caller);
         Listener::accept(&mut port).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn jobs_with_their_own_thread_share_it_with_no_others() {
+        let pool = crate::Host::real();
+        let own = pool.with_own_thread();
+        let thread_of = async |host: &crate::Host| host.unblock(|| thread::current().id()).await;
+        let first = thread_of(&own).await;
+        assert_ne!(thread_of(&pool).await, first);
+        assert_eq!(thread_of(&own).await, first);
     }
 
     #[tokio::test]

@@ -21,7 +21,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 
 async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
     let urgency = || shared.checkpoint_urgency(&shared.state.lock());
-    let mut draft = None;
+    let (indexer, mut draft) = (shared.host.with_own_thread(), None);
     loop {
         if draft.is_none() {
             let due = shared.checkpoint_due.until_due(shared.options.checkpoint_delay, urgency);
@@ -33,7 +33,7 @@ async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
             shared.durable(boundary.lsn).await?;
         }
         let job = shared.clone();
-        draft = shared.host.unblock(move || update_index(&job, frozen, draft)).await?;
+        draft = indexer.unblock(move || update_index(&job, frozen, draft)).await?;
         if is_last {
             return Ok(());
         }

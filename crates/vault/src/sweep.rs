@@ -95,14 +95,14 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
         let state = shared.state.lock();
         state.closing || !state.litter.0.is_empty()
     };
-    let mut turn = SegmentId::default();
+    let (sweeper, mut turn) = (shared.host.with_own_thread(), SegmentId::default());
     loop {
         shared.unless_stopped(shared.sweep_due.until(is_due)).await?;
         if shared.state.lock().closing {
             return Ok(());
         }
         let job = shared.clone();
-        turn = shared.host.unblock(move || sweep_next(&job, turn)).await?;
+        turn = sweeper.unblock(move || sweep_next(&job, turn)).await?;
     }
 }
 
