@@ -2,10 +2,14 @@
 //!
 //! Times are printed (`--nocapture`), never asserted.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
-use harness::{Node, wait_until};
+use harness::{Node, Plan, wait_until};
 use soak::Trial;
 
 use crate::scene::*;
@@ -102,14 +106,53 @@ fn memory_stays_bounded_while_a_peer_is_stuck_and_a_restart_reads_little() -> Re
     trial.conclude()?;
     memory_stayed_in_bounds(&trial)?;
 
+    a_restart_reads_little(&trial, others[0])
+}
+
+fn a_restart_reads_little(trial: &Trial, node: Node) -> Result<()> {
     let start = Instant::now();
-    trial.cluster.restart(others[0])?;
-    await_status(&trial, "the restarted server to catch up", |status| {
-        status["health"] == "ok" && traffic(&trial, status, others[0], "writes") == 0
+    trial.cluster.restart(node)?;
+    await_status(trial, "the restarted server to catch up", |status| {
+        status["health"] == "ok" && traffic(trial, status, node, "writes") == 0
     })?;
-    let [by_calls, from_disk] = bytes_read(&trial, others[0])?;
-    let (read, held) = (by_calls + from_disk, disk_use(&trial.cluster.home(others[0])));
+    let [by_calls, from_disk] = bytes_read(trial, node)?;
+    let (read, held) = (by_calls + from_disk, disk_use(&trial.cluster.home(node)));
     println!("caught up in {:.1?}, having read {} of its {} MiB", start.elapsed(), read / MIB, held / MIB);
     ensure!(read < held / 4, "a restart read {read} of {held} bytes");
     Ok(())
+}
+
+/// Records of 64 bytes, too far apart to be worth compacting. They go unrecorded, being too many to judge.
+fn scatter(path: &Path, records: u64) -> io::Result<()> {
+    let file = File::create(path)?;
+    (0..records).try_for_each(|record| file.write_all_at(&[1; 64], record * 4096))
+}
+
+/// Each server has as many records as 128 GiB of checkpoints would give it.
+#[test]
+#[ignore = "takes minutes, and 6 GB of disk"]
+fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Result<()> {
+    const FILES: u64 = 64;
+    let three_copies =
+        Plan { servers: 3, code: None, store_flags: vec!["--scrub-rest=5s".into()], ..plan(&[]) };
+    let mut trial = Trial::idle(binary(), three_copies, PLAIN)?;
+    let mount = trial.cluster.home(Node::Mount(0));
+    let paths: Vec<_> = (0..FILES).map(|file| mount.join(format!("scattered-{file}"))).collect();
+    thread::scope(|scope| {
+        let writers: Vec<_> =
+            paths.iter().map(|path| scope.spawn(|| scatter(path, (1 << 20) / FILES))).collect();
+        writers.into_iter().try_for_each(|writer| writer.join().expect("a writer panicked"))
+    })?;
+    memory_stayed_in_bounds(&trial)?;
+    a_restart_reads_little(&trial, Node::Store(0))?;
+
+    let full = stored(&trial);
+    paths.iter().try_for_each(fs::remove_file)?;
+    trial.start_load()?;
+    // In two stages, each with the harness's patience.
+    for left in [full * 3 / 4, full / 4] {
+        wait_until("space to come back", || Ok(stored(&trial) < left))?;
+    }
+    memory_stayed_in_bounds(&trial)?;
+    trial.conclude().map(drop)
 }
