@@ -1,5 +1,7 @@
 //! The metadata service as its clients see it, on simulated machines. Times here are simulated, so they are exact.
 
+#![allow(clippy::unwrap_used, reason = "the functions that tests share fail as tests do")]
+
 mod chaos;
 mod failover;
 mod format;
