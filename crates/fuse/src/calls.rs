@@ -52,7 +52,7 @@ impl Call {
     }
 
     pub(crate) fn is_resize(&self) -> bool {
-        matches!(self.number, libc::SYS_ftruncate | libc::SYS_fallocate)
+        matches!(self.number, libc::SYS_truncate | libc::SYS_ftruncate | libc::SYS_fallocate)
     }
 
     pub(crate) fn is_stat(&self) -> bool {
@@ -67,6 +67,13 @@ impl Call {
     /// The argument at this place, as a file descriptor.
     pub(crate) fn descriptor(&self, place: usize) -> RawFd {
         self.arguments[place] as RawFd
+    }
+
+    /// The path that a `truncate` was given, as another process would follow it. This can wait for a page fault.
+    pub(crate) fn truncated_path(&self, thread: Thread) -> Option<PathBuf> {
+        let path = read_path(thread, self.arguments[0])?;
+        let (start, rest) = path.strip_prefix("/").map_or(("cwd", &*path), |rest| ("root", rest));
+        Some(Path::new(&format!("/proc/{}/{start}", thread.0)).join(rest))
     }
 
     /// Which argument is the call's first path, if it has one. Its starting directory, if any, comes just before.

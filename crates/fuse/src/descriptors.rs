@@ -1,4 +1,4 @@
-//! Acts on a caller's descriptor, where FUSE has no message for what the kernel must do.
+//! Acts on a caller's descriptor or path, where FUSE has no message for what the kernel must do.
 //!
 //! The mount is then a caller of its own. So each act runs on a thread that has none of the mount's descriptors:
 //! if the mount were killed meanwhile, a thread that held `/dev/fuse` open would wait for its answer for ever.
@@ -33,6 +33,13 @@ pub(crate) struct Descriptor {
     pub kept: Kept,
 }
 
+/// A path by which the mount can reach a caller's file. Its acts block.
+pub(crate) struct Lead {
+    path: PathBuf,
+    /// What it led to when it was found.
+    pub kept: Kept,
+}
+
 /// What the kernel says of a file without asking its file system.
 #[derive(Clone, Copy)]
 pub(crate) struct Kept {
@@ -45,12 +52,26 @@ impl Volume {
     /// None unless it leads to this node's file.
     pub(crate) fn descriptor(&self, thread: Thread, number: RawFd, node: INodeNo) -> Option<Descriptor> {
         let kept = Kept::at(&link(thread, number)).ok()?;
-        let is_ours = self.device.get() == Some(&kept.device) && kept.file == file_of(node);
-        is_ours.then_some(Descriptor { thread, number, kept })
+        self.is_file_of(node, kept).then_some(Descriptor { thread, number, kept })
+    }
+
+    /// The same for a path, whose walk asks this mount.
+    pub(crate) async fn lead(&self, path: PathBuf, node: INodeNo) -> Option<Lead> {
+        let walk = move || finish(apart(move || Ok(Lead { kept: Kept::at(&path)?, path }))?);
+        let lead = tokio::task::spawn_blocking(walk).await.ok()?.ok()?;
+        self.is_file_of(node, lead.kept).then_some(lead)
+    }
+
+    fn is_file_of(&self, node: INodeNo, kept: Kept) -> bool {
+        self.device.get() == Some(&kept.device) && kept.file == file_of(node)
     }
 }
 
 impl Descriptor {
+    pub(crate) fn lead(self) -> Lead {
+        Lead { path: link(self.thread, self.number), kept: self.kept }
+    }
+
     pub(crate) fn set_direct(self) -> io::Result<()> {
         finish(apart(move || {
             let status = fs::read_to_string(format!("/proc/{}/status", self.thread.0))?;
@@ -68,7 +89,7 @@ impl Descriptor {
         let ((introduce, introduced), since) = (mpsc::sync_channel(1), Instant::now());
         let opener = apart(move || {
             let _ = introduce.send(fs::canonicalize("/proc/thread-self/status")?);
-            self.pinned(|path| File::open(path).map(drop))
+            self.lead().pinned(|path| File::open(path).map(drop))
         })?;
         let status = introduced.recv().map_err(io::Error::other)?;
         let is_queued = || fs::read_to_string(&status).is_ok_and(|status| status.contains("State:\tD"));
@@ -84,9 +105,11 @@ impl Descriptor {
             while path.metadata()?.len() < Kept::at(path)?.size {}
             Ok(())
         };
-        finish(apart(move || self.pinned(lower))?)
+        finish(apart(move || self.lead().pinned(lower))?)
     }
+}
 
+impl Lead {
     /// Has the kernel keep a size that was measured after this began. If it drops the first answer, it has just taken
     /// another, and from then on drops all that are older than that.
     pub(crate) fn refresh_size(self) -> io::Result<()> {
@@ -97,9 +120,9 @@ impl Descriptor {
         finish(apart(move || self.pinned(refresh))?)
     }
 
-    /// Lends a path to the file. The caller could swap its descriptor for a device's, which root must not open.
+    /// Lends a path to the file. The caller could swap it for a device, which root must not open.
     fn pinned(self, act: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
-        let pin = rustix::fs::open(link(self.thread, self.number), OFlags::PATH, Mode::empty())?;
+        let pin = rustix::fs::open(&self.path, OFlags::PATH, Mode::empty())?;
         let path = PathBuf::from(format!("/proc/thread-self/fd/{}", pin.as_raw_fd()));
         let kept = Kept::at(&path)?;
         if (kept.device, kept.file) == (self.kept.device, self.kept.file) { act(&path) } else { Ok(()) }
@@ -120,11 +143,13 @@ fn link(thread: Thread, number: RawFd) -> PathBuf {
 }
 
 /// `work` must use no descriptor but those that it opens, so it must wake no task.
-fn apart(work: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<JoinHandle<io::Result<()>>> {
+fn apart<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<JoinHandle<io::Result<T>>> {
     std::thread::Builder::new().spawn(|| leave_descriptors().and_then(|()| work()))
 }
 
-fn finish(thread: JoinHandle<io::Result<()>>) -> io::Result<()> {
+fn finish<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 

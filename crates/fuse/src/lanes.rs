@@ -113,6 +113,11 @@ impl Lanes {
         self.0.lock().is_open(node)
     }
 
+    /// Whether a name of this node's file leads to this node, for a thread that is not about to write.
+    pub(crate) fn is_found_by_name(&self, node: INodeNo) -> bool {
+        node == first_lane(file_of(node)) && !self.0.lock().has_many_writers(file_of(node))
+    }
+
     /// Whether this node has been opened more than once.
     pub(crate) fn is_shared(&self, node: INodeNo) -> bool {
         self.0.lock().opens_of(file_of(node)).filter(|open| open.node == node).count() > 1

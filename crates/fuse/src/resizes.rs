@@ -1,4 +1,4 @@
-//! Keeps `stat` true while another thread on this node is in `ftruncate` or `fallocate`.
+//! Keeps `stat` true while another thread on this node is in `truncate`, `ftruncate` or `fallocate`.
 //!
 //! During such a call the kernel gives every `stat` of that node the size that it keeps, and takes none from us.
 //! So that size is refreshed before each resize, for a `stat` that is already under way. One that comes later
@@ -6,88 +6,131 @@
 
 use std::collections::HashMap;
 use std::os::fd::RawFd;
+use std::path::PathBuf;
 use std::time::Instant;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
 
 use crate::calls::Call;
-use crate::descriptors::Descriptor;
+use crate::descriptors::{Descriptor, Lead};
 use crate::lanes::file_of;
 use crate::trails::{Caller, Thread};
 use crate::volume::{Failure, Result, Volume};
 
-/// The resizes of each open node that have not been seen to end. The kernel does not say when they do.
+/// Each thread's last resize, unless that has been seen to end. The kernel does not say when it does.
 #[derive(Default)]
-pub(crate) struct Resizes(Mutex<HashMap<INodeNo, Vec<Resize>>>);
+pub(crate) struct Resizes(Mutex<HashMap<Thread, Resize>>);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Resize {
-    thread: Thread,
-    descriptor: RawFd,
+    node: INodeNo,
+    through: Through,
     /// Tells it from that thread's next.
     began: Instant,
+}
+
+/// How a resize names its file.
+#[derive(Clone, PartialEq)]
+enum Through {
+    Descriptor(RawFd),
+    Name(PathBuf),
 }
 
 impl Volume {
     /// For the kernel's probe of a file's capabilities, which is its last request before a resize.
     pub(crate) async fn prepare_resize(&self, caller: &Caller, node: INodeNo) {
         let Some(thread) = caller.thread else { return };
-        let Some(call) = Call::of(thread).await.filter(Call::is_resize) else { return };
-        let Some(resized) = self.descriptor(thread, call.descriptor(0), node) else { return };
-        self.resizes.note(node, Resize { thread, descriptor: call.descriptor(0), began: Instant::now() });
+        let Some(through) = Through::of(thread).await else { return };
+        let resize = Resize { node, through, began: Instant::now() };
+        let Some(resized) = self.reach(thread, resize.clone()).await else { return };
+        self.resizes.note(thread, resize);
         refresh(resized).await;
     }
 
     /// Holds up a `stat` that has measured `size`, for as long as the kernel might give it an older one.
     pub(crate) async fn outlast_resizes(&self, caller: &Caller, node: INodeNo, mut size: u64) -> Result<()> {
-        let Some(mut resized) = self.resized(node).filter(|resized| resized.kept.size != size) else {
-            return Ok(());
-        };
-        if !is_programs_stat(caller).await {
+        if self.resizes.still_possible(|resize| resize.node == node).is_empty()
+            || !is_programs_stat(caller).await
+        {
             return Ok(());
         }
-        while resized.kept.size != size && refresh(resized).await {
+        let Some(mut resized) = self.resized(node).await else { return Ok(()) };
+        let mut kept = resized.kept.size;
+        while kept != size && refresh(resized).await {
             // A file that keeps growing may never be measured twice at one size.
-            let has_overtaken = |now: &Descriptor| now.kept.size > resized.kept.size.max(size);
-            let Some(now) = self.resized(node).filter(|now| !has_overtaken(now)) else { break };
-            resized = now;
-            if resized.kept.size != size {
+            let has_overtaken = |now: &Lead| now.kept.size > kept.max(size);
+            let Some(now) = self.resized(node).await.filter(|now| !has_overtaken(now)) else { break };
+            (kept, resized) = (now.kept.size, now);
+            if kept != size {
                 size = self.client.stat(file_of(node)).await.map_err(Failure::of_inode)?.size;
             }
         }
         Ok(())
     }
 
-    /// A descriptor through which this node may be being resized.
-    fn resized(&self, node: INodeNo) -> Option<Descriptor> {
-        let resizes = self.resizes.still_possible(node);
-        resizes.into_iter().find_map(|resize| self.descriptor(resize.thread, resize.descriptor, node))
+    /// A way to this node, if it may be being resized.
+    async fn resized(&self, node: INodeNo) -> Option<Lead> {
+        for (thread, resize) in self.resizes.still_possible(|resize| resize.node == node) {
+            if let Some(lead) = self.reach(thread, resize).await {
+                return Some(lead);
+            }
+        }
+        None
+    }
+
+    /// While names lead to fresh lanes, a truncate by name has one to itself, and no `stat` can meet it.
+    async fn reach(&self, thread: Thread, Resize { node, through, .. }: Resize) -> Option<Lead> {
+        match through {
+            Through::Descriptor(number) => self.descriptor(thread, number, node).map(Descriptor::lead),
+            Through::Name(path) if self.lanes.is_found_by_name(node) => self.lead(path, node).await,
+            Through::Name(_) => None,
+        }
+    }
+}
+
+impl Through {
+    /// None unless the thread is in a resize.
+    async fn of(thread: Thread) -> Option<Self> {
+        let call = Call::of(thread).await.filter(Call::is_resize)?;
+        if call.number != libc::SYS_truncate {
+            return Some(Self::Descriptor(call.descriptor(0)));
+        }
+        tokio::task::spawn_blocking(move || call.truncated_path(thread)).await.ok()?.map(Self::Name)
     }
 }
 
 impl Resizes {
-    pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
-        let mut nodes = self.0.lock();
-        if nodes.contains_key(&node) && is_closed() {
-            nodes.remove(&node);
+    /// Forgets those that need a descriptor, if the node has none left.
+    pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl Fn() -> bool) {
+        let needs_one =
+            |resize: &Resize| resize.node == node && matches!(resize.through, Through::Descriptor(_));
+        self.0.lock().retain(|_, resize| !(needs_one(resize) && is_closed()));
+    }
+
+    /// Before the table grows, those that are over make room.
+    fn note(&self, thread: Thread, resize: Resize) {
+        let is_full = {
+            let mut resizes = self.0.lock();
+            resizes.insert(thread, resize).is_none() && resizes.len() == resizes.capacity()
+        };
+        if is_full {
+            self.still_possible(|_| true);
         }
     }
 
-    fn note(&self, node: INodeNo, resize: Resize) {
-        let mut nodes = self.0.lock();
-        let resizes = nodes.entry(node).or_default();
-        resizes.retain(|earlier| earlier.thread != resize.thread);
-        resizes.push(resize);
-    }
-
-    /// Forgets the rest. A look at a thread can wait, so it is made without the lock.
-    fn still_possible(&self, node: INodeNo) -> Vec<Resize> {
-        let known = self.0.lock().get(&node).cloned().unwrap_or_default();
+    /// Forgets the rest of those that are wanted. A look at a thread can wait, so it is made without the lock.
+    fn still_possible(&self, is_wanted: impl Fn(&Resize) -> bool) -> Vec<(Thread, Resize)> {
+        let wanted =
+            |(&thread, resize): (&Thread, &Resize)| is_wanted(resize).then(|| (thread, resize.clone()));
+        let known: Vec<_> = self.0.lock().iter().filter_map(wanted).collect();
         let (possible, over): (Vec<_>, Vec<_>) =
-            known.into_iter().partition(|resize| Call::may_be(resize.thread, Call::is_resize));
-        if let Some(resizes) = self.0.lock().get_mut(&node) {
-            resizes.retain(|resize| !over.contains(resize));
+            known.into_iter().partition(|&(thread, _)| Call::may_be(thread, Call::is_resize));
+        for (thread, resize) in over {
+            let mut resizes = self.0.lock();
+            if resizes.get(&thread) == Some(&resize) {
+                resizes.remove(&thread);
+            }
         }
         possible
     }
@@ -100,7 +143,7 @@ async fn is_programs_stat(caller: &Caller) -> bool {
 }
 
 /// False if it could not be tried.
-async fn refresh(resized: Descriptor) -> bool {
+async fn refresh(resized: Lead) -> bool {
     let Ok(outcome) = tokio::task::spawn_blocking(move || resized.refresh_size()).await else { return false };
     outcome.inspect_err(|error| tracing::debug!("cannot tell the kernel a file's size: {error}")).is_ok()
 }

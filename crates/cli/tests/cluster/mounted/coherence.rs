@@ -134,6 +134,26 @@ fn a_stat_sees_a_write_that_another_mount_made_after_a_thread_began_to_resize_th
 }
 
 #[test]
+fn a_stat_sees_another_mounts_write_while_threads_truncate_the_file_by_name() {
+    for (name, is_open) in [("named-open", true), ("named-closed", false)] {
+        let [here, there] = on_both(&HEALTHY, name);
+        let (writer, reader) = (open(&here), is_open.then(|| open(&there)));
+        let is_missed = |&size: &u64| {
+            thread::scope(|scope| {
+                for _ in 0..=size / 10 % 3 {
+                    scope.spawn(|| syscalls::truncate(&there, size + 1).unwrap());
+                }
+                thread::sleep(std::time::Duration::from_micros(rand::random_range(0..4000)));
+                writer.write_all_at(b"x", size - 1).unwrap();
+                reader.as_ref().map_or_else(|| there.metadata(), File::metadata).unwrap().len() < size
+            })
+        };
+        let missed: Vec<u64> = (1..=250).map(|round| round * 10).filter(is_missed).collect();
+        assert_eq!(missed, [0; 0], "{name}");
+    }
+}
+
+#[test]
 fn names_and_modes_change_at_once_on_every_mount() {
     let [here, there] = directories("names");
     assert!(!there.join("a").exists());

@@ -2,10 +2,13 @@
 
 #![allow(unsafe_code, reason = "these are bare system calls")]
 
+use std::ffi::CString;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::ptr;
 
 use io_uring::{IoUring, opcode, types::Fd};
@@ -163,4 +166,11 @@ pub fn as_user<T>(user: u32, work: impl FnOnce() -> T) -> T {
     let outcome = work();
     become_user(own);
     outcome
+}
+
+/// Truncates by name, with no descriptor.
+pub fn truncate(path: &Path, size: u64) -> io::Result<()> {
+    let path = CString::new(path.as_os_str().as_bytes())?;
+    // SAFETY: the path ends with a zero, and outlives the call.
+    check(unsafe { libc::truncate(path.as_ptr(), size as i64) })
 }
