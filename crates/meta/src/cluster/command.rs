@@ -4,7 +4,7 @@
 //! a group's members are distinct servers in distinct domains, and none of them is also its former.
 
 use layout::{Code, GroupId, Seat};
-use protocol::cluster::Register;
+use protocol::cluster::{Objection, Register};
 use protocol::{At, Epoch, FileId, Former, Generation, Group, Member, Seats, ServerId};
 use serde::{Deserialize, Serialize};
 use vault::{Error, Tables};
@@ -29,11 +29,13 @@ pub enum Command {
     Forget(Vec<ServerId>),
     /// These cuts are complete in all their files' groups.
     Delivered(Vec<(FileId, Generation)>),
+    /// Changes nothing. It refuses an administrator's request, unless that has had an answer already.
+    Object(Objection),
 }
 
-/// A command tells nothing: its proposer reads the tables afterwards.
+/// Only [`Command::Object`] tells anything. Whoever proposes another reads the tables afterwards.
 impl crate::Proposal for Command {
-    type Outcome = ();
+    type Outcome = Option<Objection>;
 }
 
 /// A group's next epoch. It has no effect unless the group is still in the epoch that it was decided in.
@@ -48,9 +50,10 @@ pub struct Amendment {
 }
 
 /// Applies a committed command.
-pub fn apply(tables: &mut Tables, command: Command) -> Result<(), Error> {
+pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>, Error> {
     match command {
-        Command::Delivered(delivered) => return cuts::complete(tables, &delivered),
+        Command::Object(objection) => return Ok(Some(objection)),
+        Command::Delivered(delivered) => return cuts::complete(tables, &delivered).map(|()| None),
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
         Command::Found { code, unit, chunk, groups } => {
             let charter = Charter { code, unit, chunk, groups: 0, newest: GroupId(0) };
@@ -73,7 +76,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<(), Error> {
     }
     let revision = tables::revision(tables)?.saturating_add(1);
     tables.put(REVISION, &(), &revision);
-    Ok(())
+    Ok(None)
 }
 
 fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {

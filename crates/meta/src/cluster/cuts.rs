@@ -19,6 +19,12 @@ pub struct PendingCut {
     next: Option<Cut>,
 }
 
+impl PendingCut {
+    fn newest(&self) -> Generation {
+        self.next.unwrap_or(self.cut).generation
+    }
+}
+
 /// The generation of a file's newest complete cut.
 pub fn generation(tables: &Tables, file: FileId) -> Result<Generation, Error> {
     Ok(tables.get(GENERATIONS, &file.0)?.unwrap_or_default())
@@ -40,7 +46,12 @@ pub fn truncate(tables: &mut Tables, file: FileId, layout: &Layout, size: u64) -
         }
     };
     tables.put(CUTS, &file.0, &pending);
-    Ok(pending.next.unwrap_or(pending.cut).generation)
+    Ok(pending.newest())
+}
+
+/// The generation of a file's newest cut, unless that is complete.
+pub fn pending(tables: &Tables, file: FileId) -> Result<Option<Generation>, Error> {
+    Ok(tables.get(CUTS, &file.0)?.map(|pending| pending.newest()))
 }
 
 /// Whether a generation that [`truncate`] gave is complete, or its file is buried.

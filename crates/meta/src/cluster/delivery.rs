@@ -18,7 +18,8 @@ use super::tables::CUTS;
 use super::{Command, Service, cuts};
 use crate::Deposed;
 
-/// The most files whose cuts are in flight.
+/// The most files with the same groups whose cuts are in flight. A limit on all files together could be used up
+/// by those of a group that is down.
 const MOST_FILES: usize = 4096;
 /// The most facts in one announcement, unless one file has more groups than that.
 const MOST_FACTS: usize = 4096;
@@ -34,6 +35,13 @@ struct Parcel {
     cuts: Vec<(FileId, Cut)>,
 }
 
+/// The pending cuts of such files.
+#[derive(Default)]
+struct Line {
+    in_flight: usize,
+    waiting: Vec<(FileId, Cut)>,
+}
+
 impl Service {
     /// Returns once the cut that [`truncate`](super::truncate) named is complete, or its file is buried.
     pub async fn await_cut(&self, file: FileId, generation: Generation) -> Result<(), Deposed> {
@@ -47,6 +55,14 @@ impl Service {
             self.leader.confirm().await?;
         }
         Ok(())
+    }
+
+    /// Returns once the cuts of a file that have been committed so far are complete, or it is buried.
+    pub async fn await_cuts(&self, file: FileId) -> Result<(), Deposed> {
+        match self.leader.peek(|tables| cuts::pending(tables, file))? {
+            Some(generation) => self.await_cut(file, generation).await,
+            None => Ok(()),
+        }
     }
 
     /// Has the cuts that are committed sent now.
@@ -100,15 +116,18 @@ impl Service {
 }
 
 fn pack(tables: &Tables, in_flight: &BTreeSet<FileId>) -> Result<Vec<Parcel>, Error> {
-    let mut by_groups: BTreeMap<Vec<GroupId>, Vec<(FileId, Cut)>> = BTreeMap::new();
-    let waiting = tables
-        .range(CUTS, ..)
-        .filter(|row| !matches!(row, Ok((file, _)) if in_flight.contains(&FileId(*file))));
-    for row in waiting.take(MOST_FILES - in_flight.len()) {
+    let mut lines: BTreeMap<Vec<GroupId>, Line> = BTreeMap::new();
+    for row in tables.range(CUTS, ..) {
         let (file, pending) = row?;
-        by_groups.entry(pending.groups).or_default().push((FileId(file), pending.cut));
+        let line = lines.entry(pending.groups).or_default();
+        if in_flight.contains(&FileId(file)) {
+            line.in_flight += 1;
+        } else if line.waiting.len() < MOST_FILES {
+            line.waiting.push((FileId(file), pending.cut));
+        }
     }
-    let parcels = by_groups.iter().flat_map(|(groups, cuts)| {
+    let parcels = lines.iter().flat_map(|(groups, Line { in_flight, waiting })| {
+        let cuts = &waiting[..waiting.len().min(MOST_FILES.saturating_sub(*in_flight))];
         let files = (MOST_FACTS / groups.len().max(1)).max(1);
         cuts.chunks(files).map(|cuts| Parcel { groups: groups.clone(), cuts: cuts.to_vec() })
     });

@@ -1,4 +1,7 @@
 //! `server drain` and `server remove`: the checks that come first. The steward does the work.
+//!
+//! An objection is committed just as a new duty is. A retry is checked against a cluster that its first attempt
+//! may have changed, so only the log can say which answer came first.
 
 use std::collections::BTreeSet;
 
@@ -19,15 +22,17 @@ impl Service {
         request: Retire,
     ) -> Result<Result<(), Objection>, Deposed> {
         let survey = self.call_the_roll().await?;
-        match new_duty(&survey, &request) {
+        let command = match new_duty(&survey, &request) {
             Ok(duty) => {
                 tracing::info!(server = %request.server, ?duty, "an administrator gives a server a new duty");
-                self.propose(Some(id), Command::Assign(request.server, duty)).await?;
-                self.steward_bell.notify_one();
-                Ok(Ok(()))
+                Command::Assign(request.server, duty)
             }
-            Err(objection) => Ok(Err(objection)),
-        }
+            Err(objection) => Command::Object(objection),
+        };
+        let objection = self.leader.propose(Some(id), command).await?;
+        self.summons.send_replace(());
+        self.steward_bell.notify_one();
+        Ok(objection.map_or(Ok(()), Err))
     }
 }
 

@@ -6,6 +6,9 @@
 //! A silent lease lapses in three steps, in this order: the groups of every file that it may have locked are
 //! fenced, its end is committed, and its locks go to others. A leader that dies between them has granted
 //! nothing, so its successor may take the client back, or start again.
+//!
+//! A truncate cannot be fenced, for it is certain once it is committed. So no grant is told to its client until
+//! the file's committed truncates are complete, however the last holder came to lose the lock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +20,9 @@ use futures::stream::FuturesUnordered;
 use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::FileId;
-use protocol::namespace::{Declare, EndLease, LEASE_TIME, LeaseId, RenewLease, Setback, Term, Verdict};
+use protocol::namespace::{
+    Declare, EndLease, LEASE_TIME, LeaseId, Patience, RenewLease, Setback, Term, Verdict,
+};
 use tokio::sync::watch;
 use vault::Tables;
 
@@ -83,22 +88,29 @@ impl Leases {
     /// declared its claim there, and from then on the client ignores this one.
     pub async fn declare(&self, call: Declare) -> Result<Result<Option<Verdict>, Setback>, Deposed> {
         let Declare { lease, term, claim, awaited } = call;
+        let file = claim.file;
+        let is_test =
+            claim.wishes.iter().any(|it| Some(it.ticket) == awaited && it.patience == Patience::Test);
         let admitted = self.admit(lease, term, |memory, tables| {
-            if !holds::is_held_by(tables, claim.file, lease)? {
+            if !holds::is_held_by(tables, file, lease)? {
                 return Ok(Err(Setback::NotOpen));
             }
-            let locks = memory.files.entry(claim.file).or_default();
+            let locks = memory.files.entry(file).or_default();
             locks.declare(lease, claim);
             Ok(Ok(awaited.and_then(|ticket| locks.decision(lease, ticket))))
         });
-        Ok(match admitted.await? {
-            Ok(Some(decision)) => Ok(verdict(decision).await),
-            other => other.map(|_| None),
-        })
+        let verdict = match admitted.await? {
+            Ok(Some(decision)) => verdict(decision).await,
+            other => return Ok(other.map(|_| None)),
+        };
+        if verdict == Some(Verdict::Granted) && !is_test {
+            self.cluster.await_cuts(file).await?;
+        }
+        Ok(Ok(verdict))
     }
 
     /// Whether a lease stands. If so it has its full time again, so that a change which is made under one of its
-    /// locks is done long before that lock can go to another.
+    /// locks is committed long before that lock can go to another.
     pub async fn prolong(&self, lease: LeaseId) -> Result<bool, Deposed> {
         let now = *self.ticks.borrow();
         let admitted = self.admit(lease, Term(self.leader.term()), |memory, _| {

@@ -1,7 +1,9 @@
 //! The service goes on, and mends itself, when its nodes are lost.
 
+use std::pin::pin;
+
 use futures::future::join_all;
-use protocol::cluster::{GetStatus, Retire, Retirement};
+use protocol::cluster::{GetStatus, Objection, Retire, Retirement};
 use protocol::meta::Counters;
 use protocol::namespace::{ROOT, StatFs};
 use protocol::status::Health;
@@ -232,6 +234,28 @@ fn health_is_not_ok_while_a_removed_server_is_still_a_voter() {
             sleep(seconds(1) / 100).await;
         }
         assert!(!voters(&link).await.contains(&lost));
+    });
+}
+
+#[test]
+fn a_removal_whose_reply_is_lost_gets_the_same_answer_after_the_server_is_forgotten() {
+    scenario(async |site| {
+        let link = site.cluster(8).await;
+        let (server, admin) = (site.nodes["s7"].id(), site.client("admin").await);
+        let is_known = async || link.call(GetStatus).await.unwrap().servers.iter().any(|it| it.id == server);
+        site.power_off("s7");
+        sleep(seconds(10)).await;
+        let (leader, machine) = (site.world.node("m0"), site.world.node("admin"));
+        site.world.cut(&leader, &machine);
+        let mut removal = pin!(admin.meta().call(Retire { server, how: Retirement::Remove }));
+        while is_known().await {
+            assert!(timeout(seconds(1), &mut removal).await.is_err());
+        }
+        machine.reset_connections(1.0);
+        site.world.mend(&leader, &machine);
+        assert_eq!(removal.await, Ok(Ok(())));
+        let again = link.call(Retire { server, how: Retirement::Remove }).await;
+        assert_eq!(again, Ok(Err(Objection::Unknown)));
     });
 }
 

@@ -8,3 +8,4 @@ mod format;
 mod locks;
 mod opens;
 mod site;
+mod truncates;

@@ -1,0 +1,114 @@
+//! Truncates that are committed, but wait for a group that is down.
+
+use std::pin::pin;
+
+use client::namespace::{
+    Changes, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT, SetAttributes, Striping,
+};
+use client::{Client, Handle, Stripes};
+use futures::future::try_join_all;
+use layout::Code;
+use protocol::{Group, Timestamp};
+use tokio::time::{sleep, timeout};
+
+use crate::site::{Site, scenario, seconds, voters};
+
+const OWNER: LockOwner = LockOwner(1);
+
+fn everything() -> Lock {
+    Lock {
+        family: LockFamily::Range,
+        owner: OWNER,
+        mode: LockMode::Exclusive,
+        range: Lock::EVERYTHING,
+        pid: 42,
+    }
+}
+
+fn emptying() -> Changes {
+    Changes { size: Some(0), ..Changes::default() }
+}
+
+async fn create(client: &Client, name: &str) -> Handle {
+    client.create_path(name, OpenOptions::default()).await.expect("the file opens")
+}
+
+async fn format(site: &mut Site, servers: u32, (k, m): (usize, usize)) {
+    site.start(&(0..servers).fold("m0".to_string(), |names, server| format!("{names} s{server}"))).await;
+    site.link("m0").format(servers, Code::new(k, m).ok(), |_| {}).await.expect("it formats");
+}
+
+/// The holder on `a` locks a file and truncates it while `s0` and `s1` are down. Then `lose` takes its lock.
+fn the_next_holder_waits_for_the_cut(lose: impl AsyncFn(&mut Site, &Handle)) {
+    scenario(async |site| {
+        format(site, 4, (2, 2)).await;
+        let (holder, successor) = (site.client("a").await, site.client("b").await);
+        let (holder, successor) = (create(&holder, "f").await, create(&successor, "f").await);
+        holder.lock(everything()).await.unwrap();
+        holder.write(0, b"long and stale").await.unwrap();
+        site.power_off("s0 s1");
+        assert!(timeout(seconds(5), holder.set_attributes(emptying())).await.is_err());
+        lose(site, &holder).await;
+
+        let mut locking = pin!(successor.lock(everything()));
+        assert!(timeout(LEASE_TIME * 8, &mut locking).await.is_err(), "it was granted ahead of the cut");
+        site.start("s0 s1").await;
+        locking.await.unwrap();
+        successor.write(0, b"fresh").await.unwrap();
+        sleep(LEASE_TIME).await;
+        assert_eq!(successor.read(0, 100).await.unwrap(), "fresh");
+    });
+}
+
+#[test]
+fn a_lock_that_lapsed_is_not_granted_before_its_holders_truncate_is_complete() {
+    the_next_holder_waits_for_the_cut(async |site, _| site.power_off("a"));
+}
+
+#[test]
+fn a_new_leader_grants_no_lock_before_an_old_ones_truncate_is_complete() {
+    the_next_holder_waits_for_the_cut(async |site, _| {
+        site.power_off("a m0");
+        site.start("m0").await;
+    });
+}
+
+#[test]
+fn a_lock_that_a_killed_process_gave_up_is_not_granted_before_its_truncate_is_complete() {
+    the_next_holder_waits_for_the_cut(async |_, holder| {
+        holder.unlock(LockFamily::Range, OWNER, Lock::EVERYTHING).await.unwrap();
+    });
+}
+
+/// The names of the servers in a file's groups.
+async fn members(client: &Client, file: &Handle) -> Vec<Vec<String>> {
+    let Ok(Stripes::File { groups, .. }) = client.get_stripes(file.id()).await else {
+        panic!("it is a file")
+    };
+    let names = |group: Group| group.members.iter().map(|it| it.address.replace(":1", "")).collect();
+    groups.into_iter().map(names).collect()
+}
+
+#[test]
+fn thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file() {
+    scenario(async |site| {
+        format(site, 9, (1, 2)).await;
+        let client = site.client("a").await;
+        let wide = (0..4200).map(async |name| create(&client, &name.to_string()).await);
+        let wide = futures::future::join_all(wide).await;
+        client.set_default_striping(ROOT, Striping { unit: None, count: Some(1) }).await.unwrap();
+        let narrow = create(&client, "narrow").await;
+
+        let (voters, needed) = (voters(client.meta()).await, members(&client, &narrow).await.concat());
+        let among = |group: &[String], names: &[String]| group.iter().filter(|it| names.contains(it)).count();
+        let can_go = |group: &Vec<String>| among(group, &voters) <= 2 && among(group, &needed) <= 1;
+        site.power_off(&members(&client, &wide[0]).await.into_iter().find(can_go).unwrap().join(" "));
+        let commit = |file: &Handle| {
+            let change = SetAttributes { id: file.id(), changes: emptying(), written: Timestamp::default() };
+            client.meta().call(change)
+        };
+        assert!(try_join_all(wide.iter().map(commit)).await.unwrap().iter().all(Result::is_ok));
+
+        timeout(seconds(2), client.truncate(narrow.id(), 1)).await.expect("it was held up").unwrap();
+    });
+}
