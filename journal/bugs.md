@@ -414,7 +414,7 @@ A former could not tell that it was a founder, since earlier formers may have be
   no lease. So after lock, freeze and thaw, `ftruncate` emptied what the next holder had written. To check on the client alone would miss a request
   that was already on its way. A truncate through a descriptor with a lock now names its lease (wire version 5). The leader refuses it if the lease is
   lapsing, and otherwise gives the lease its full time again, which spares ordering the cut against the lapse, and leaves the log's format alone.
-  A cut that stalls for longer than a lease, in a group that is down, can still land under the next holder, as a dead caller's can.
+  That left a cut that stalls for longer than a lease, which [grants now wait for](leases-and-locks.md#a-truncate-that-outlives-its-lock).
   `a_frozen_node_that_lost_its_lock_cannot_truncate_what_the_next_holder_wrote` has it on real mounts, and
   `a_truncate_that_was_held_up_while_its_lock_lapsed_fails_and_changes_nothing` holds the request up on its way.
 - **`statfs` gave no free space just after an election**, for the new leader had heard from no server. To wait 1.5 s for them all was not
@@ -448,3 +448,14 @@ that has long run has its pages cached, and meets rot only at its hourly scrub.
 which the hedge is three times. After two minutes a reader slept for 10 s between attempts, and it slept through every spell of health until its
 deadline. Drawn seeds hid that, for their one calm lasts. Only a lookup that succeeds is timed now. After an outage of a minute a read had returned
 15.7 s later than a write: `a_read_that_waited_out_an_outage_returns_as_soon_after_it_as_a_write`.
+## A retried `server remove` said "unknown server" though it had worked
+
+*Found by reading.* The log answers a retry as it did the first attempt, but the checks came before the log, and by then the steward had
+forgotten the server. To look up the first answer before checking would miss an attempt that is still on its way. So an objection is now
+committed too, under the request's id: `a_removal_whose_reply_is_lost_gets_the_same_answer_after_the_server_is_forgotten`.
+
+## Truncates that waited for one group held up all others
+
+*Found by reading.* The leader had 4,096 cuts in flight at most, lowest file first, and those of a group that was down never gave up their
+places. The limit now counts files with the same groups. A limit for each group would not do, for wide files would fill those of the healthy
+groups too: `thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file`.

@@ -168,10 +168,17 @@ kernel's size wrong, repeats the refresh until it takes (`fuse/src/resizes.rs`).
 |---|---|---|
 | `ftruncate` | 337 and 380 | 0 and 0, in four runs |
 | `fallocate` | 51 and 107 | 0 and 0, in four runs |
-| `truncate` by name | 181 and 132 | **177 and 80** |
+| `truncate` by name, at first left out | 181 and 132 | 177 and 80 |
 
 Such a `stat` is slower: amid endless growth and `fallocate`, medians of 5.0 to 7.4 ms against 1.3 to 1.5. Any other costs the same (304 to 386 µs against 388 to 427).
-A truncate by name has no descriptor through which to see or refresh the kernel's size, and its name may lead to another lane.
+
+A truncate by name has no descriptor through which to see or refresh the kernel's size. So the mount now follows the caller's own path, through `/proc`.
+If names lead to fresh lanes it need not, for the truncate has one to itself. With one to three truncating threads, in seven runs of 250 writes, `fstat`
+had missed 79 to 132 and `stat` 98 to 178. In six runs both now missed none. A truncate by name pays for it: medians of 12.7 and 13.6 ms against 8.3 and 6.8 in the
+two quietest runs (a debug build, at a load of about 150). A `stat` on its own costs the same.
+
+We did not give every such truncate a lane instead. On paper it would lose `ETXTBSY`, leave this node's descriptors and mappings with the old size, and have
+`/proc` call the file deleted. Nor could it help `ftruncate`, whose inode is the descriptor's.
 
 We thought of three other cures, and built none. Waiting for the resize to end needs a sign of that, and `/proc` shows a thread that has yet to take our reply
 just as one that has gone back to computing. A lock of ours around each resize would deadlock if, as we believe, `fallocate` probes under the inode's lock and

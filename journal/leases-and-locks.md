@@ -54,6 +54,16 @@ The tests in `crates/node/tests/service/{opens,locks}.rs` passed on 150 seeds. B
 | a new leader's wait for the holders | 3 |
 | ignoring grants of an earlier term | none: this rule rests on argument alone |
 
+## A truncate that outlives its lock
+
+A fence stops a write, but not a committed truncate. With two members of a group down, the fence succeeded and the cut did not, so the lock
+went to another while the cut was still to come. The obvious cure was for a lapse to wait for the cuts, as it does for the fence. But a
+process that is killed in `ftruncate` gives up its lock with no lapse at all. So the wait is at the other end: the leader tells of a grant
+only once the cuts that were committed before it are complete. The table of cuts is replicated, so a new leader needs nothing more.
+
+It costs a grant one look in a table. The price is that `F_SETLK` can wait, while a group is down; `F_GETLK` does not. The first three tests in
+`crates/node/tests/service/truncates.rs` lose the lock by a lapse, by a lapse under a new leader, and by an unlock. All failed before.
+
 ## Many ranks open one file
 
 512 creates from 32 library clients take 45 to 81 ms, and 72 to 98 ms if each truncates. Through 32 mounts the slowest
