@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use layout::Code;
 use simhost::Dice;
+use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::faults::Fault;
@@ -17,6 +18,8 @@ use crate::workload::Workload;
 use crate::{Failure, Plan, inspection};
 
 pub(crate) const STORMS: usize = 6;
+/// How long a call that has waited out a storm may take once the cluster is whole. A dead connection is noticed in 10 s.
+const LONGEST_RECOVERY: Duration = Duration::from_secs(20);
 
 /// The rare paths at which seats and votes change hands, or a compaction is half done.
 pub(crate) const CUES: [&str; 9] = [
@@ -77,10 +80,12 @@ pub(crate) fn opening(dice: &Dice) -> Vec<Fault> {
     (0..dice.range(1..=2)).map(|_| dice.weighted(&UNSEATINGS)).chain([loss]).collect()
 }
 
-/// Between two storms health must return, and then a new client's calls must succeed.
+/// Between two storms health must return, then soon every call that is waiting, and then a new client's calls must succeed.
 pub(crate) async fn lull(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     inspection::await_health(cluster).await?;
     tracing::debug!("a lull");
+    let late = |_| Failure::Stalled(format!("a call outlasted the storm by {LONGEST_RECOVERY:?}"));
+    timeout(LONGEST_RECOVERY, workload.await_calls()).await.map_err(late)?;
     let calls = async {
         let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
         worker.create("lull", false).await?;

@@ -79,6 +79,8 @@ struct Ledger {
     /// The machine of each client that there has been, by its number in the history.
     clients: Vec<Arc<str>>,
     stamps: u64,
+    /// Each call that is under way holds a receiver.
+    under_way: watch::Sender<()>,
     /// Who was last granted each file's lock.
     lock_holders: BTreeMap<u64, LockOwner>,
     /// The first wrong thing that the checker would not see: an error or a delay that no fault excuses.
@@ -143,6 +145,12 @@ impl Workload {
     pub(crate) async fn finish(&self) {
         self.0.storm.send_replace(false);
         self.0.storm.closed().await;
+    }
+
+    /// Returns when the calls that are under way now have.
+    pub(crate) async fn await_calls(&self) {
+        let under_way = std::mem::take(&mut self.0.ledger.lock().under_way);
+        under_way.closed().await;
     }
 
     /// Resolves as the next write returns.
@@ -372,7 +380,7 @@ impl Worker {
         let workload = &self.workload;
         tracing::debug!("{call} ...");
         let ticket = workload.0.ledger.lock().history.begin(self.number, workload.now(), call.clone());
-        let began = Instant::now();
+        let (began, _under_way) = (Instant::now(), workload.0.ledger.lock().under_way.subscribe());
         let result = work.await;
         let mut ledger = workload.0.ledger.lock();
         if workload.0.plan.gentle && began.elapsed() > LONGEST_GENTLE_CALL {
