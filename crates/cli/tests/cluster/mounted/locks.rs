@@ -11,7 +11,7 @@ use harness::Node;
 use libc::{F_GETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_UNLCK, F_WRLCK};
 
 use super::syscalls::{lock, wait_until_in};
-use super::{HEALTHY, errno, files, launch, on_both, open, shell};
+use super::{HEALTHY, errno, files, launch, on_both, open, shell, succeed};
 
 /// A process that holds a `flock` until it is killed.
 fn holder(path: &Path) -> Child {
@@ -20,6 +20,15 @@ fn holder(path: &Path) -> Child {
     let said = BufReader::new(holder.stdout.take().unwrap()).lines().next();
     assert_eq!(said.unwrap().unwrap(), "locked");
     holder
+}
+
+/// A process that is waiting in `fcntl` to lock a whole file. It catches `SIGUSR1`, and exits with the call's errno.
+fn range_waiter(file: File) -> Child {
+    let script =
+        r#"$SIG{USR1} = sub {}; $all = pack("s x30", F_WRLCK); exit(fcntl(STDIN, F_SETLKW, $all) ? 0 : $!)"#;
+    let waiter = Command::new("perl").args(["-MFcntl", "-e", script]).stdin(file).spawn().unwrap();
+    wait_until_in(libc::SYS_fcntl, waiter.id());
+    waiter
 }
 
 fn is_locked(file: &File) -> bool {
@@ -113,4 +122,29 @@ fn a_lock_outlives_the_metadata_node_but_not_its_mount() {
     other.lock().unwrap();
     holder.kill().unwrap();
     holder.wait().unwrap();
+}
+
+#[test]
+fn a_range_lock_outlives_the_metadata_node_and_goes_to_a_waiter_when_its_holder_is_killed() {
+    let cluster = launch(&[]);
+    let [held, other] = on_both(&cluster, "range-failover").map(|path| open(&path));
+    lock(&held, F_OFD_SETLKW, F_WRLCK, 10..20).unwrap();
+    let mut holder = Command::new("cat").stdin(Stdio::piped()).stdout(held).spawn().unwrap();
+    cluster.kill(Node::Meta(0)).unwrap();
+    let refusal = errno(lock(&other, F_SETLK, F_RDLCK, 19..30));
+
+    let mut waiter = range_waiter(other);
+    holder.kill().unwrap();
+    holder.wait().unwrap();
+    assert_eq!(refusal, Some(libc::EAGAIN));
+    assert_eq!(waiter.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn a_signal_ends_a_wait_for_a_range() {
+    let [here, there] = files("range-signal");
+    lock(&here, F_SETLK, F_WRLCK, 10..20).unwrap();
+    let mut waiter = range_waiter(there);
+    succeed(&mut shell(&format!("kill -USR1 {}", waiter.id()), &[]));
+    assert_eq!(waiter.wait().unwrap().code(), Some(libc::EINTR));
 }

@@ -7,11 +7,15 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
+use client::namespace::{Kind, Permissions, ROOT};
+use futures::{StreamExt, TryStreamExt, stream};
+use host::Host;
 use rustix::fs::{FallocateFlags, SeekFrom, XattrFlags};
 use rustix::io::Errno;
 
 use super::syscalls::with_map;
 use super::{HEALTHY, directories, errno, files, launch, noise, on_both, open, shell, succeed};
+use crate::fixture::connect;
 
 #[test]
 fn exclusive_and_truncating_opens_work_across_mounts() {
@@ -103,6 +107,24 @@ fn a_directory_of_many_pages_lists_each_name_once_while_it_is_emptied() {
         fs::remove_file(here.join(name)).unwrap();
     }
     assert!(names.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_directory_of_a_hundred_thousand_files_lists_each_once() {
+    let cluster = launch(&[]);
+    let client = &connect(&cluster, &Host::real()).await;
+    let names: BTreeSet<_> = (0..100_000).map(|number| number.to_string()).collect();
+    let made = stream::iter(&names).map(Ok).try_for_each_concurrent(256, |name| async move {
+        client.mknod(ROOT, name.as_bytes(), Kind::File, Permissions::default(), 0).await.map(drop)
+    });
+    made.await.unwrap();
+
+    let mount = &cluster.mount_points()[0];
+    let listing = fs::read_dir(mount).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let mut listed: Vec<_> = listing.collect();
+    listed.sort();
+    assert!(listed.iter().eq(&names));
+    assert!(mount.join("54321").is_file());
 }
 
 #[test]
