@@ -459,3 +459,10 @@ committed too, under the request's id: `a_removal_whose_reply_is_lost_gets_the_s
 *Found by reading.* The leader had 4,096 cuts in flight at most, lowest file first, and those of a group that was down never gave up their
 places. The limit now counts files with the same groups. A limit for each group would not do, for wide files would fill those of the healthy
 groups too: `thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file`.
+
+## A killed process waited for a directory that a stuck `stat` had locked
+
+*Found by `a_process_that_waits_for_servers_can_be_killed`,* once, and then staged. The kernel holds a directory's lock through a lookup, and ours
+measured the file. With its servers down, whoever then made a name there slept on that lock, where no signal reaches. After five seconds a
+lookup now gives a fresh lane unmeasured, and its caller waits in the next request, with no lock. Less would cost a busy checkpoint's opens a second measure:
+`a_stat_that_waits_for_servers_does_not_keep_its_directory_locked`. A `link`, and a create that another node has just forestalled, still measure under the lock.

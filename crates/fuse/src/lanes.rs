@@ -78,6 +78,11 @@ impl Lanes {
         (was_sent_round || state.has_many_writers(file)).then(|| state.fresh_lane(file))?
     }
 
+    /// A node that nobody has open. None if there is no such.
+    pub(crate) fn fresh_lane(&self, file: FileId) -> Option<INodeNo> {
+        self.0.lock().fresh_lane(file)
+    }
+
     /// Admits a thread's open, or sends it round to another lane if it wants to be `alone` and would not be.
     pub(crate) fn enter(&self, node: INodeNo, thread: Option<Thread>, alone: bool) -> Result<Place, Errno> {
         let mut state = self.0.lock();

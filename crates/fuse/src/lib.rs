@@ -31,6 +31,7 @@ mod locks;
 mod mount;
 mod names;
 mod page_limit;
+mod patience;
 mod replies;
 mod requests;
 mod resizes;

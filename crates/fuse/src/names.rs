@@ -16,19 +16,24 @@ pub(crate) struct Found {
 impl Volume {
     /// Measuring a file waits behind its writes, and a creating open holds its directory's lock meanwhile. So
     /// a fresh lane is not measured: no other caller can reach it, and this one asks again before it opens.
+    /// A file that cannot be measured just now gets one too, and its caller then waits with no lock held.
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
         let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
         loop {
             let step = self.follow(route, &place).await;
             self.told.note_name(&place, step.as_ref().ok().map(|inode| inode.attributes.id));
             let inode = step?;
-            if let Some(node) = self.lanes.fresh_lane_if_crowded(inode.attributes.id, caller.thread) {
+            let attributes = inode.attributes;
+            if let Some(node) = self.lanes.fresh_lane_if_crowded(attributes.id, caller.thread) {
                 // The kernel lets one thread at a time put a new node under a name, and sends the others round.
-                let attributes = inode.attributes;
                 route.foresee(place, Some(inode));
                 return Ok(Found { node, attributes });
             }
-            match self.client.measured(inode).await {
+            let Some(measured) = self.patience.wait_for(self.client.measured(inode)).await else {
+                let Some(node) = self.lanes.fresh_lane(attributes.id) else { continue };
+                return Ok(Found { node, attributes });
+            };
+            match measured {
                 // A file that is buried before it is measured has lost the name, perhaps to another.
                 Err(client::Error::Stale) => route.clear(),
                 measured => return Ok(self.found(measured.inspect(|&found| route.remember(found))?)),

@@ -12,6 +12,7 @@ use crate::attributes::SetIdFiles;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::lanes::Lanes;
+use crate::patience::Patience;
 use crate::resizes::Resizes;
 use crate::routes::Routes;
 use crate::sizes::Padding;
@@ -35,6 +36,7 @@ pub(crate) struct Volume {
     pub lanes: Lanes,
     pub padding: Padding,
     pub resizes: Resizes,
+    pub patience: Patience,
     pub trails: Trails,
     pub routes: Routes,
     pub told: Told,
@@ -54,6 +56,7 @@ impl Volume {
             lanes: Lanes::default(),
             padding: Padding::default(),
             resizes: Resizes::default(),
+            patience: Patience::default(),
             trails: Trails::default(),
             routes: Routes::new(mount_point),
             told: Told::default(),

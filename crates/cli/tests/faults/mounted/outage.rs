@@ -1,6 +1,7 @@
 //! More goes wrong at once than work can go on through.
 
-use std::process::Command;
+use std::fs;
+use std::process::{Command, Stdio};
 use std::thread;
 
 use anyhow::Result;
@@ -98,6 +99,26 @@ fn a_process_that_waits_for_servers_can_be_killed() -> Result<()> {
     trial.kill_load()?;
     down.into_iter().try_for_each(|node| trial.cluster.start(node))?;
     trial.start_load()?;
+    trial.conclude().map(drop)
+}
+
+#[test]
+fn a_stat_that_waits_for_servers_does_not_keep_its_directory_locked() -> Result<()> {
+    let mut trial = Trial::start(binary(), with_deadline("1h"), PLAIN)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    let down = [&voters[..2], &others].concat();
+    let [here, there] = [0, 1].map(|mount| trial.cluster.home(Node::Mount(mount)));
+    fs::write(there.join("unseen"), "seven b")?;
+    down.iter().try_for_each(|&node| trial.cluster.pause(node))?;
+
+    let stat = Command::new("stat").arg("-c%s").arg(here.join("unseen")).stdout(Stdio::piped()).spawn()?;
+    await_stalled(&trial)?;
+    let mut mkdir = Command::new("mkdir").arg(here.join("beside")).spawn()?;
+    let made = wait_until("a new name beside it", || Ok(matches!(mkdir.try_wait(), Ok(Some(_)))));
+    down.iter().for_each(|&node| trial.cluster.resume(node));
+    made?;
+    assert!(mkdir.wait()?.success());
+    assert_eq!(stat.wait_with_output()?.stdout, b"7\n");
     trial.conclude().map(drop)
 }
 
