@@ -4,7 +4,6 @@ Each case has a fresh cluster, yields its figures, and reads back every byte tha
 """
 
 import json
-import re
 import subprocess
 import tempfile
 import time
@@ -128,11 +127,9 @@ def saturated(setup):
     """22.5 GiB, which the links cannot carry with its parity in less than a minute."""
     job = Job(slab_mib=360)
     with Cluster(setup) as cluster:
-        write = cluster.write(job)
-        pages = [cluster.rig("call", "metrics", mount) for mount in range(len(cluster.mounts))]
-        skipped = sum(float(re.search(r"skipped_fragments_total (\S+)", page)[1]) for page in pages)
+        write, skipped = cluster.write(job), cluster.skipped()
         cluster.verify(job)
-    yield figures(write) | {"skipped": int(skipped), "last_rank": write["seconds"] / write["median_rank_s"]}
+    yield figures(write) | {"skipped": skipped, "last_rank": write["seconds"] / write["median_rank_s"]}
 
 
 def uncapped(setup, system="stripeline", job=SLABS):

@@ -5,6 +5,7 @@ A figure is only ever taken from a job without errors; one that is read back mus
 
 import json
 import os
+import re
 import subprocess
 import time
 from dataclasses import dataclass
@@ -89,6 +90,11 @@ class Cluster:
 
     def healthy(self):
         return self.status().get("health") == "ok"
+
+    def skipped(self):
+        """The fragments that the mounts have left to healing."""
+        pages = [self.rig("call", "metrics", mount) for mount in range(len(self.mounts))]
+        return int(sum(float(re.search(r"skipped_fragments_total (\S+)", page)[1]) for page in pages))
 
     def give_up_on(self, server):
         """Kills a server, and returns once the cluster has agreed to replace it."""

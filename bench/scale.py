@@ -5,6 +5,7 @@ from dataclasses import replace
 from statistics import median
 from subprocess import DEVNULL
 
+from checkpoint import figures
 from cluster import Cluster, Job, finish, until
 
 IDLE_SECONDS = 15
@@ -28,6 +29,20 @@ def scaling(setup):
         }
 
 
+def stragglers(setup):
+    """A large cluster is seldom without a few slow servers, and some groups then hold two of them."""
+    job = Job(slab_mib=96)
+    for slow, stopped in (0, 0), (3, 0), (3, 1):
+        with Cluster(setup, servers=64, mounts=32, mbit=200, code="8+2") as cluster:
+            for server in range(10, 10 + slow):
+                cluster.rig("call", "cap_server", cluster.mbit // 4, server)
+            for server in range(20, 20 + stopped):
+                cluster.rig("pause", server)
+            write, skipped = cluster.write(job), cluster.skipped()
+            cluster.verify(job)
+        yield {"slow": slow, "stopped": stopped, "skipped": skipped, "median_rank_s": write["median_rank_s"]} | figures(write)
+
+
 def greatest_share(amounts):
     return max(amounts) * len(amounts) / sum(amounts)
 
@@ -43,12 +58,12 @@ def crowd(setup):
 
 def opens(cluster, job):
     """The time until every rank has the file open. Only O_TRUNC finds a file there already."""
-    figures = {}
+    found = {}
     for how, name in ("creat", job.name), ("trunc", job.name), ("stat", "another"):
         opening = replace(job, name=name, flags=("--open", how))
-        figures[f"{how}_s"] = cluster.write(opening)["all_open_s"]
-        figures["read_s"] = cluster.read(opening)["all_open_s"]
-    return figures
+        found[f"{how}_s"] = cluster.write(opening)["all_open_s"]
+        found["read_s"] = cluster.read(opening)["all_open_s"]
+    return found
 
 
 def requests(cluster, job):
@@ -58,14 +73,14 @@ def requests(cluster, job):
         counts = cluster.status()["requests"].items()
         return sum(count for kind, count in counts if not any(word in kind.lower() for word in PERIODIC_REQUESTS))
 
-    figures = {}
+    found = {}
     for name, slab_mib in ("small", 1), ("large", 16):
         before = asked()
         write = cluster.write(replace(job, name=name, slab_mib=slab_mib))
         time.sleep(3)  # Closes are reported a little later.
-        figures[name] = asked() - before
+        found[name] = asked() - before
     cluster.read(replace(job, name=name, slab_mib=slab_mib))
-    return figures | {"write": write["mib_s"]}
+    return found | {"write": write["mib_s"]}
 
 
 def by_role(cluster):
@@ -85,11 +100,11 @@ def idle(cluster, _job):
 
 def footprint(cluster, _job):
     """Peak resident MiB and open descriptors, median and greatest."""
-    figures = {}
+    found = {}
     for role, daemons in by_role(cluster).items():
-        figures[f"{role}_mib"] = spread([one.peak_mib() for one in daemons])
-        figures[f"{role}_fds"] = spread([one.descriptors() for one in daemons])
-    return figures
+        found[f"{role}_mib"] = spread([one.peak_mib() for one in daemons])
+        found[f"{role}_fds"] = spread([one.descriptors() for one in daemons])
+    return found
 
 
 def spread(values):
