@@ -19,8 +19,6 @@ use crate::gauge::{Gauge, Reading};
 
 /// How long marks wait for a write to ride on.
 const MARK_DELAY: Duration = Duration::from_millis(200);
-/// How long it is remembered that a write needed an outlier. Ranks come back to its group within that time.
-const NEEDED_FOR: Duration = Duration::from_secs(20);
 
 /// Why a call to one server gave nothing.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -58,8 +56,6 @@ pub(crate) struct Peer {
     trailing: AtomicUsize,
     /// Told when `trailing` falls.
     pub(crate) relieved: Notify,
-    /// When a write last had more outliers than it could spare, and this was one of them.
-    needed: Mutex<Option<Instant>>,
     outbox: Mutex<Outbox>,
 }
 
@@ -79,7 +75,6 @@ impl Peer {
             gauge: Mutex::new(Gauge::new(Instant::now())),
             trailing: AtomicUsize::new(0),
             relieved: Notify::new(),
-            needed: Mutex::default(),
             outbox: Mutex::default(),
         }
     }
@@ -171,14 +166,6 @@ impl Peer {
 
     pub(crate) fn trailing(&self) -> usize {
         self.trailing.load(Relaxed)
-    }
-
-    pub(crate) fn note_needed(&self) {
-        *self.needed.lock() = Some(Instant::now());
-    }
-
-    pub(crate) fn is_needed(&self) -> bool {
-        self.needed.lock().is_some_and(|at| at.elapsed() < NEEDED_FOR)
     }
 
     /// Counts a fragment as trailing for as long as the guard lives.

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::file::Guard;
 use crate::gauge::{LEAST_COST, Proof};
-use crate::peer::{Miss, Peer, Trailing, Urgency};
+use crate::peer::{Miss, Trailing, Urgency};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
 use crate::{Error, Result, Servers};
@@ -27,8 +27,6 @@ use crate::{Error, Result, Servers};
 const RETRY: Duration = Duration::from_millis(100);
 /// Trailing fragments may queue for this long. Only an urgent write overtakes them.
 const BACKLOG: Duration = Duration::from_millis(250);
-/// An outlier that some writes cannot do without is left no more than this to work through before theirs.
-const BACKLOG_WHEN_NEEDED: Duration = Duration::from_millis(50);
 /// Only an outlier may use more than one part in this many of its budget. The rest lets it recover unskipped.
 const HEALTHY_SHARE: usize = 4;
 /// The longest that a complete write waits for its stragglers.
@@ -176,10 +174,6 @@ impl Sending<'_> {
     async fn reach_quorum(&mut self) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
         let outliers = self.roster.outliers(Proof::TO_LEAVE);
-        if outliers.len() >= code.m() {
-            tracing::debug!(rare = "write needs an outlier");
-            outliers.iter().for_each(|seat| self.roster.peer(seat).note_needed());
-        }
         let (mut skipped, urgency) = (self.skippable(outliers), self.urgency(outliers));
         let mut full = Seats::default();
         code.seats().filter(|&seat| !skipped.contains(seat)).for_each(|seat| self.offer(seat, urgency));
@@ -244,16 +238,13 @@ impl Sending<'_> {
         }
     }
 
-    /// The outliers whose budgets are full, as far as the code can spare them, the slowest first.
+    /// The outliers whose budgets are full, as far as the code can spare them.
     fn skippable(&self, outliers: Seats) -> Seats {
-        let budget = self.servers.options().trailing_budget;
-        let is_laden = |peer: &Peer| {
-            peer.trailing() >= budget
-                || peer.is_needed() && peer.trailing() >= peer.delivers_in(BACKLOG_WHEN_NEEDED)
-        };
-        let mut laden: Vec<_> = outliers.iter().filter(|&seat| is_laden(self.roster.peer(seat))).collect();
-        laden.sort_by_cached_key(|&seat| self.roster.peer(seat).delivers_in(BACKLOG));
-        laden.into_iter().take(self.roster.group.code.m() - 1).collect()
+        let (code, budget) = (self.roster.group.code, self.servers.options().trailing_budget);
+        let trailing = |seat| self.roster.peer(seat).trailing();
+        let mut laden: Vec<_> = outliers.iter().filter(|&seat| trailing(seat) >= budget).collect();
+        laden.sort_by_cached_key(|&seat| trailing(seat));
+        laden.into_iter().rev().take(code.m() - 1).collect()
     }
 
     /// The record is complete. This is the backpressure that skipping would otherwise remove: the write
