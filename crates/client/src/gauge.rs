@@ -16,6 +16,8 @@ const SILENCE: Duration = Duration::from_millis(600);
 pub(crate) const LEAST_COST: usize = 4096;
 /// A server whose connection failed is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
+/// A server counts as a laggard for this long after it was last found behind.
+const LAG_MEMORY: Duration = Duration::from_secs(20);
 
 /// What it takes to call a server an outlier.
 #[derive(Clone, Copy)]
@@ -41,8 +43,25 @@ pub(crate) struct Gauge {
     /// Since when it has owed an answer and given none, and how large its last one was.
     quiet: (Instant, f64),
     failed: Option<Instant>,
-    /// How long reads have lately taken, and when the last of them ended.
-    reads: (Duration, Instant),
+    lagged: Option<Instant>,
+    pub(crate) reads: Latency,
+    pub(crate) writes: Latency,
+}
+
+/// How long calls have lately taken. It fades, so that a server that is being passed over is tried again.
+pub(crate) struct Latency {
+    mean: Duration,
+    noted: Instant,
+}
+
+impl Latency {
+    pub(crate) fn note(&mut self, took: Duration, now: Instant) {
+        *self = Self { mean: (self.expected(now) + took) / 2, noted: now };
+    }
+
+    pub(crate) fn expected(&self, now: Instant) -> Duration {
+        self.mean.mul_f64(fading(self.noted, now))
+    }
 }
 
 /// A gauge at one moment.
@@ -52,6 +71,10 @@ pub(crate) struct Reading {
     /// Bytes for each second of waiting, if there was any.
     pub(crate) rate: Option<f64>,
     pub(crate) down: bool,
+    /// It is a *laggard*: a fragment has trailed for long, and it has been late now and then ever since.
+    pub(crate) lags: bool,
+    /// The wait to expect.
+    pub(crate) write_time: Duration,
 }
 
 impl Gauge {
@@ -63,7 +86,9 @@ impl Gauge {
             updated: now,
             quiet: (now, 0.0),
             failed: None,
-            reads: (Duration::ZERO, now),
+            lagged: None,
+            reads: Latency { mean: Duration::ZERO, noted: now },
+            writes: Latency { mean: Duration::ZERO, noted: now },
         }
     }
 
@@ -91,14 +116,8 @@ impl Gauge {
         self.failed = None;
     }
 
-    pub(crate) fn note_read(&mut self, took: Duration, now: Instant) {
-        self.reads = ((self.read_time(now) + took) / 2, now);
-    }
-
-    /// The wait to expect. It fades, so that a server that is being passed over is tried again.
-    pub(crate) fn read_time(&self, now: Instant) -> Duration {
-        let (time, noted) = self.reads;
-        time.mul_f64(fading(noted, now))
+    pub(crate) fn note_lag(&mut self, now: Instant) {
+        self.lagged = Some(now);
     }
 
     pub(crate) fn fail(&mut self, now: Instant) {
@@ -107,11 +126,17 @@ impl Gauge {
 
     pub(crate) fn read(&mut self, now: Instant) -> Reading {
         self.advance(now);
-        let silence = now.saturating_duration_since(self.quiet.0);
-        let is_silent = self.outstanding > 0 && silence >= SILENCE;
-        let at_most = if is_silent { self.quiet.1 / silence.as_secs_f64() } else { f64::INFINITY };
+        let silence =
+            if self.is_awaited() { now.saturating_duration_since(self.quiet.0) } else { Duration::ZERO };
+        let at_most = if silence >= SILENCE { self.quiet.1 / silence.as_secs_f64() } else { f64::INFINITY };
         let rate = (self.waited > 1e-6).then(|| at_most.min(self.delivered / self.waited));
-        Reading { waited: self.waited, rate, down: self.failed.is_some_and(|at| now < at + SHUNNED) }
+        Reading {
+            waited: self.waited,
+            rate,
+            down: self.failed.is_some_and(|at| now < at + SHUNNED),
+            lags: self.lagged.is_some_and(|at| now < at + LAG_MEMORY),
+            write_time: self.writes.expected(now).max(silence),
+        }
     }
 
     fn advance(&mut self, now: Instant) {
@@ -135,6 +160,11 @@ impl Reading {
             readings.iter().filter_map(|it| it.rate).filter(|&rate| rate > 0.0).collect();
         rates.sort_by(f64::total_cmp);
         rates.get(rates.len() / 2).copied().unwrap_or(f64::INFINITY)
+    }
+
+    /// Orders servers by how much a write would rather do without them.
+    pub(crate) fn badness(&self) -> (bool, Duration) {
+        (self.down, self.write_time)
     }
 
     pub(crate) fn is_outlier(&self, median: f64, proof: Proof) -> bool {

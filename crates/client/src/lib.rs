@@ -2,7 +2,8 @@
 //!
 //! A [`File`] cuts calls into records. `write` sends a record to its group, and `read` resolves a range
 //! to records and puts their bytes together. Both talk through a `round` to the group's members, each a
-//! `peer` whose `gauge` tells if it is an outlier. Storage servers heal and compact through this code too.
+//! `peer` whose `gauge` tells if it is an outlier, and `stragglers` picks those that a write does without. Storage
+//! servers heal and compact through this code too.
 //!
 //! A [`Client`] adds `names`, and a `session`: the lease under which it opens and locks files.
 //! A guest has neither: it has a `wallet` of capabilities, which its mount's client gave it.
@@ -20,6 +21,7 @@ mod read;
 mod round;
 mod servers;
 mod session;
+mod stragglers;
 mod survey;
 mod wallet;
 mod write;

@@ -135,10 +135,13 @@ impl Peer {
             let reply = reply.await;
             let (mut gauge, now) = (waiting.0.gauge.lock(), Instant::now());
             match &reply {
-                Ok((_, received)) if received.is_empty() => gauge.deliver(sent, now),
+                Ok((_, received)) if received.is_empty() => {
+                    gauge.deliver(sent, now);
+                    gauge.writes.note(now - began, now);
+                }
                 Ok((_, received)) => {
                     gauge.deliver(received.len(), now);
-                    gauge.note_read(now - began, now);
+                    gauge.reads.note(now - began, now);
                 }
                 Err(Miss::Refused(refusal)) if *refusal != Refusal::Stranger => gauge.deliver(sent, now),
                 Err(_) => gauge.fail(now),
@@ -161,7 +164,11 @@ impl Peer {
     }
 
     pub(crate) fn read_time(&self, now: Instant) -> Duration {
-        self.gauge.lock().read_time(now)
+        self.gauge.lock().reads.expected(now)
+    }
+
+    pub(crate) fn note_lag(&self, now: Instant) {
+        self.gauge.lock().note_lag(now);
     }
 
     pub(crate) fn trailing(&self) -> usize {

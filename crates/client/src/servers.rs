@@ -89,10 +89,14 @@ impl Roster {
         &self.members[seat.index()]
     }
 
+    pub(crate) fn readings(&self) -> Vec<Reading> {
+        let now = Instant::now();
+        self.members.iter().map(|peer| peer.reading(now)).collect()
+    }
+
     /// The members that are down, or far slower than the rest.
     pub(crate) fn outliers(&self, proof: Proof) -> Seats {
-        let now = Instant::now();
-        let readings: Vec<_> = self.members.iter().map(|peer| peer.reading(now)).collect();
+        let readings = self.readings();
         let median = Reading::median(&readings);
         let is_outlier = |reading: Reading| reading.down || reading.is_outlier(median, proof);
         self.group.code.seats().filter(|seat| is_outlier(readings[seat.index()])).collect()

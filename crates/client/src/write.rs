@@ -17,10 +17,11 @@ use protocol::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::file::Guard;
-use crate::gauge::{LEAST_COST, Proof};
+use crate::gauge::LEAST_COST;
 use crate::peer::{Miss, Trailing, Urgency};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
+use crate::stragglers::Stragglers;
 use crate::{Error, Result, Servers};
 
 /// How long a write waits before it asks again those that failed.
@@ -33,7 +34,7 @@ const HEALTHY_SHARE: usize = 4;
 const PATIENCE: Duration = Duration::from_millis(600);
 /// How often a writer that waits for a straggler looks whether it has become an outlier.
 const RECHECK: Duration = Duration::from_millis(50);
-/// The same, for a mark that waits for the last acknowledgement.
+/// The same, for a mark that waits for the last acknowledgement. An outlier that still owes it is a laggard.
 const RECHECK_TAIL: Duration = Duration::from_secs(1);
 
 /// Draws the versions of one open file. They only rise.
@@ -173,8 +174,9 @@ struct Sending<'a> {
 impl Sending<'_> {
     async fn reach_quorum(&mut self) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
-        let outliers = self.roster.outliers(Proof::TO_LEAVE);
-        let (mut skipped, urgency) = (self.skippable(outliers), self.urgency(outliers));
+        let stragglers = Stragglers::of(self.roster);
+        let mut skipped = stragglers.choose_skipped(self.servers.options().trailing_budget);
+        let urgency = stragglers.urgency();
         let mut full = Seats::default();
         code.seats().filter(|&seat| !skipped.contains(seat)).for_each(|seat| self.offer(seat, urgency));
         while !self.acks.values().map(|ack| ack.standing).collect::<Tally>().completes_write(code) {
@@ -197,15 +199,6 @@ impl Sending<'_> {
         Ok(())
     }
 
-    /// A write that cannot skip anyone else goes ahead of those that can, and of trailing fragments.
-    fn urgency(&self, outliers: Seats) -> Urgency {
-        if outliers.is_empty() || outliers.len() + 1 < self.roster.group.code.m() {
-            return Urgency::Ordinary;
-        }
-        tracing::debug!(rare = "urgent write");
-        Urgency::Urgent
-    }
-
     fn offer(&mut self, seat: Seat, urgency: Urgency) {
         let write = Write {
             group: self.roster.group.id,
@@ -219,11 +212,8 @@ impl Sending<'_> {
     /// Offers the record to those that failed, and to those whose standing may have risen since they answered.
     fn offer_again(&mut self, skipped: &mut Seats) {
         let waiting = self.round.waiting();
-        if !skipped.is_empty() {
-            let outliers = self.roster.outliers(Proof::TO_LEAVE);
-            if waiting.is_empty() || waiting.iter().any(|seat| outliers.contains(seat)) {
-                *skipped = Seats::default();
-            }
+        if waiting.is_empty() || Stragglers::of(self.roster).chose_badly(*skipped, waiting) {
+            *skipped = Seats::default();
         }
         for seat in self.roster.group.code.seats() {
             let worth_it = match self.acks.get(&seat) {
@@ -236,15 +226,6 @@ impl Sending<'_> {
                 self.offer(seat, Urgency::Ordinary);
             }
         }
-    }
-
-    /// The outliers whose budgets are full, as far as the code can spare them.
-    fn skippable(&self, outliers: Seats) -> Seats {
-        let (code, budget) = (self.roster.group.code, self.servers.options().trailing_budget);
-        let trailing = |seat| self.roster.peer(seat).trailing();
-        let mut laden: Vec<_> = outliers.iter().filter(|&seat| trailing(seat) >= budget).collect();
-        laden.sort_by_cached_key(|&seat| trailing(seat));
-        laden.into_iter().rev().take(code.m() - 1).collect()
     }
 
     /// The record is complete. This is the backpressure that skipping would otherwise remove: the write
@@ -266,7 +247,7 @@ impl Sending<'_> {
             while tail.waiting.contains(seat) {
                 let relieved = peer.relieved.notified();
                 let has_room = peer.trailing() < peer.delivers_in(BACKLOG).min(share);
-                if has_room || Instant::now() >= patience || roster.outliers(Proof::TO_LEAVE).contains(seat) {
+                if has_room || Instant::now() >= patience || Stragglers::of(roster).contains(seat) {
                     trailing.push(peer.trail(cost));
                     break;
                 }
@@ -300,8 +281,10 @@ impl Tail {
     async fn finish(mut self, _trailing: Vec<Trailing>, unfinished: impl Send) {
         // A mark without the straggler would have it heal a fragment that is on its way.
         while timeout(RECHECK_TAIL, self.hear_all()).await.is_err() {
-            let outliers = self.roster.outliers(Proof::TO_LEAVE);
-            if self.waiting.iter().all(|seat| outliers.contains(seat)) {
+            let stragglers = Stragglers::of(&self.roster);
+            if self.waiting.iter().all(|seat| stragglers.contains(seat)) {
+                tracing::debug!(rare = "laggard", seats = ?self.waiting);
+                self.waiting.iter().for_each(|seat| self.roster.peer(seat).note_lag(Instant::now()));
                 break;
             }
         }
