@@ -16,6 +16,8 @@ const SILENCE: Duration = Duration::from_millis(600);
 pub(crate) const LEAST_COST: usize = 4096;
 /// A server whose connection failed is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
+/// An outlier is a laggard once it has been found so over this long, with no gap of twice that. A stall is shorter.
+const LAG_PROOF: Duration = Duration::from_secs(1);
 /// A server counts as a laggard for this long after it was last found behind.
 const LAG_MEMORY: Duration = Duration::from_secs(20);
 
@@ -43,6 +45,8 @@ pub(crate) struct Gauge {
     /// Since when it has owed an answer and given none, and how large its last one was.
     quiet: (Instant, f64),
     failed: Option<Instant>,
+    /// When it was first and last found an outlier, in the latest spell of that.
+    spell: Option<(Instant, Instant)>,
     lagged: Option<Instant>,
     pub(crate) reads: Latency,
     pub(crate) writes: Latency,
@@ -71,7 +75,7 @@ pub(crate) struct Reading {
     /// Bytes for each second of waiting, if there was any.
     pub(crate) rate: Option<f64>,
     pub(crate) down: bool,
-    /// It is a *laggard*: a fragment has trailed for long, and it has been late now and then ever since.
+    /// It is a *laggard*: it was an outlier for long, and it has been late now and then ever since.
     pub(crate) lags: bool,
     /// The wait to expect.
     pub(crate) write_time: Duration,
@@ -86,6 +90,7 @@ impl Gauge {
             updated: now,
             quiet: (now, 0.0),
             failed: None,
+            spell: None,
             lagged: None,
             reads: Latency { mean: Duration::ZERO, noted: now },
             writes: Latency { mean: Duration::ZERO, noted: now },
@@ -114,6 +119,15 @@ impl Gauge {
         self.quiet = (now, bytes.max(LEAST_COST) as f64);
         self.delivered += self.quiet.1;
         self.failed = None;
+    }
+
+    pub(crate) fn note_outlier(&mut self, now: Instant) {
+        let first =
+            self.spell.filter(|&(_, last)| now < last + LAG_PROOF * 2).map_or(now, |(first, _)| first);
+        self.spell = Some((first, now));
+        if now >= first + LAG_PROOF {
+            self.note_lag(now);
+        }
     }
 
     pub(crate) fn note_lag(&mut self, now: Instant) {

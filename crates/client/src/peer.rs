@@ -167,6 +167,10 @@ impl Peer {
         self.gauge.lock().reads.expected(now)
     }
 
+    pub(crate) fn note_outlier(&self, now: Instant) {
+        self.gauge.lock().note_outlier(now);
+    }
+
     pub(crate) fn note_lag(&self, now: Instant) {
         self.gauge.lock().note_lag(now);
     }

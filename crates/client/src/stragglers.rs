@@ -29,9 +29,15 @@ impl<'a> Stragglers<'a> {
     pub(crate) fn of(roster: &'a Roster) -> Self {
         let readings = roster.readings();
         let median = Reading::median(&readings);
-        let straggles = |it: Reading| it.down || it.lags || it.is_outlier(median, Proof::TO_LEAVE);
-        let seats = roster.group.code.seats().filter(|seat| straggles(readings[seat.index()]));
-        let mut seats: Vec<_> = seats.collect();
+        let straggles = |&seat: &Seat| {
+            let reading = readings[seat.index()];
+            let is_outlier = reading.down || reading.is_outlier(median, Proof::TO_LEAVE);
+            if is_outlier {
+                roster.peer(seat).note_outlier(Instant::now());
+            }
+            is_outlier || reading.lags
+        };
+        let mut seats: Vec<_> = roster.group.code.seats().filter(straggles).collect();
         seats.sort_by_key(|seat| Reverse(readings[seat.index()].badness()));
         Self { roster, readings, seats }
     }

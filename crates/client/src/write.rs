@@ -34,7 +34,7 @@ const HEALTHY_SHARE: usize = 4;
 const PATIENCE: Duration = Duration::from_millis(600);
 /// How often a writer that waits for a straggler looks whether it has become an outlier.
 const RECHECK: Duration = Duration::from_millis(50);
-/// The same, for a mark that waits for the last acknowledgement. An outlier that still owes it is a laggard.
+/// The same, for a mark that waits for the last acknowledgement.
 const RECHECK_TAIL: Duration = Duration::from_secs(1);
 
 /// Draws the versions of one open file. They only rise.
@@ -283,8 +283,6 @@ impl Tail {
         while timeout(RECHECK_TAIL, self.hear_all()).await.is_err() {
             let stragglers = Stragglers::of(&self.roster);
             if self.waiting.iter().all(|seat| stragglers.contains(seat)) {
-                tracing::debug!(rare = "laggard", seats = ?self.waiting);
-                self.waiting.iter().for_each(|seat| self.roster.peer(seat).note_lag(Instant::now()));
                 break;
             }
         }
