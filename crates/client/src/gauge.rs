@@ -16,7 +16,7 @@ const SILENCE: Duration = Duration::from_millis(600);
 pub(crate) const LEAST_COST: usize = 4096;
 /// A server whose connection failed is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
-/// An outlier is a laggard once it has been found so over this long, with no gap of twice that. A stall is shorter.
+/// An outlier becomes a laggard once it has been seen as one over this long. A mere stall is shorter.
 const LAG_PROOF: Duration = Duration::from_secs(1);
 /// A server counts as a laggard for this long after it was last found behind.
 const LAG_MEMORY: Duration = Duration::from_secs(20);
@@ -45,7 +45,7 @@ pub(crate) struct Gauge {
     /// Since when it has owed an answer and given none, and how large its last one was.
     quiet: (Instant, f64),
     failed: Option<Instant>,
-    /// When it was first and last found an outlier, in the latest spell of that.
+    /// When it was first and last seen as an outlier. A gap of twice [`LAG_PROOF`] starts a new spell.
     spell: Option<(Instant, Instant)>,
     lagged: Option<Instant>,
     pub(crate) reads: Latency,

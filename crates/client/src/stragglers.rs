@@ -26,7 +26,8 @@ pub(crate) struct Stragglers<'a> {
 }
 
 impl<'a> Stragglers<'a> {
-    pub(crate) fn of(roster: &'a Roster) -> Self {
+    /// Each outlier is noted as one, which in time makes it a laggard.
+    pub(crate) fn judge(roster: &'a Roster) -> Self {
         let readings = roster.readings();
         let median = Reading::median(&readings);
         let straggles = |&seat: &Seat| {

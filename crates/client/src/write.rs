@@ -174,7 +174,7 @@ struct Sending<'a> {
 impl Sending<'_> {
     async fn reach_quorum(&mut self) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
-        let stragglers = Stragglers::of(self.roster);
+        let stragglers = Stragglers::judge(self.roster);
         let mut skipped = stragglers.choose_skipped(self.servers.options().trailing_budget);
         let urgency = stragglers.urgency();
         let mut full = Seats::default();
@@ -212,7 +212,7 @@ impl Sending<'_> {
     /// Offers the record to those that failed, and to those whose standing may have risen since they answered.
     fn offer_again(&mut self, skipped: &mut Seats) {
         let waiting = self.round.waiting();
-        if waiting.is_empty() || Stragglers::of(self.roster).chose_badly(*skipped, waiting) {
+        if waiting.is_empty() || Stragglers::judge(self.roster).chose_badly(*skipped, waiting) {
             *skipped = Seats::default();
         }
         for seat in self.roster.group.code.seats() {
@@ -247,7 +247,7 @@ impl Sending<'_> {
             while tail.waiting.contains(seat) {
                 let relieved = peer.relieved.notified();
                 let has_room = peer.trailing() < peer.delivers_in(BACKLOG).min(share);
-                if has_room || Instant::now() >= patience || Stragglers::of(roster).contains(seat) {
+                if has_room || Instant::now() >= patience || Stragglers::judge(roster).contains(seat) {
                     trailing.push(peer.trail(cost));
                     break;
                 }
@@ -281,7 +281,7 @@ impl Tail {
     async fn finish(mut self, _trailing: Vec<Trailing>, unfinished: impl Send) {
         // A mark without the straggler would have it heal a fragment that is on its way.
         while timeout(RECHECK_TAIL, self.hear_all()).await.is_err() {
-            let stragglers = Stragglers::of(&self.roster);
+            let stragglers = Stragglers::judge(&self.roster);
             if self.waiting.iter().all(|seat| stragglers.contains(seat)) {
                 break;
             }

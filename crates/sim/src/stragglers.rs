@@ -86,6 +86,34 @@ fn writes_are_urgent_only_once_they_can_spare_nobody() {
     );
 }
 
+#[test]
+fn a_server_is_spared_writes_only_once_it_has_lagged_for_long_and_until_it_recovers() {
+    let plan = |dice: &Dice| Plan { trailing_budget: 4 << 20, ..Plan::quiet(dice, "2+2", 4) };
+    passes(4, plan, async |cluster, workload| {
+        let (victim, mut worker) = (&servers(cluster)[0], workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        let mut skips_within = async |time| {
+            let (before, end) = (cluster.world.count_rare("skipped a member"), Instant::now() + time);
+            while Instant::now() < end {
+                worker.write(0, 100).await.expect("one server can be spared");
+                sleep(SECOND / 50).await;
+            }
+            cluster.world.count_rare("skipped a member") - before
+        };
+        victim.pause();
+        let in_a_stall = skips_within(SECOND).await;
+        victim.resume();
+        assert_eq!(in_a_stall + skips_within(SECOND * 5).await, 0);
+
+        victim.set_link_latency(Some(Latency { usual: 2000, ..Latency::QUICK }));
+        assert!(skips_within(SECOND * 5).await > 0, "its budget is far from full, but it lags");
+        victim.set_link_latency(None);
+        skips_within(SECOND * 10).await;
+        assert_eq!(skips_within(SECOND * 5).await, 0);
+        Ok(())
+    });
+}
+
 /// Has these servers miss a write altogether.
 async fn write_past(cluster: &Cluster, missed: &[Node], write: impl Future<Output = Option<()>>) {
     let writer = cluster.world.node("admin");
