@@ -102,6 +102,10 @@ synced writes through. That is 9% of a checkpoint.
 
 Freeing now waits for the end of a burst, 45 s at most, while there is room for the rest of the burst and 4 GiB more. A checkpoint then took
 11.39-11.45 s in five runs. Without the wait it took 11.39 and 11.58 s on one such machine, and the old code 12.41 s on another: disks differ.
+That wait was too generous to checkpoints with no lull between them: fifty of 96 MiB, a second apart, took 19 times their need before anything
+was freed. So it also ends once the clients have moved as many bytes as the server held when it began, and comes only once in a load. The same run then
+peaked at 7.2 times, and stayed at 4.2, which is the 4 to 6 s that a delete takes anyway. Counting from the start of the load would be tighter, but a
+checkpoint that closely follows the one that it replaces would lose the gain.
 On a disk that is short of room, and under a load that never pauses, deleting costs what it did.
 
 ## Background traffic
@@ -194,3 +198,14 @@ there may keep starting new bursts, in which healing gets 0.5 MiB/s on a server;
 Clients now also count as quiet below a 32nd of their own peak in the last 20 minutes or so. Unlike the first design's peak, this one
 leaves background traffic out. It has not been run on those machines again. A server that has seen no checkpoint since it started still
 goes by the constant.
+
+On real processes ([figures](../docs/PERFORMANCE.md#a-rebuild-beside-a-trickle)) that mend held for the case that it was made for, and left three.
+
+- **A threshold only moves the place to waver at.** Now a load begins at twice the rate at which it ends. A trickle between the two starts no burst,
+  and one above them has no lull, so its burst ends.
+- **A light load got a third of its own rate,** however idle the server. Outside a burst, background traffic may now have half of what is left of the
+  peak after four times the clients' rate. That is nothing once they use a quarter of it.
+- **The peak faded in 20 minutes,** so jobs that checkpoint every few hours had none. It now fades over a day.
+
+**Not done:** giving that spare rate in a burst too. A peak can be stale, as when links are capped after a file was written, and a checkpoint would then
+pay for it. So a light load still holds a rebuild back for its first 45 s. A restarted server gets the floor of 8 MiB/s until it has seen a checkpoint.

@@ -118,3 +118,20 @@ well. That is more code than the second table.
 
 A client that can reach some voters but not the leader waits: nobody forwards for it. If every voter changes its address
 at once, they cannot find one another.
+
+## Waits of 39 s
+
+The audit's storms saw three, each after a wipe. Twelve cases were then run on real processes: kill and wipe at one instant, restart the others
+3 s later, and time a `mkdir`, a `stat` and a create from that restart.
+
+| voters | wiped | restarted | answering | wait |
+|---|---|---|---|---|
+| 5 | one | two, with the leader or not, or all four | 4 | 0.8-2.5 s, in six cases |
+| 3 | none | two | 3 | 0.5 s |
+| 5 | the metadata node and one more | one, or all three | 3 | 32.3-33.4 s, in three cases |
+| 3 | one | one, or both | 2 | 32.7 and 33.8 s |
+
+So only a bare majority waits. A storm keeps a killed node down for up to 7 s; with the rule's 30 s and an election that makes 39.
+
+**Not done:** ending the wait when every silent voter's address answers as a stranger. That looks like proof that nobody else can come. But a voter
+that was retired answers in the same way, and then it is just the voters that an old disk has never heard of who are worth waiting for.

@@ -115,3 +115,24 @@ with `Full`, never with `Corrupt`.
 Five faults were put in by hand: no sync in recovery, no check of the last batch's blobs, a checkpoint ahead of the
 log, no mirroring of the header, and the missed wake-up above. The last two went unnoticed at first. Their tests were
 sharpened, and each of the five now fails at least one.
+
+## Millions of records
+
+Counts were raised in place of bytes, to 1.65 million records on each of three servers ([figures](../docs/PERFORMANCE.md#months-of-checkpoints)).
+Writing them, restarting and rebuilding showed nothing that grows. Deleting 1.5 million at once, beside one writer, showed three things.
+
+- **Memory reached 299 MiB.** The first guess was the overlay, which freeing could fill to the writers' limit. Freeing now stops at a quarter of that
+  (`ample_room`), but the peak was still 297. A counting allocator then showed only 51 MiB live. Each checkpoint ran on whichever of 32 disk
+  threads was next, and left a heap behind on it. Three servers of one cluster, through the same delete: 278 MiB as it was, 241 with mimalloc
+  purging at once, and 120 with checkpoints on one thread. Checkpoints and the sweep now have a thread each.
+- **Disk use rose, from 2.2 to 3.8 GiB.** The sweep always took the lowest segment with litter. Each checkpoint gave the old ones new small holes, so it
+  never reached the writer's garbage. Segments now take turns. In a smaller run of each, side by side, the log peaked at 409 MiB instead of 720.
+- **A write waited 1.8 s,** just as the index was copied into a smaller file. No checkpoint could run during a copy, so that wait grew with what
+  was left. The copy now goes 8 MiB at a time, and checkpoints go into both files meanwhile. Refusing to copy a large index would have been simpler, but small records
+  are mostly index, and their space would not have come back.
+
+**A wrong guess:** that opening would be slow with many segments, since it looked into the index once for each. With 30,000 it took 45 ms
+(`measure DIR segments`). It now looks only at gaps all the same, for a disk that is really cold would pay for each look.
+
+What still grows: a server lists its segments, at four bytes each, and redb keeps a bitmap of the index's pages. The sweep's backlog takes an entry for
+each MiB that is freed and not yet swept, and nothing bounds that but the disk's speed.
