@@ -92,7 +92,7 @@ fn a_server_is_spared_writes_only_once_it_has_lagged_for_long_and_until_it_recov
     passes(4, plan, async |cluster, workload| {
         let (victim, mut worker) = (&servers(cluster)[0], workload.worker(cluster).await);
         worker.create("a", false).await.expect("all is well");
-        let mut skips_within = async |time| {
+        let skips_within = async |time| {
             let (before, end) = (cluster.world.count_rare("skipped a member"), Instant::now() + time);
             while Instant::now() < end {
                 worker.write(0, 100).await.expect("one server can be spared");
