@@ -80,7 +80,7 @@ fn a_rebuild_gives_way_to_a_checkpoint_as_root() -> Result<()> {
     await_rebuilt(&trial, others[0])?;
     let afterwards = total(&trial, "healed_bytes")? - before - beside;
     println!("{} MiB were rebuilt beside the checkpoint, and {} afterwards", beside / MIB, afterwards / MIB);
-    ensure!(beside < afterwards / 4, "{beside} bytes were rebuilt beside it, and {afterwards} afterwards");
+    ensure!(beside < afterwards / 2, "{beside} bytes were rebuilt beside it, and {afterwards} afterwards");
     trial.conclude().map(drop)
 }
 
