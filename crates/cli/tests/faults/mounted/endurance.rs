@@ -130,10 +130,9 @@ fn scatter(path: &Path, records: u64) -> io::Result<()> {
 
 /// Each server has as many records as 128 GiB of checkpoints would give it.
 #[test]
-#[ignore = "takes minutes, and 6 GB of disk"]
+#[ignore = "takes minutes, 6 GB of disk, and --release: a debug build of redb reads all of the index as it opens"]
 fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Result<()> {
     const FILES: u64 = 64;
-    const CURSORS_MOVE_WITHIN: Duration = Duration::from_secs(25);
     let three_copies =
         Plan { servers: 3, code: None, store_flags: vec!["--scrub-rest=5s".into()], ..plan(&[]) };
     let mut trial = Trial::idle(binary(), three_copies, PLAIN)?;
@@ -145,8 +144,6 @@ fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Res
         writers.into_iter().try_for_each(|writer| writer.join().expect("a writer panicked"))
     })?;
     memory_stayed_in_bounds(&trial)?;
-    // A restart goes over what was written since its cursors last moved, which nothing shows from outside.
-    thread::sleep(CURSORS_MOVE_WITHIN);
     a_restart_reads_little(&trial, Node::Store(0))?;
 
     let full = stored(&trial);
