@@ -64,7 +64,7 @@ so writes kept waiting their 600 ms for it. That factor was there for stalled co
 | **At 4, and 4 MiB** (five runs) | 11.6-11.8 s | 0.39-0.60 s |
 
 The larger budget lets a connection stall for a while and lose nothing. Its price is a queue four times as long at a slow server, which a write must
-sit out if a second member of the group fails. That was not measured. Letting 500 ms of work trail gained 0.05 s at most, and was not kept.
+sit out if a second member of the group fails. It turned out dear: see [laggards.md](laggards.md). Letting 500 ms of work trail gained 0.05 s at most, and was not kept.
 
 Before is `39db1c3` or near it, and after is `d0a6548`, which has other changes too. Each run had a machine of 8 cores to itself.
 
