@@ -92,7 +92,7 @@ impl MetaLink {
         let slot = self.shared.slots.take();
         let delivery = self.deliver(Question::Call(slot.id(), call.into().into()));
         let reply = match self.deadline {
-            Some(deadline) => timeout(deadline, delivery).await.map_err(|_| self.shared.unreachable())?,
+            Some(deadline) => timeout(deadline, delivery).await.map_err(|_| self.unreachable())?,
             None => delivery.await,
         };
         Ok(wire::decode(&reply?)?)
@@ -117,6 +117,11 @@ impl MetaLink {
     pub fn leader(&self) -> Option<String> {
         let leader = self.shared.map.lock().leader.clone()?;
         (leader.heard.elapsed() < SUSPICION * 4).then(|| leader.address.to_string())
+    }
+
+    /// The error for one who has waited for the service in vain.
+    pub(crate) fn unreachable(&self) -> MetaError {
+        MetaError::Unreachable(self.shared.map.lock().trouble.clone())
     }
 
     async fn deliver(&self, question: Question) -> Result<Bytes, MetaError> {
@@ -202,9 +207,5 @@ impl Shared {
             None => {}
         }
         Ok((verdict, reply))
-    }
-
-    fn unreachable(&self) -> MetaError {
-        MetaError::Unreachable(self.map.lock().trouble.clone())
     }
 }

@@ -77,15 +77,14 @@ impl Client {
     where
         F: Future<Output = Result<T>>,
     {
-        let mut lapsed = None;
         loop {
-            let reservation = self.session().reserve_hold(lapsed).await?;
-            lapsed = Some(reservation.hold().lease);
+            let reservation = self.session().reserve_hold().await?;
             match open(reservation.hold()).await {
-                Err(Error::Refused(Refusal::Lapsed)) => reservation.refused(),
                 Err(Error::Refused(refusal)) => {
-                    reservation.refused();
-                    return Err(refusal.into());
+                    reservation.refused(&refusal);
+                    if refusal != Refusal::Lapsed {
+                        return Err(refusal.into());
+                    }
                 }
                 opened => return Ok((reservation, opened?)),
             }

@@ -30,7 +30,7 @@ impl Session {
 
     /// Gives the lease back, so that nobody has to wait for it to lapse. [`Session::keep`] must have stopped.
     pub async fn end(&self) -> Result<()> {
-        let Some(lease) = self.lose_lease() else { return Ok(()) };
+        let Some(lease) = self.lose_lease(&mut self.state.lock()) else { return Ok(()) };
         Ok(self.meta.with_deadline(Some(FAREWELL)).call(EndLease(lease)).await??)
     }
 
@@ -57,12 +57,25 @@ impl Session {
         state.term = state.term.max(term);
     }
 
+    /// Any call may be the first to hear of it, for the renewal can be stuck on a connection that has died.
+    pub(super) fn note_lapse(&self, lease: LeaseId) {
+        let mut state = self.state.lock();
+        if state.lease == Some(lease) {
+            tracing::warn!(rare = "client outlived its lease", "the lease lapsed; its locks are lost");
+            self.lose_lease(&mut state);
+        }
+    }
+
     async fn keep_lease(&self) {
         let mut reclaimed = None;
         loop {
             let lease = self.state.lock().lease;
             let step = match lease {
-                Some(lease) => self.renew(lease, &mut reclaimed).await,
+                Some(lease) => tokio::select! {
+                    biased;
+                    () = self.until(|state| state.lease.is_none().then_some(())) => Ok(()),
+                    renewed = self.renew(lease, &mut reclaimed) => renewed,
+                },
                 None => self.take_lease(&self.patient).await,
             };
             if let Err(error) = step {
@@ -82,10 +95,7 @@ impl Session {
                 self.note_renewal(sent);
             }
             Err(Setback::NewTerm(term)) => self.enter(term),
-            Err(Setback::Lapsed | Setback::NotOpen) => {
-                tracing::warn!(rare = "client outlived its lease", "the lease lapsed; its locks are lost");
-                self.lose_lease();
-            }
+            Err(Setback::Lapsed | Setback::NotOpen) => self.note_lapse(lease),
         }
         Ok(())
     }
@@ -95,8 +105,7 @@ impl Session {
         self.lease_news.notify_waiters();
     }
 
-    fn lose_lease(&self) -> Option<LeaseId> {
-        let mut state = self.state.lock();
+    fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
         state.files.values_mut().for_each(|open| open.holdings.lose());
         self.lease_news.notify_waiters();
         state.lease.take()

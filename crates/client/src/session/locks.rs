@@ -75,9 +75,8 @@ impl Watch {
     async fn ask(&self, lock: Lock, patience: Patience) -> Result<Verdict> {
         let asking = self.wish(lock, patience)?;
         let link = if patience == Patience::Wait { &self.session.patient } else { &self.session.meta };
-        let mut lapsed = None;
         loop {
-            self.session.lease_other_than(lapsed).await?;
+            self.session.lease().await?;
             let Some(declaration) = self.session.state.lock().declaration(self.id) else { continue };
             let asked = (Some(declaration.lease), declaration.term);
             match link.call(Declare { awaited: Some(asking.wish.ticket), ..declaration }).await? {
@@ -94,7 +93,7 @@ impl Watch {
                 }
                 Ok(None) => {}
                 Err(Setback::NewTerm(term)) => self.session.enter(term),
-                Err(Setback::Lapsed) => lapsed = asked.0,
+                Err(Setback::Lapsed) => self.session.note_lapse(declaration.lease),
                 Err(Setback::NotOpen) => return Err(Error::Stale),
             }
         }

@@ -116,15 +116,17 @@ impl Session {
         self.state.lock().files.get(&id).map(|open| open.file.clone())
     }
 
-    /// A hold for an open that is about to be sent, under any lease but one that is known to have lapsed.
-    pub async fn reserve_hold(&self, lapsed: Option<LeaseId>) -> Result<Reservation<'_>> {
-        let lease = self.lease_other_than(lapsed).await?;
+    /// A hold for an open that is about to be sent.
+    pub async fn reserve_hold(&self) -> Result<Reservation<'_>> {
+        let lease = self.lease().await?;
         let hold = Hold { lease, id: HoldId(self.state.lock().next()) };
         Ok(Reservation { session: self, hold, in_doubt: true })
     }
 
-    async fn lease_other_than(&self, lapsed: Option<LeaseId>) -> Result<LeaseId> {
-        self.in_time(self.until(|state| state.lease.filter(|&lease| Some(lease) != lapsed))).await
+    /// Waits if there is none. The keeper is then asking for one, so only the service can be at fault.
+    async fn lease(&self) -> Result<LeaseId> {
+        let lease = timeout(self.deadline, self.until(|state| state.lease)).await;
+        Ok(lease.map_err(|_| self.meta.unreachable())?)
     }
 
     /// Waits for a condition that only news of the lease can bring about.
@@ -166,8 +168,11 @@ impl Reservation<'_> {
     }
 
     /// The service refused the open, so there is nothing to close.
-    pub fn refused(mut self) {
+    pub fn refused(mut self, refusal: &Refusal) {
         self.in_doubt = false;
+        if *refusal == Refusal::Lapsed {
+            self.session.note_lapse(self.hold.lease);
+        }
     }
 }
 

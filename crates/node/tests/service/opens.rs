@@ -2,8 +2,8 @@
 
 use std::pin::pin;
 
-use client::namespace::{Changes, OpenOptions, ROOT, Refusal, SetTime, Time};
-use client::{Client, Error};
+use client::namespace::{Changes, OpenOptions, Permissions, ROOT, Refusal, SetTime, Time};
+use client::{Client, Error, MetaError};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
@@ -11,7 +11,7 @@ use protocol::meta::Counters;
 use protocol::namespace::LEASE_TIME;
 use tokio::time::{sleep, timeout};
 
-use crate::site::{scenario, seconds, voters};
+use crate::site::{Site, scenario, seconds, voters};
 
 async fn await_burial(client: &Client, id: FileId) {
     while !matches!(client.describe(id).await, Err(Error::Refused(Refusal::NotFound))) {
@@ -168,5 +168,41 @@ fn a_committed_truncate_outwaits_the_deadline() {
         site.start(&down).await;
         truncate.await.unwrap();
         assert_eq!(handle.read(0, 100).await.unwrap(), "too");
+    });
+}
+
+/// A client whose lease has lapsed, and whose renewal waits on a connection that it does not yet know to be dead.
+async fn unaware_of_its_lapse(site: &mut Site) -> Client {
+    site.cluster(5).await;
+    let (sleeper, everyone) = (site.client("a").await, "m0 s0 s1 s2 s3 s4");
+    sleep(seconds(30)).await;
+    site.power_off(everyone);
+    sleep(seconds(5)).await;
+    site.world.node("a").pause();
+    site.start(everyone).await;
+    site.world.next_rare("lease lapsed").await;
+    sleep(seconds(30)).await;
+    site.world.node("a").resume();
+    sleeper
+}
+
+#[test]
+fn an_open_that_hears_of_a_lapse_does_not_wait_for_the_renewal_to_hear_of_it() {
+    scenario(async |site| {
+        let sleeper = unaware_of_its_lapse(site).await;
+        sleep(seconds(1)).await;
+        let open = timeout(seconds(1) / 2, sleeper.create_path("f", OpenOptions::default())).await;
+        open.expect("it waited for the dead connection").unwrap();
+    });
+}
+
+#[test]
+fn an_open_that_can_get_no_new_lease_blames_the_service_and_not_the_old_lease() {
+    scenario(async |site| {
+        let sleeper = unaware_of_its_lapse(site).await;
+        site.world.next_rare("client outlived its lease").await;
+        site.power_off("m0 s0 s1 s2 s3 s4");
+        let open = sleeper.create(ROOT, b"f", Permissions::default(), OpenOptions::default()).await;
+        assert!(matches!(open, Err(Error::Meta(MetaError::Unreachable(_)))));
     });
 }
