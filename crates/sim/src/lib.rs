@@ -13,6 +13,8 @@ mod bent;
 mod cluster;
 #[cfg(test)]
 mod crowds;
+#[cfg(test)]
+mod demands;
 mod faults;
 #[cfg(test)]
 mod handovers;

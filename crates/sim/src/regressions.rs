@@ -3,11 +3,8 @@
 //! A seed's run changes with any change to the code, so each of these stages its bug's conditions instead.
 //! All end in the same calm, with the same demands, as any seed.
 
-use bytes::Bytes;
 use futures::future::{join, join_all};
-use protocol::Seats;
 use protocol::status::Health;
-use protocol::store::{Decide, Lookup};
 use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
@@ -41,7 +38,7 @@ pub(crate) async fn fill(workload: &Workload) {
 }
 
 /// Leaves records on all the servers but the `unreached`, with no writer to finish them.
-async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
+pub(crate) async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
     let (writer, mut worker) = (cluster.world.node("admin"), workload.worker(cluster).await);
     worker.create("a", false).await.expect("all is well");
     worker.write(0, cluster.plan.span).await.expect("all is well");
@@ -407,38 +404,5 @@ fn a_read_that_keeps_advancing_outlasts_the_deadline() {
         let read = worker.read(0, 100).await;
         reader.set_link_latency(None);
         read.ok_or_else(|| Failure::Error("every server answered, yet the read failed".into()))
-    });
-}
-
-#[test]
-fn a_record_that_is_demanded_just_as_it_is_dropped_is_not_counted_as_undecided_for_ever() {
-    let plan = |dice: &Dice| Plan { span: 100, ..Plan::quiet(dice, "2+2", 4) };
-    passes(12, plan, async |cluster, workload| {
-        let nodes = servers(cluster);
-        abandon_a_write(cluster, workload, &nodes[1..]).await;
-        let mut worker = workload.worker(cluster).await;
-        worker.create("a", false).await.expect("all is well");
-        let (file, servers) = (worker.open.as_ref().expect("it is open").file(), worker.client.servers());
-        let piece = file.layout().pieces(0..100).next().expect("there is one");
-        let group = servers.group(piece.group).expect("it came with the open");
-        let holder = group.server_at(&format!("{}:1", nodes[0].name())).and_then(|id| group.seat_of(id));
-        let holder = holder.expect("every server is a member");
-        let lookup = Lookup {
-            at: group.at(),
-            file: file.id(),
-            chunk: 0,
-            range: piece.range,
-            columns: Seats::default(),
-            floor: None,
-        };
-        let (found, _) = servers.ask(&group, holder, lookup, Bytes::new()).await.expect("it is up");
-        let demand = Decide { group: group.id, header: found.records[0].header.clone() };
-        let pester = async {
-            loop {
-                drop(servers.ask(&group, holder, demand.clone(), Bytes::new()).await);
-            }
-        };
-        drop(timeout(SECOND * 6, pester).await);
-        Ok(())
     });
 }

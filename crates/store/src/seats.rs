@@ -53,6 +53,8 @@ pub(crate) struct Member {
     pub(crate) undecided: u64,
     /// Whether any of those was stranded.
     pub(crate) stranded: bool,
+    /// Records that readers wait for. They outlast the epoch, since it takes a later one to settle them.
+    pub(crate) demanded: Vec<Header>,
     pub(crate) term: Term,
 }
 
@@ -70,8 +72,6 @@ pub(crate) struct Term {
     pub(crate) owed: Vec<Cursor>,
     /// By seat: how far the peer has read.
     pub(crate) collected: Vec<Cursor>,
-    /// Records that readers wait for.
-    pub(crate) demanded: Vec<Header>,
     pub(crate) decisions: Decisions,
     pub(crate) bells: Arc<Bells>,
     _chores: [Task; 3],
@@ -280,7 +280,6 @@ impl Server {
             news: group.code.seats().map(|_| watch::Sender::new(head)).collect(),
             owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],
-            demanded: Vec::new(),
             decisions: Decisions::default(),
             _chores: chores::start_for_seat(&post),
             bells: post.bells,
@@ -339,6 +338,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         started,
         undecided: 0,
         stranded: false,
+        demanded: Vec::new(),
         term,
     })
 }

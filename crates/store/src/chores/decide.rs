@@ -78,9 +78,9 @@ impl Watch {
 pub(super) async fn run(post: Post) {
     let mut watch = Watch { after: None, turned: Instant::now(), first_seen: BTreeMap::new() };
     let (began, mut settler_failures) = (Instant::now(), 0);
-    while let Ok((entries, demanded)) = post.step(|member, book| {
-        Ok((book.unmarked(watch.after.as_ref())?, std::mem::take(&mut member.term.demanded)))
-    }) {
+    while let Ok((entries, demanded)) =
+        post.step(|member, book| Ok((book.unmarked(watch.after.as_ref())?, member.demanded.clone())))
+    {
         let inherited = entries.iter().filter(|entry| !entry.is_held()).count();
         let page: Vec<_> = entries.into_iter().map(|entry| entry.header).collect();
         let (is_first, is_full) = (watch.after.is_none(), page.len() == post.server.config.tuning.page_limit);
@@ -108,6 +108,7 @@ pub(super) async fn run(post: Post) {
             settler_failures = if hand_to_settler(&post, earlier).await { 0 } else { settler_failures + 1 };
             is_settler_gone = settler_failures > 1;
         }
+        post.update(|member| member.demanded.retain(|it| current.contains(it) || !demanded.contains(it)));
         let settle_after = post.server.config.tuning.settle_after;
         let may_hurry = began.elapsed() >= settle_after / HURRY;
         let overdue = |header| (may_hurry && demanded.contains(header)) || watch.age(header) >= settle_after;
@@ -221,7 +222,7 @@ impl Server {
         let noted = self.in_group(group, |member, book| {
             let is_known =
                 member.check(&header).is_ok() && book.entry(&header)?.is_some_and(|it| it.header == header);
-            let demanded = &mut member.term.demanded;
+            let demanded = &mut member.demanded;
             if is_known && demanded.len() < MAX_DEMANDS && !demanded.contains(&header) {
                 demanded.push(header);
                 member.term.bells.demanded.notify_one();
