@@ -448,6 +448,9 @@ that has long run has its pages cached, and meets rot only at its hourly scrub.
 which the hedge is three times. After two minutes a reader slept for 10 s between attempts, and it slept through every spell of health until its
 deadline. Drawn seeds hid that, for their one calm lasts. Only a lookup that succeeds is timed now. After an outage of a minute a read had returned
 15.7 s later than a write: `a_read_that_waited_out_an_outage_returns_as_soon_after_it_as_a_write`.
+Bent seeds 12042649, 12053198, 12060202 and 12063030 on `1ed1916` were the same. With that mend alone each replays unchanged for over two
+minutes of its read's wait, and the read then returns before the first lull.
+
 ## A retried `server remove` said "unknown server" though it had worked
 
 *Found by reading.* The log answers a retry as it did the first attempt, but the checks came before the log, and by then the steward had
@@ -466,3 +469,19 @@ groups too: `thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_fil
 measured the file. With its servers down, whoever then made a name there slept on that lock, where no signal reaches. After five seconds a
 lookup now gives a fresh lane unmeasured, and its caller waits in the next request, with no lock. Less would cost a busy checkpoint's opens a second measure:
 `a_stat_that_waits_for_servers_does_not_keep_its_directory_locked`. A `link`, and a create that another node has just forestalled, still measure under the lock.
+
+## An open knew that the lease had lapsed, and waited for the renewal to find out
+
+*Bent seed 12068785 on `1ed1916`.* A client thawed with its renewal waiting on a connection to a leader that had since lost power. An open went
+over a new connection, was told of the lapse, and waited for the next lease. But only the renewal could give up the old one, and it noticed
+its dead connection 3 s later, past the deadline. Now whichever call hears first gives the lease up, and the seed's open takes 39 ms:
+`an_open_that_hears_of_a_lapse_does_not_wait_for_the_renewal_to_hear_of_it`. The error had also blamed the old lease, where only the service
+can be at fault: `an_open_that_can_get_no_new_lease_blames_the_service_and_not_the_old_lease`.
+
+## The epoch that a reader demanded made the members forget its demand
+
+*Bent seed 12055001 on `1ed1916`.* A fragment of an unmarked record had rotted, so a reader needed it settled, and that takes a new epoch. Demands
+were forgotten with the old one. The record was not on the first page of the unmarked, so it waited 0.8 s for the reader to ask again, and the
+read missed its deadline of 2 s. A demand now stays until the settler has had it:
+`a_reader_need_not_ask_again_in_the_epoch_that_its_demand_brought_about`. The seed's read then takes 1.8 s, on a network that delays a tenth of
+its messages by up to 0.3 s. Both of these mends shift a seed from its first seconds, so to replay the two they were switched on just before the failure.
