@@ -54,7 +54,7 @@ pub struct Store {
     /// Its failure domain, such as a rack: servers that may fail together [default: one of its own]
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
-    /// How long the scrubber rests between passes over the disk, at least [default: 30s]
+    /// How long the scrubber rests between passes over the disk [default: 30s]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     scrub_rest: Option<Duration>,
     #[command(flatten)]

@@ -71,7 +71,7 @@ pub struct Tuning {
     pub page_limit: usize,
     /// Bytes a second that the scrubber reads.
     pub scrub_rate: u64,
-    /// Before each pass the scrubber rests for this long, and for as long as the last pass took.
+    /// Before each pass the scrubber rests for this long.
     pub scrub_rest: Duration,
 }
 
@@ -85,7 +85,7 @@ impl Default for Tuning {
             lookup_limit: 2048,
             pile_limit: 16_384,
             page_limit: 1024,
-            scrub_rate: 8 << 20,
+            scrub_rate: 4 << 20,
             scrub_rest: Duration::from_secs(30),
         }
     }

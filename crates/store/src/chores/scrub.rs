@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, stream};
 use host::BLOCK;
 use protocol::store::Priority;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::book::{self, Entry, Result};
 use crate::server::Server;
@@ -19,15 +19,12 @@ const BATCH: usize = 2 << 20;
 const READS: usize = 16;
 
 pub(super) async fn run(server: Arc<Server>) {
-    let mut last_pass = Duration::ZERO;
     loop {
-        sleep(server.config.tuning.scrub_rest + last_pass).await;
-        let began = Instant::now();
+        sleep(server.config.tuning.scrub_rest).await;
         // Damage to the index stops the vault. The server then starts over, blank.
         if server.vault.scrub().await.is_err() || pass(&server).await.is_err() {
             return;
         }
-        last_pass = began.elapsed();
     }
 }
 
