@@ -13,9 +13,11 @@ use crate::process::{self, Threads};
 use crate::web::Web;
 use crate::{Usage, values};
 
-/// Nearly all that a node does is under one lock, and disk work has threads of its own. More threads cost a
+/// Nearly all that a storage server does is under one lock, and disk work has threads of its own. More threads cost a
 /// third more CPU for small writes, in waking one another.
-const USUAL_THREADS: usize = 1;
+const STORE_THREADS: usize = 1;
+/// A leader spends half its time in sockets, and a job's nodes all call it at once.
+const META_THREADS: usize = 4;
 
 pub const META_EXAMPLES: &str = "\
 Examples:
@@ -64,15 +66,16 @@ pub struct Store {
 impl Daemon {
     /// Runs a metadata node.
     pub fn run(self) -> Result<()> {
-        self.serve(self.config()?, node::Daemon::metadata)
+        self.serve(META_THREADS, self.config()?, node::Daemon::metadata)
     }
 
     fn serve(
         &self,
+        threads: usize,
         config: Config,
         start: impl AsyncFnOnce(&Host, Config) -> Result<node::Daemon, node::Error>,
     ) -> Result<()> {
-        self.threads.serve(USUAL_THREADS, async {
+        self.threads.serve(threads, async {
             let terminated = process::termination()?;
             let site = self.web.listen(&config.meta, &config.key).await?;
             let mut node = start(&Host::real(), config).await?;
@@ -101,6 +104,8 @@ impl Store {
     pub fn run(self) -> Result<()> {
         let mut config = self.daemon.config()?;
         config.tuning.store.scrub_rest = self.scrub_rest.unwrap_or(config.tuning.store.scrub_rest);
-        self.daemon.serve(config, async |host, config| node::Daemon::storage(host, config, self.domain).await)
+        self.daemon.serve(STORE_THREADS, config, async |host, config| {
+            node::Daemon::storage(host, config, self.domain).await
+        })
     }
 }

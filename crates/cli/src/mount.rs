@@ -62,7 +62,7 @@ impl Mount {
         options.deadline = self.deadline.unwrap_or(options.deadline);
         let mut last_reason = None;
         loop {
-            match entrance.connect(options.clone()).await {
+            match connect(entrance, options.clone()).await {
                 Err(client::Error::Meta(
                     reason @ (MetaError::Unformatted(_) | MetaError::Unreachable(_)),
                 )) => {
@@ -86,4 +86,11 @@ impl Mount {
         }
         Ok(())
     }
+}
+
+/// A mount lives long, and starts long before its first job.
+async fn connect(entrance: &Entrance, options: client::Options) -> client::Result<Client> {
+    let client = entrance.connect(options).await?;
+    client.servers().fetch_all(client.meta()).await?;
+    Ok(client)
 }

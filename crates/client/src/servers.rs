@@ -29,6 +29,7 @@ const BACKGROUND_HEDGE: Duration = Duration::from_secs(2);
 /// How long [`Servers::drain`] waits, first for fragments and then for marks.
 const DRAIN: Duration = Duration::from_secs(1);
 const CONSULTATION: Duration = Duration::from_secs(5);
+const GROUPS_PER_FETCH: u32 = 256;
 
 /// How a client behaves.
 #[derive(Clone, Debug)]
@@ -160,6 +161,19 @@ impl Servers {
             let wanted: Vec<_> = unknown().collect();
             if !wanted.is_empty() {
                 meta.call(FetchGroups(wanted)).await?.into_iter().for_each(|group| self.learn(group));
+            }
+        }
+        Ok(())
+    }
+
+    /// Learns every group ahead of need. Otherwise a job's nodes all ask for them at once, in its first open.
+    pub async fn fetch_all(&self, meta: &MetaLink) -> Result<()> {
+        for first in (0..).step_by(GROUPS_PER_FETCH as usize) {
+            let page = Vec::from_iter((first..first + GROUPS_PER_FETCH).map(GroupId));
+            self.fetch_unknown(meta, &page).await?;
+            // Their ids have no gaps.
+            if !page.iter().all(|&group| self.knows(group)) {
+                break;
             }
         }
         Ok(())
