@@ -10,14 +10,15 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::select_ok;
+use futures::{FutureExt, TryFutureExt};
 use host::Host;
 use layout::Layout;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::size::Outline;
 use protocol::store::Survey;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use transport::ClusterKey;
 
@@ -32,19 +33,24 @@ const PATIENCE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Surveys {
     begun: AtomicU64,
-    /// The last one's number and result. Holding it is the turn to make the next.
-    last: tokio::sync::Mutex<(u64, Outline)>,
+    turn: tokio::sync::Mutex<()>,
+    /// The last one's number and result. All who wait for it hear at once, and not as the turn passes down the line.
+    last: watch::Sender<(u64, Outline)>,
 }
 
 impl Surveys {
     /// Runs `survey`, unless another begins and ends while this caller waits for its turn.
     pub(crate) async fn share(&self, survey: impl Future<Output = Result<Outline>>) -> Result<Outline> {
         let too_early = self.begun.load(SeqCst);
-        let mut last = self.last.lock().await;
-        if last.0 <= too_early {
-            *last = (self.begun.fetch_add(1, SeqCst) + 1, survey.await?);
-        }
-        Ok(last.1)
+        let mut last = self.last.subscribe();
+        let _turn = tokio::select! {
+            biased;
+            Ok(outline) = last.wait_for(|last| last.0 > too_early).map_ok(|last| last.1) => return Ok(outline),
+            turn = self.turn.lock() => turn,
+        };
+        let (number, outline) = (self.begun.fetch_add(1, SeqCst) + 1, survey.await?);
+        self.last.send_replace((number, outline));
+        Ok(outline)
     }
 }
 

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 use vault::Vault;
 
@@ -27,13 +28,13 @@ pub(crate) struct Muster {
     vault: Vault,
     vote: Vote,
     begun: AtomicU64,
+    /// The number of the last that succeeded. All who wait hear at once, and not as the turn passes down the line.
+    proved: watch::Sender<u64>,
     /// Holding it is the turn to make the next.
     history: Mutex<History>,
 }
 
 struct History {
-    /// The number of the last that succeeded.
-    proved: u64,
     resting_until: Instant,
     /// How long each voter took when it was last asked.
     delays: BTreeMap<VoterId, Duration>,
@@ -42,8 +43,15 @@ struct History {
 impl Muster {
     /// For the leader that won `vote`.
     pub fn new(network: Network, vault: Vault, vote: Vote) -> Self {
-        let history = History { proved: 0, resting_until: Instant::now(), delays: BTreeMap::new() };
-        Self { network, vault, vote, begun: AtomicU64::new(0), history: Mutex::new(history) }
+        let history = History { resting_until: Instant::now(), delays: BTreeMap::new() };
+        Self {
+            network,
+            vault,
+            vote,
+            begun: AtomicU64::new(0),
+            proved: watch::Sender::new(0),
+            history: Mutex::new(history),
+        }
     }
 
     /// Whether this node led when the call began. False only means that it has not been shown.
@@ -51,16 +59,21 @@ impl Muster {
     /// Callers share a muster, but only one that began after they asked.
     pub async fn proves_lead(&self) -> bool {
         let too_early = self.begun.load(SeqCst);
-        let mut history = self.history.lock().await;
-        if history.proved <= too_early && history.resting_until <= Instant::now() {
+        let mut proved = self.proved.subscribe();
+        let mut history = tokio::select! {
+            biased;
+            Ok(()) = proved.wait_for(|&number| number > too_early).map_ok(drop) => return true,
+            history = self.history.lock() => history,
+        };
+        if history.resting_until <= Instant::now() {
             let number = self.begun.fetch_add(1, SeqCst) + 1;
             if self.call_majority(&mut history.delays).await {
-                history.proved = number;
+                self.proved.send_replace(number);
             } else {
                 history.resting_until = Instant::now() + REST;
             }
         }
-        history.proved > too_early
+        *self.proved.borrow() > too_early
     }
 
     async fn call_majority(&self, delays: &mut BTreeMap<VoterId, Duration>) -> bool {
