@@ -11,13 +11,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::Code;
 use parking_lot::Mutex;
 use protocol::quorum::{Doubt, Standing, Tally, read_quorum};
-use protocol::size::{self, Outline};
+use protocol::size::{self, Outline, Reach};
 use protocol::store::{Announce, Answer, Extent, MAX_ITEMS, Measure, Request};
 use protocol::wire::Call;
-use protocol::{At, Fact, FileId, GroupId, Seat};
+use protocol::{At, Fact, FileId, Group, GroupId, Seat};
 use tokio::time::{Instant, timeout};
 
 use crate::peer::Miss;
@@ -38,11 +37,11 @@ trait Question: Sync {
     fn call(&self, items: &[(usize, At)]) -> Self::Call;
 
     /// Whether one group has said enough. That may change with what others have said since.
-    fn judge(&self, code: Code, answers: &[(Seat, &Self::Answer)]) -> Result<(), Doubt>;
+    fn judge(&self, group: &Group, answers: &[(Seat, &Self::Answer)]) -> Result<(), Doubt>;
 
     fn judge_all(&self, roster: &Roster, answers: &BTreeMap<Seat, Self::Answer>) -> Result<(), Doubt> {
         let answers: Vec<_> = answers.iter().map(|(seat, answer)| (*seat, answer)).collect();
-        self.judge(roster.group.code, &answers)
+        self.judge(&roster.group, &answers)
     }
 }
 
@@ -50,11 +49,17 @@ struct HowLong {
     file: FileId,
     /// What the groups that are decided know together.
     known: Mutex<Outline>,
+    /// The reach of the record that has kept each of the others undecided.
+    doubted: Mutex<BTreeMap<GroupId, Reach>>,
     /// Whether it is enough to hear that the file has spilled, since all its groups must then be asked.
     stops_at_spill: bool,
 }
 
 impl HowLong {
+    fn of(file: FileId) -> Self {
+        Self { file, known: Mutex::default(), doubted: Mutex::default(), stops_at_spill: false }
+    }
+
     /// Asks a read quorum and one spare. Returns whether that was enough, as it is once the last record is marked.
     async fn sample(&self, roster: &Roster) -> bool {
         let (code, call) = (roster.group.code, self.call(&[(0, roster.group.at())]));
@@ -81,13 +86,18 @@ impl Question for HowLong {
         Measure { file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
     }
 
-    fn judge(&self, code: Code, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
+    fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
         let mut known = self.known.lock();
         if self.stops_at_spill && answers.iter().any(|(_, extent)| extent.outline.spilled) {
             known.spilled = true;
             return Ok(());
         }
-        size::outline(code, answers, *known).map(|more| *known = more)
+        let mut doubted = self.doubted.lock();
+        let outline = size::outline(group.code, answers, *known, doubted.get(&group.id).copied());
+        if let Err(Doubt::Undecided(header)) = &outline {
+            doubted.insert(group.id, Reach::from(header));
+        }
+        outline.map(|more| *known = more)
     }
 }
 
@@ -101,9 +111,9 @@ impl Question for Remember<'_> {
         Announce(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
     }
 
-    fn judge(&self, code: Code, answers: &[(Seat, &Standing)]) -> Result<(), Doubt> {
+    fn judge(&self, group: &Group, answers: &[(Seat, &Standing)]) -> Result<(), Doubt> {
         let tally: Tally = answers.iter().map(|(_, standing)| **standing).collect();
-        if tally.completes_write(code) { Ok(()) } else { Err(Doubt::TooFew) }
+        if tally.completes_write(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
     }
 }
 
@@ -119,7 +129,7 @@ impl Servers {
 
     /// What these groups together know of a file's size.
     pub(crate) async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
-        let question = HowLong { file, known: Mutex::default(), stops_at_spill: false };
+        let question = HowLong::of(file);
         self.canvass(&question, groups).await?;
         Ok(question.known.into_inner())
     }
@@ -130,7 +140,7 @@ impl Servers {
         file: FileId,
         first: GroupId,
     ) -> Result<Option<Outline>, Error> {
-        let question = HowLong { file, known: Mutex::default(), stops_at_spill: true };
+        let question = HowLong { stops_at_spill: true, ..HowLong::of(file) };
         let roster = self.roster(first)?;
         let is_at_rest = !roster.group.code.seats().any(|seat| roster.peer(seat).may_lack_marks(file));
         if !is_at_rest || !timeout(self.hedge(), question.sample(&roster)).await.unwrap_or(false) {

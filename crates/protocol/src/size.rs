@@ -63,7 +63,15 @@ impl Outline {
 
 /// Adds one group's outline to what is `known` for certain. A record that reaches no further than that need
 /// not be decided, so of all the writes that are under way only the last few in the file are waited for.
-pub fn outline(code: Code, answers: &[(Seat, &Extent)], known: Outline) -> Result<Outline, Doubt> {
+///
+/// Nor need one that reaches further than a record which was `doubted` when the group was last judged, for the same
+/// caller. That was the furthest that can have been complete then, so a writer who goes on does not keep it waiting.
+pub fn outline(
+    code: Code,
+    answers: &[(Seat, &Extent)],
+    known: Outline,
+    doubted: Option<Reach>,
+) -> Result<Outline, Doubt> {
     let heard: Vec<_> = answers.iter().map(|(seat, extent)| (*seat, extent.standing)).collect();
     if !heard.iter().map(|(_, standing)| *standing).collect::<Tally>().serves_read(code) {
         return Err(Doubt::TooFew);
@@ -79,6 +87,7 @@ pub fn outline(code: Code, answers: &[(Seat, &Extent)], known: Outline) -> Resul
             Verdict::Complete => outline.reach = Reach::from(header),
             Verdict::Absent => {}
             Verdict::Undecided if header.compacted => {}
+            Verdict::Undecided if doubted.is_some_and(|doubted| Reach::from(header) > doubted) => {}
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
     }
@@ -110,7 +119,7 @@ mod tests {
     /// The size, when another group is known to reach this far.
     fn size_beside(end: u64, answers: &[Extent]) -> Result<Option<u64>, Doubt> {
         let answers = Vec::from_iter(code().seats().zip(answers));
-        outline(code(), &answers, sure(0, 0, end).outline).map(|it| it.size().map(|size| size.end))
+        outline(code(), &answers, sure(0, 0, end).outline, None).map(|it| it.size().map(|size| size.end))
     }
 
     #[test]
@@ -120,6 +129,18 @@ mod tests {
         assert_eq!(size_beside(CHUNK + 49, &answers), Err(Doubt::Undecided(record)));
         assert_eq!(size_beside(CHUNK + 50, &answers), Ok(Some(CHUNK + 50)));
         assert_eq!(size_beside(CHUNK + 50, &answers[..2]), Err(Doubt::TooFew));
+    }
+
+    #[test]
+    fn a_record_need_not_be_decided_if_it_came_after_the_first_look() {
+        let (first, next) = (header(0, 1, 0..50), header(0, 2, 50..90));
+        let both = holding(&[&first, &next]);
+        let judge = |third: Extent| {
+            let answers = Vec::from_iter(code().seats().zip([&both, &both, &third]));
+            outline(code(), &answers, Outline::default(), Some(Reach::from(&first))).map(|it| it.reach.end)
+        };
+        assert_eq!(judge(holding(&[])), Err(Doubt::Undecided(first.clone())));
+        assert_eq!(judge(holding(&[&first])), Ok(CHUNK + 50));
     }
 
     #[test]

@@ -1,9 +1,11 @@
 //! What many nodes cost one another, in counts: when all ask for a size at once, and when none asks for anything.
 
+use std::cell::Cell;
+
 use client::namespace::{OpenOptions, Permissions, ROOT};
 use futures::future::{join, join_all};
-use simhost::{Dice, Node};
-use tokio::time::sleep;
+use simhost::{Dice, Latency, Node};
+use tokio::time::{sleep, timeout};
 
 use crate::Plan;
 use crate::cluster::Cluster;
@@ -79,6 +81,55 @@ fn a_size_is_asked_on_another_connection_only_while_fragments_are_under_way() {
             assert_eq!(bypassed(), 0);
             join(crowd[0].write(0, SIZE), all_see_the_size(&crowd)).await.0.expect("all is well");
             assert!(bypassed() > 0);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_size_waits_for_no_disk_and_counts_no_write_that_is_not_on_one() {
+    passes(4, wide, async |cluster, workload| {
+        let crowd = crowd(cluster, workload, 2).await;
+        let set_disks = |latency| servers(cluster).iter().for_each(|server| server.set_disk_latency(latency));
+        sleep(SECOND).await;
+        set_disks(Latency { usual: 10_000, ..Latency::QUICK });
+        let look = async {
+            sleep(SECOND / 10).await;
+            let size = timeout(SECOND / 5, crowd[1].stat()).await;
+            set_disks(Latency::QUICK);
+            size
+        };
+        assert_eq!(join(crowd[0].write(SIZE, 1), look).await, (Some(()), Ok(Some(SIZE))));
+        Ok(())
+    });
+}
+
+/// With one member dead, a record that only the slowest lacks is undecided. There is nearly always such a record.
+#[test]
+fn a_size_does_not_chase_a_writer_while_a_server_is_dead() {
+    passes(
+        4,
+        |dice| Plan::quiet(dice, "4+2", 6),
+        async |cluster, workload| {
+            let (crowd, servers) = (crowd(cluster, workload, 2).await, servers(cluster));
+            servers[0].pause();
+            servers[1].set_disk_latency(Latency { usual: 100, ..Latency::QUICK });
+            let end = Cell::new(SIZE);
+            let append = async {
+                while crowd[0].write(end.get(), 1).await.is_some() && end.replace(end.get() + 1) < SIZE + 150
+                {
+                }
+            };
+            let look = async {
+                while end.get() < SIZE + 100 {
+                    let size = end.get();
+                    assert!(crowd[1].stat().await >= Some(size));
+                    assert!(end.get() - size <= 15, "it waited for {} writes", end.get() - size);
+                }
+            };
+            join(append, look).await;
+            servers[0].resume();
+            servers[1].set_disk_latency(Latency::QUICK);
             Ok(())
         },
     );

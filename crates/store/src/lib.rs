@@ -8,6 +8,7 @@
 //! A request checks the epoch and changes the book under one lock, and is answered only when all that it
 //! saw or did is on disk.
 
+mod arrivals;
 mod book;
 mod chores;
 mod fragments;

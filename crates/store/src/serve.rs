@@ -186,9 +186,16 @@ impl Server {
 
     async fn measure(&self, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
         let mut room = self.config.tuning.pile_limit;
-        let mut extent =
-            |at| self.on_file(at, file, |member, book| book.extent(file, member.word(), &mut room));
-        join_all(groups.into_iter().map(|at| self.answer(extent(at)))).await
+        join_all(groups.into_iter().map(|at| self.answer(self.extent(at, file, &mut room)))).await
+    }
+
+    /// Waits for no write to reach the disk: see [`crate::arrivals`].
+    fn extent(&self, at: At, file: FileId, room: &mut usize) -> Answer<Seen<Answer<Extent>>> {
+        let seen = self.on_file(at, file, |member, book| {
+            let left_out = self.arrivals.lock().unacknowledged(member.tenure, self.vault.on_disk());
+            book.extent(file, member.word(), &left_out, room)
+        })?;
+        Ok(seen.resting_on(self.arrivals.lock().supplied()))
     }
 
     async fn announce(&self, Announce(facts): Announce) -> Vec<Answer<Standing>> {

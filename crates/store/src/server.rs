@@ -10,6 +10,7 @@ use tokio::sync::{Notify, Semaphore};
 use vault::{Lsn, Vault};
 
 use crate::Config;
+use crate::arrivals::Arrivals;
 use crate::book::{Book, Result};
 use crate::meter::Clients;
 use crate::pace::Pace;
@@ -28,6 +29,8 @@ pub(crate) struct Server {
     /// Locked before the vault.
     pub(crate) seats: Mutex<Seats>,
     pub(crate) vault: Vault,
+    /// Locked after the vault.
+    pub(crate) arrivals: Mutex<Arrivals>,
     /// The other servers, for background traffic.
     pub(crate) peers: Servers,
     pub(crate) proxy: Proxy,
@@ -53,6 +56,7 @@ impl Server {
             boot: Boot(host.random()),
             seats: Mutex::new(seats),
             vault,
+            arrivals: Mutex::default(),
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
@@ -107,6 +111,9 @@ impl Server {
         let value = act(member, &mut book);
         let effects = book.effects;
         member.wake(&effects);
+        if let Some(arrival) = effects.arrival {
+            self.arrivals.lock().note(arrival, tables.lsn(), self.vault.on_disk());
+        }
         if effects.garbage {
             self.garbage.notify_one();
         }
@@ -121,6 +128,13 @@ impl Server {
 pub(crate) struct Seen<T> {
     pub(crate) value: T,
     lsn: Lsn,
+}
+
+impl<T> Seen<T> {
+    /// For a result that rests on no change after `lsn`.
+    pub(crate) fn resting_on(self, lsn: Lsn) -> Self {
+        Self { lsn, ..self }
+    }
 }
 
 /// Any failure but a full disk stops the vault, and with it the server, which will rejoin.

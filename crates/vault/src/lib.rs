@@ -101,6 +101,11 @@ impl Vault {
         self.shared.durable(lsn).await
     }
 
+    /// How far the changes are on disk.
+    pub fn on_disk(&self) -> Lsn {
+        self.shared.committed().lsn
+    }
+
     /// Reads the part of `range` that lies within a blob. The bytes are not verified, and those of a
     /// freed blob may be anything, or [`Error::Gone`].
     pub async fn read_blob(&self, blob: Blob, range: Range<usize>) -> Result<Bytes, Error> {

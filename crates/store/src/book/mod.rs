@@ -21,7 +21,7 @@ use vault::Tables;
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
 pub(crate) use log::{inherited, inherited_blank};
-pub(crate) use schema::{ChunkKey, Entry, Tenure, Trust, entry};
+pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
 pub(crate) use scrub::{next_to_scrub, note_scrubbed};
 pub(crate) use view::Blocks;
@@ -54,6 +54,16 @@ pub(crate) struct Effects {
     pub(crate) head: Cursor,
     /// Those of them that may lack a record, and so have something to heal.
     pub(crate) records_for: Seats,
+    pub(crate) arrival: Option<Arrival>,
+}
+
+/// How a step has made the member a holder of an unmarked record.
+#[derive(Clone, Copy)]
+pub(crate) enum Arrival {
+    /// By a write, which was the first that it heard of the record.
+    New(RecordKey),
+    /// In any other way. It may be the only witness to the header, so this record cannot be left out.
+    Supplied,
 }
 
 impl<'a, 'v> Book<'a, 'v> {

@@ -17,7 +17,7 @@ use vault::Blob;
 use super::schema::{
     CHUNKS, CLASSES, ChunkKey, Entry, LEDGERS, Lack, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, WANTED,
 };
-use super::{Book, Result, is_buried, ledger};
+use super::{Arrival, Book, Result, is_buried, ledger};
 
 /// What lies around a record.
 struct Surroundings {
@@ -44,7 +44,7 @@ impl Book<'_, '_> {
         let floor = around.compactions(header).map(|it| it.header.version).fold(around.floor, Version::max);
         let floor = if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { floor };
         if !around.covered && header.version >= floor {
-            self.keep(header, fragment)?;
+            self.keep(header, fragment, Arrival::New(RecordKey::of(self.tenure, header)))?;
         }
         Ok((around.highest, floor))
     }
@@ -54,7 +54,7 @@ impl Book<'_, '_> {
     pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
         let around = self.surroundings(header)?;
         if sabotaged(Sabotage::FillUnderCompaction) && !around.covered {
-            return self.keep(header, fragment);
+            return self.keep(header, fragment, Arrival::Supplied);
         }
         if around.compactions(header).next().is_some() {
             tracing::debug!(rare = "fill refused under a compaction", ?header);
@@ -68,10 +68,10 @@ impl Book<'_, '_> {
             let version = Version { counter: around.floor.counter.saturating_add(1), ..around.floor };
             self.note(header.file, Fact::Floor { chunk: header.chunk(), version })?;
         }
-        self.keep(header, fragment)
+        self.keep(header, fragment, Arrival::Supplied)
     }
 
-    fn keep(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+    fn keep(&mut self, header: &Header, fragment: Bytes, if_unknown: Arrival) -> Result<()> {
         let known = self.entry(header)?;
         if known.as_ref().is_some_and(Entry::is_held) {
             return Ok(());
@@ -80,6 +80,9 @@ impl Book<'_, '_> {
         let mut entry = Entry { lack: Lack::Inherited, ..known.clone().unwrap_or_else(|| bare(header)) };
         if entry.fragment.is_none() {
             entry.fragment = Some(self.tables.append_blob(fragment)?);
+        }
+        if !entry.is_marked() {
+            self.effects.arrival = Some(if known.is_none() { if_unknown } else { Arrival::Supplied });
         }
         self.replace(known.as_ref(), Some(&entry))
     }

@@ -1,6 +1,7 @@
 //! A member's answers to readers and settlers.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use layout::MAX_CHUNK;
@@ -71,12 +72,14 @@ impl Book<'_, '_> {
         &self,
         file: FileId,
         standing: Standing,
+        left_out: &BTreeSet<RecordKey>,
         room: &mut usize,
     ) -> Result<Answer<Extent>> {
         let outline = self.object(file)?.outline;
         let mut beyond = Vec::new();
         for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, file.0..=file.0)) {
-            let entry = self.tables.get(RECORDS, &row?.0)?;
+            let (key, ()) = row?;
+            let entry = self.tables.get(RECORDS, &key)?.filter(|_| !left_out.contains(&key));
             beyond.extend(
                 entry.filter(|it| Reach::from(&it.header) > outline.reach).map(|it| self.sighting(&it)),
             );
