@@ -83,3 +83,52 @@ Not the thousand connections: one with nothing to wait for has no timer. Figures
   No test pins this gain. Small fragments cost more for each byte, and were not measured.
 
 The metadata node still uses 7% with 870 mounts. It has no bar, and its timers are what notices a frozen leader, so we left them.
+
+## Where a crowd's opens spent their time
+
+On a quiet machine, opens with O_CREAT still took 0.9 to 3.6 s, and with a stat up to 2.15 s. We timed every request, dial, commit and sync in all
+1,000 processes, and read the slowest mount's story.
+
+**Wrong guess:** lost SYNs or ARP, for the times looked like steps of a second. No packet was dropped from a backlog, no address failed to resolve,
+and the slowest of 29,000 connects took 0.56 s. The slow run is always the first on a fresh virtual machine. It spends 76 s in the kernel where later ones
+spend 29, probably on memory that the host has yet to supply. That only magnifies the real fault: an open is five round trips in a row, and once the first ranks
+write, each trip that is left competes with their data. So the aim was to get everyone through together.
+
+| what | it cost | now |
+|---|---|---|
+| Each mount fetched all groups in its first open | 0.3 to 0.6 s of the leader's one thread | A mount learns them when it starts |
+| A member gave a size only once all its writes were on disk | up to 0.6 s for each of three measures | It leaves out what it has not acknowledged |
+| The leader had one thread | a stat's opens took 0.8 to 1.3 s | With four, 0.4 to 1.1 s. A lone create or stat is no slower |
+| Those who shared a survey or a muster heard of it one by one, through a lock | not measured by itself | All hear at once |
+
+To leave out a write is to answer as if it were still on the wire, so no rule of the records changes. A fragment for a header that the member knew already
+cannot be left out, and is still waited for. **Tried and dropped:** sharing Raft's read-index when a muster falls short. Opens took 0.6 to 1.1 s with it and
+0.4 to 0.9 s without, apart from one first run of 2.3 s. A `stat` of an open file still measures twice, in its lookup and after it.
+
+Run in turn on a quiet machine. The very first run was of the new code; first runs of the old had taken 3.0 to 3.6 s.
+
+| | before | after |
+|---|---|---|
+| all open, with O_CREAT and no connections yet | 1.78, 0.83, 1.11 s | 1.51 (the first), 0.61, 0.55 s |
+| with O_CREAT and a stat | 1.22, 1.75, 1.61 s | 1.04, 0.77, 0.83 s |
+| with O_TRUNC | 0.38, 0.42, 0.47 s | 0.42, 0.35, 0.26 s |
+| to read | 0.24, 0.35, 0.39 s | **0.55**, 0.28, **0.57** s |
+| the median idle server, of a core | 0.87, 0.87, 0.93% | 0.73, 0.67, 0.67% |
+| the busiest | 1.13, 1.00, 1.13% | 0.93, **2.6**, 0.87% |
+| the idle metadata node | 7.9, 7.8, 9.5% | 10.5, 10.4, 9.3% |
+
+In the run with 2.6% the lead had moved during the large write, as the leader's counters showed. We suppose that the shared disk stumbled, and that a storage
+server led for part of the idle time. Neither was confirmed.
+
+**The scrubber, not the voters,** made the busiest server: all 128 went from 0.25% to 0.69% while it read. It read 8 MiB/s and then rested as long. Now it
+reads 4 MiB/s throughout, and comes round as often. A third of the rest is sending, probably the signs of life on long polls. Fewer would leave less room for a pause, so they stay.
+
+## A size chased a writer while a server was dead
+
+With one member dead, a record that only the slowest member lacks is neither complete nor absent. A measure waited, asked again, and found the writer's next
+record in the same state. After six tries it had the group fenced. Only the records of the first look can have been complete when it began, so it now
+waits for no others (`size::outline`). It can still wait for one slow write.
+
+On 70 servers at 100 Mbit/s, with 128 ranks writing and a server killed or stopped, the slowest of 100 or more late opens took 1.24, 1.47 and 0.75 s before
+(the last with a voter stopped), and 0.42, 0.44 and 0.33 s after (no voter chosen). The longest survey fell from 2.1 s to 0.4. An open can wait for two surveys, which
+would explain the 4.5 s seen on 400 machines, but that was not run again.
