@@ -113,7 +113,7 @@ fn a_size_does_not_chase_a_writer_while_a_server_is_dead() {
         async |cluster, workload| {
             let (crowd, servers) = (crowd(cluster, workload, 2).await, servers(cluster));
             servers[0].pause();
-            servers[1].set_disk_latency(Latency { usual: 100, ..Latency::QUICK });
+            servers[1].set_disk_latency(Latency { usual: 300, ..Latency::QUICK });
             let end = Cell::new(SIZE);
             let append = async {
                 while crowd[0].write(end.get(), 1).await.is_some() && end.replace(end.get() + 1) < SIZE + 150
