@@ -1,0 +1,75 @@
+//! The kinds of fault, and how often a plan draws each.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// `kill -9` of a daemon, perhaps in the middle of a disk job.
+    Crash,
+    /// `SIGTERM`, and a restart.
+    CleanStop,
+    PowerLoss,
+    /// Every machine loses power at once.
+    Blackout,
+    Pause,
+    /// One machine is cut off from all others, one way or both. If for long, it is replaced and lives on.
+    Isolation,
+    /// The machines fall into two sides, or some paths between them are cut.
+    Partition,
+    Resets,
+    SlowLink,
+    SlowDisk,
+    ClockJump,
+    /// Some clients cannot reach one server, so that their records have no more holders than they must.
+    BlindSpot,
+    /// A client dies, often with its last write delivered to only some members.
+    ClientDeath,
+    FullDisk,
+    FailingDisk,
+    Growth,
+    Drain,
+    /// A loss: a daemon comes back with an empty disk.
+    Wipe,
+    /// A loss: a daemon comes back with an earlier copy of its disk.
+    OldDisk,
+    /// A loss: a storage server never comes back.
+    Destruction,
+    /// A loss: every metadata node and one storage server are wiped at once.
+    Decapitation,
+    /// A loss: bits flip on one disk.
+    Rot,
+}
+
+impl Fault {
+    pub(crate) const ALL: [(u32, Self); 22] = [
+        (2, Self::CleanStop),
+        (4, Self::BlindSpot),
+        (4, Self::Crash),
+        (4, Self::PowerLoss),
+        (1, Self::Blackout),
+        (3, Self::Pause),
+        (4, Self::Isolation),
+        (4, Self::Partition),
+        (2, Self::Resets),
+        (2, Self::SlowLink),
+        (2, Self::SlowDisk),
+        (2, Self::ClockJump),
+        (4, Self::ClientDeath),
+        (1, Self::FullDisk),
+        (1, Self::FailingDisk),
+        (1, Self::Growth),
+        (1, Self::Drain),
+        (2, Self::Wipe),
+        (3, Self::OldDisk),
+        (1, Self::Destruction),
+        (1, Self::Decapitation),
+        (2, Self::Rot),
+    ];
+
+    /// Whether the design promises that applications ride it out.
+    pub(crate) fn is_single(self) -> bool {
+        !matches!(self, Self::Blackout | Self::Partition | Self::BlindSpot | Self::FullDisk)
+    }
+
+    pub(crate) fn is_loss(self) -> bool {
+        matches!(self, Self::Wipe | Self::OldDisk | Self::Destruction | Self::Decapitation | Self::Rot)
+    }
+}
