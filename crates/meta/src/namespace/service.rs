@@ -100,7 +100,13 @@ impl Service {
             Request::Open(call) => Change::Open(call),
             Request::Close(call) => Change::Close(call),
             Request::BeginLease(call) => Change::BeginLease(call),
-            Request::Retake(call) => Change::Retake(call),
+            Request::Retake(call) => {
+                // The client cannot renew the lease before its last page.
+                if !self.leases.prolong(call.lease).await? {
+                    return Ok(wire::encode(&Answer::<()>::Err(Refusal::Lapsed)));
+                }
+                Change::Retake(call)
+            }
         };
         if change.truncates() {
             self.commit_truncate(id, change).await

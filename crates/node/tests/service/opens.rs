@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
 use protocol::meta::Counters;
 use protocol::namespace::LEASE_TIME;
+use simhost::Latency;
 use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, scenario, seconds, voters};
@@ -61,16 +62,22 @@ fn a_client_that_outlives_its_lease_keeps_the_files_that_still_have_names() {
 
 #[test]
 fn a_client_that_outlives_its_lease_takes_its_holds_again_page_by_page() {
-    outlive_a_lease_with(9_000);
+    outlive_a_lease_with(9_000, None);
+}
+
+#[test]
+#[ignore = "long: cargo test -p stripeline-node --test service -- --ignored"]
+fn a_new_lease_does_not_lapse_while_its_pages_come_over_a_slow_link() {
+    outlive_a_lease_with(36_000, Some(Latency { usual: 3000, ..Latency::QUICK }));
 }
 
 #[test]
 #[ignore = "long: cargo test -p stripeline-node --test service -- --ignored"]
 fn a_client_that_outlives_its_lease_keeps_more_files_than_one_request_could_name() {
-    outlive_a_lease_with(360_000);
+    outlive_a_lease_with(360_000, None);
 }
 
-fn outlive_a_lease_with(files: u32) {
+fn outlive_a_lease_with(files: u32, link: Option<Latency>) {
     scenario(async |site| {
         site.cluster(5).await;
         let (sleeper, other) = (site.client("a").await, site.client("b").await);
@@ -80,6 +87,7 @@ fn outlive_a_lease_with(files: u32) {
         site.world.node("a").pause();
         await_burial(&other, handles[0].id()).await;
 
+        site.world.node("a").set_link_latency(link);
         site.world.node("a").resume();
         sleeper.create_path("new", OpenOptions::default()).await.unwrap();
         let sample = [1, handles.len() / 2, handles.len() - 1];
