@@ -18,6 +18,9 @@ use crate::lanes::file_of;
 use crate::trails::{Caller, Thread};
 use crate::volume::{Failure, Result, Volume};
 
+/// A thread's user time is an estimate, and may rise by this much while it stays in the kernel.
+const ROUNDING_TICKS: u64 = 2;
+
 /// Each thread's last resize, unless that has been seen to end. The kernel does not say when it does.
 #[derive(Default)]
 pub(crate) struct Resizes(Mutex<HashMap<Thread, Resize>>);
@@ -28,6 +31,20 @@ struct Resize {
     through: Through,
     /// Tells it from that thread's next.
     began: Instant,
+    /// The thread's [`Thread::user_ticks`] then.
+    user_ticks: u64,
+}
+
+impl Resize {
+    fn begin(thread: Thread, node: INodeNo, through: Through) -> Self {
+        Self { node, through, began: Instant::now(), user_ticks: thread.user_ticks().unwrap_or(0) }
+    }
+
+    /// A thread that never sleeps shows no call. But one that has run its own code since has left the kernel.
+    fn may_go_on(&self, thread: Thread) -> bool {
+        Call::may_be(thread, Call::is_resize)
+            && thread.user_ticks().is_none_or(|ticks| ticks <= self.user_ticks + ROUNDING_TICKS)
+    }
 }
 
 /// How a resize names its file.
@@ -42,7 +59,7 @@ impl Volume {
     pub(crate) async fn prepare_resize(&self, caller: &Caller, node: INodeNo) {
         let Some(thread) = caller.thread else { return };
         let Some(through) = Through::of(thread).await else { return };
-        let resize = Resize { node, through, began: Instant::now() };
+        let resize = Resize::begin(thread, node, through);
         let Some(resized) = self.reach(thread, resize.clone()).await else { return };
         self.resizes.note(thread, resize);
         refresh(resized).await;
@@ -125,7 +142,7 @@ impl Resizes {
             |(&thread, resize): (&Thread, &Resize)| is_wanted(resize).then(|| (thread, resize.clone()));
         let known: Vec<_> = self.0.lock().iter().filter_map(wanted).collect();
         let (possible, over): (Vec<_>, Vec<_>) =
-            known.into_iter().partition(|&(thread, _)| Call::may_be(thread, Call::is_resize));
+            known.into_iter().partition(|(thread, resize)| resize.may_go_on(*thread));
         for (thread, resize) in over {
             let mut resizes = self.0.lock();
             if resizes.get(&thread) == Some(&resize) {
@@ -146,4 +163,36 @@ async fn is_programs_stat(caller: &Caller) -> bool {
 async fn refresh(resized: Lead) -> bool {
     let Ok(outcome) = tokio::task::spawn_blocking(move || resized.refresh_size()).await else { return false };
     outcome.inspect_err(|error| tracing::debug!("cannot tell the kernel a file's size: {error}")).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_resize_is_over_once_its_thread_has_computed_though_that_never_sleeps() {
+        let (resizes, done, (introduce, introduced)) =
+            (Resizes::default(), AtomicBool::new(false), mpsc::channel());
+        let left = thread::scope(|scope| {
+            scope.spawn(|| {
+                introduce.send(std::fs::read_link("/proc/thread-self").unwrap()).unwrap();
+                while !done.load(Relaxed) {
+                    std::hint::spin_loop();
+                }
+            });
+            let id = introduced.recv().unwrap();
+            let busy = Thread(id.file_name().unwrap().to_str().unwrap().parse().unwrap());
+            let resize = Resize::begin(busy, INodeNo(2), Through::Descriptor(0));
+            resizes.note(busy, resize.clone());
+            while busy.user_ticks().is_some_and(|ticks| ticks <= resize.user_ticks + ROUNDING_TICKS) {}
+            let left = resizes.still_possible(|_| true).len();
+            done.store(true, Relaxed);
+            left
+        });
+        assert_eq!(left, 0);
+    }
 }

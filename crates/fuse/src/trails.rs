@@ -4,6 +4,7 @@
 //! before. A step is remembered until that thread's very next request, and no longer.
 
 use std::collections::HashMap;
+use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,14 @@ impl Thread {
     /// Whether it belongs to the mount's own process.
     pub(crate) fn is_ours(self) -> bool {
         Path::new(&format!("/proc/self/task/{}", self.0)).exists()
+    }
+
+    /// How long it has run outside the kernel, in ticks of 10 ms.
+    pub(crate) fn user_ticks(self) -> Option<u64> {
+        const FIELDS_AFTER_NAME: usize = 11;
+        let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;
+        let after_name = str::from_utf8(shown.rsplit(|&byte| byte == b')').next()?).ok()?;
+        after_name.split_whitespace().nth(FIELDS_AFTER_NAME)?.parse().ok()
     }
 }
 
