@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use harness::Node;
+use harness::{Node, wait_until};
 use soak::{Recorder, Trial};
 
 use crate::scene::*;
@@ -18,8 +18,14 @@ fn total(trial: &Trial, counter: &str) -> Result<u64> {
     Ok(servers(&trial.cluster.status()?).filter_map(|server| server["traffic"][counter].as_u64()).sum())
 }
 
-fn await_rebuilding(trial: &Trial) -> Result<()> {
-    await_status(trial, "a rebuild to begin", |status| status["rebuild"]["seats_filling"].as_u64() > Some(0))
+/// Keeps the servers busy meanwhile. Their counters lag, so what an idle rebuild did would be counted later.
+fn await_rebuilding(trial: &Trial, load: &mut Job) -> Result<()> {
+    let mut written = Ok(());
+    wait_until("a rebuild to begin", || {
+        written = load.checkpoint("meanwhile");
+        Ok(written.is_err() || trial.cluster.status()?["rebuild"]["seats_filling"].as_u64() > Some(0))
+    })?;
+    written
 }
 
 /// Reads here and there, at most 1.4 MiB/s from each of six servers: just more than counts as quiet.
@@ -67,11 +73,11 @@ fn a_rebuild_gives_way_to_a_checkpoint_as_root() -> Result<()> {
     let mut trial = Trial::idle(binary(), plan(&[HASTY]), LINKS)?;
     let (_, others) = voters_and_others(&trial)?;
     throttle_all(&trial, 100)?;
-    let mut job = Job::new(&mut trial, 384)?;
+    let (mut job, mut small_job) = (Job::new(&mut trial, 384)?, Job::new(&mut trial, 8)?);
     job.checkpoint("previous")?;
     trial.cluster.wait_healthy()?;
     trial.wipe(others[0])?;
-    await_rebuilding(&trial)?;
+    await_rebuilding(&trial, &mut small_job)?;
 
     let before = total(&trial, "healed_bytes")?;
     job.checkpoint("next")?;
@@ -80,7 +86,7 @@ fn a_rebuild_gives_way_to_a_checkpoint_as_root() -> Result<()> {
     await_rebuilt(&trial, others[0])?;
     let afterwards = total(&trial, "healed_bytes")? - before - beside;
     println!("{} MiB were rebuilt beside the checkpoint, and {} afterwards", beside / MIB, afterwards / MIB);
-    ensure!(beside < afterwards / 2, "{beside} bytes were rebuilt beside it, and {afterwards} afterwards");
+    ensure!(beside < afterwards / 4, "{beside} bytes were rebuilt beside it, and {afterwards} afterwards");
     trial.conclude().map(drop)
 }
 
