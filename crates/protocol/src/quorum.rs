@@ -265,7 +265,10 @@ mod tests {
             Evidence::default().verdict(&header(true), &Vec::from_iter(code().seats().zip(lackers.to_vec())))
         };
         assert_eq!([verdict(&[CaughtUp]), verdict(&[Joining, Joining])], [Verdict::Absent; 2]);
-        assert_eq!([verdict(&[Joining]), verdict(&[Blank, Blank])], [Verdict::Undecided; 2]);
+        assert_eq!(
+            [&[Joining][..], &[Joining, Blank], &[Blank, Blank]].map(verdict),
+            [Verdict::Undecided; 3]
+        );
     }
 
     #[test]

@@ -62,7 +62,7 @@ pub(crate) fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Nod
 /// A write that nobody has marked is on an old disk, a former and one more member, the keeper. The former and its
 /// successor are `alone` for a while. Then all but the keeper are in touch, and it stays away, but keeps its seat.
 fn forget_unmarked(alone: Duration, keeper_away: Duration) {
-    let plan = |dice: &Dice| Plan { span: 512, deadline: SECOND * 600, ..Plan::quiet(dice, "2+2", 5) };
+    let plan = |dice: &Dice| Plan { span: 512, ..Plan::quiet(dice, "2+2", 5) };
     passes(3, plan, async |cluster, workload| {
         let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
         worker.create("a", false).await.expect("all is well");
@@ -280,7 +280,7 @@ fn a_founder_that_never_heard_of_its_group_vouches_for_its_successor() {
 /// While a client sleeps, every seat of its group changes hands. So many of the old members are cut off from all
 /// but the client. The others are drained, and restart.
 fn finds_a_deserted_group(castaways: usize) {
-    let plan = |dice: &Dice| Plan { span: 512, deadline: SECOND * 600, ..Plan::quiet(dice, "1+2", 7) };
+    let plan = |dice: &Dice| Plan { span: 512, ..Plan::quiet(dice, "1+2", 7) };
     passes(2, plan, async |cluster, workload| {
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
