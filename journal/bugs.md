@@ -485,3 +485,14 @@ were forgotten with the old one. The record was not on the first page of the unm
 read missed its deadline of 2 s. A demand now stays until the settler has had it:
 `a_reader_need_not_ask_again_in_the_epoch_that_its_demand_brought_about`. The seed's read then takes 1.8 s, on a network that delays a tenth of
 its messages by up to 0.3 s. Both of these mends shift a seed from its first seconds, so to replay the two they were switched on just before the failure.
+
+## A new lease lapsed before its last page
+
+*Found by reading, and then staged.* A client renews only once all its holds are taken again. If the pages took longer than a lease, it began
+afresh, for ever. Each page now gives the lease its full time: `a_new_lease_does_not_lapse_while_its_pages_come_over_a_slow_link`.
+
+## A rank that had once truncated a file made its `stat` crawl
+
+*Found by reading, and then staged.* A thread that never sleeps shows no system call, so its last resize never seemed to end. Beside local writes, which make the
+kernel drop our sizes, a `stat` then refreshed until one got through: in one run with eight writers, a median of 220 ms and up to 1.1 s. A resize is now over once its thread has run
+for 30 ms outside the kernel, and the same calls took 4 ms and up to 57: `a_resize_is_over_once_its_thread_has_computed_though_that_never_sleeps`.

@@ -10,12 +10,12 @@
 //! - `lanes` lets the ranks on one node grow a file side by side;
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
-//! - `resizes` keeps `stat` true during an `ftruncate`;
+//! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
 //! - `splices` keeps `sendfile` out of the page cache;
 //! - `descriptors` acts for those three on a caller's own open file;
 //! - `seeks` lets a guest compare and move a file position in one step;
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
-//! - `signals` lets a waiting caller be killed.
+//! - `signals` lets a waiting caller be killed, and `patience` keeps a lookup from holding others up meanwhile.
 
 mod attributes;
 mod budget;

@@ -4,8 +4,9 @@
 //! each made by a background task:
 //!
 //! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting. It is now
-//!    durable, and blobs never move again.
-//! 2. `checkpoint` moves table changes from the `overlay` in memory to the `index` on disk.
+//!    durable, and blobs never move again. Small batches land on a `runway` of zeros.
+//! 2. `checkpoint` moves table changes from the `overlay` in memory to the `index` on disk, which `shrink`
+//!    copies afresh once it is mostly empty.
 //! 3. `sweep` gives back the parts of the log that hold no live blob and that `recover` no longer needs.
 //!
 //! After a crash the vault holds the changes of a prefix of the guards, which includes every durable one.
