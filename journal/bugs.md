@@ -496,3 +496,8 @@ afresh, for ever. Each page now gives the lease its full time: `a_new_lease_does
 *Found by reading, and then staged.* A thread that never sleeps shows no system call, so its last resize never seemed to end. Beside local writes, which make the
 kernel drop our sizes, a `stat` then refreshed until one got through: in one run with eight writers, a median of 220 ms and up to 1.1 s. A resize is now over once its thread has run
 for 30 ms outside the kernel, and the same calls took 4 ms and up to 57: `a_resize_is_over_once_its_thread_has_computed_though_that_never_sleeps`.
+
+## A member that had just caught up could deny a complete record
+
+*Found by reading; no test stages it.* A size leaves out writes that are not yet on disk. A wiped holder that was sent such a write again inherited nothing for
+it, and could catch up before its sync. It would then have counted against a record whose end a `stat` had already shown. Only a member that is caught up leaves writes out now.

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use protocol::quorum::Standing;
 use vault::Lsn;
 
 use crate::book::{Arrival, RecordKey, Tenure};
@@ -20,11 +21,14 @@ pub(crate) struct Arrivals {
 
 impl Arrivals {
     /// Notes the step that ended at `lsn`, before any other can see what it did.
-    pub(crate) fn note(&mut self, arrival: Arrival, lsn: Lsn, on_disk: Lsn) {
+    ///
+    /// A member that has yet to catch up leaves nothing out. It inherits no header that it holds, so it could
+    /// otherwise become a witness against a complete record that it had lost, and been sent again.
+    pub(crate) fn note(&mut self, arrival: Arrival, standing: Standing, lsn: Lsn, on_disk: Lsn) {
         self.forget(on_disk);
         match arrival {
-            Arrival::New(key) => self.new.push_back((lsn, key)),
-            Arrival::Supplied => self.supplied = lsn,
+            Arrival::New(key) if standing == Standing::CaughtUp => self.new.push_back((lsn, key)),
+            Arrival::New(_) | Arrival::Supplied => self.supplied = lsn,
         }
     }
 

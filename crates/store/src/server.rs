@@ -112,7 +112,7 @@ impl Server {
         let effects = book.effects;
         member.wake(&effects);
         if let Some(arrival) = effects.arrival {
-            self.arrivals.lock().note(arrival, tables.lsn(), self.vault.on_disk());
+            self.arrivals.lock().note(arrival, member.standing, tables.lsn(), self.vault.on_disk());
         }
         if effects.garbage {
             self.garbage.notify_one();
