@@ -211,15 +211,20 @@ impl Trial {
         shell::run(&format!("find '{}/' -mindepth 1 -delete", self.cluster.home(node).display()))
     }
 
-    /// Kills a daemon, keeps a copy of its directory, and starts it again.
-    pub fn copy_disk(&self, node: Node) -> Result<()> {
+    /// Kills a daemon, and keeps a copy of its directory.
+    pub fn save_disk(&self, node: Node) -> Result<()> {
         self.cluster.kill(node)?;
         let home = self.cluster.home(node);
-        shell::run(&format!("rm -rf '{0}.old'; cp -a --sparse=always '{0}/.' '{0}.old'", home.display()))?;
+        shell::run(&format!("rm -rf '{0}.old'; cp -a --sparse=always '{0}/.' '{0}.old'", home.display()))
+    }
+
+    /// The same, and starts it again.
+    pub fn copy_disk(&self, node: Node) -> Result<()> {
+        self.save_disk(node)?;
         Ok(self.cluster.start(node)?)
     }
 
-    /// Kills a daemon, and puts back the copy that [`Trial::copy_disk`] made.
+    /// Kills a daemon, and puts back the copy that [`Trial::save_disk`] made.
     pub fn restore_disk(&self, node: Node) -> Result<()> {
         self.wipe(node)?;
         shell::run(&format!("cp -a '{0}.old/.' '{0}/'; sync -f '{0}/'", self.cluster.home(node).display()))

@@ -76,10 +76,17 @@ impl Site {
         self.dd(&format!("of={}", path.display()), &operands, bytes).map(drop)
     }
 
-    fn dd(&self, file: &str, operands: &str, input: &[u8]) -> Result<Vec<u8>> {
+    /// A `dd` under `stripeline run`, that has no operands yet.
+    pub fn preloaded_dd(&self) -> Result<Command> {
         let mut command = Command::new(&self.launcher[0]);
         command.env("STRIPELINE_PRELOAD", env::current_exe()?.with_file_name("libstripeline_preload.so"));
-        command.args(&self.launcher[1..]).args(["run", "--", "dd", "status=none", "bs=256K", file]);
+        command.args(&self.launcher[1..]).args(["run", "--", "dd", "status=none"]);
+        Ok(command)
+    }
+
+    fn dd(&self, file: &str, operands: &str, input: &[u8]) -> Result<Vec<u8>> {
+        let mut command = self.preloaded_dd()?;
+        command.args(["bs=256K", file]);
         command.args(operands.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = command.spawn()?;
         let fed = child.stdin.take().expect("a pipe").write_all(input);

@@ -136,6 +136,27 @@ fn a_leader_that_is_cut_off_during_a_drain_gives_no_stale_answer_as_root() -> Re
 }
 
 #[test]
+fn three_slow_servers_and_a_frozen_one_meet_the_loss_of_a_fifth_as_root() -> Result<()> {
+    let hearing = Hearing::open(plan(12, "1h"), Hardware { links: true, disks: None })?;
+    let (trial, cluster) = (&hearing.trial, &hearing.trial.cluster);
+    let ([frozen, lost], slow) = ([3, 4].map(Node::Store), [0, 1, 2].map(Node::Store));
+    let throttle = |megabits| slow.into_iter().try_for_each(|node| trial.wiring().throttle(node, megabits));
+    await_voters(cluster, 5)?;
+    hearing.hold(|| {
+        throttle(10)?;
+        (0..3).try_for_each(|_| hearing.await_progress())?;
+        cluster.pause(frozen)?;
+        hearing.await_progress()?;
+        trial.wipe(lost)?;
+        cluster.resume(frozen);
+        cluster.start(lost)?;
+        hearing.await_progress()?;
+        throttle(10_000)
+    })?;
+    hearing.close_without(&[5, 6])
+}
+
+#[test]
 #[ignore = "long: cargo test --release -p stripeline --test audit -- --ignored --nocapture"]
 fn outages_that_outlast_a_lease_cost_no_lock_and_no_open_file() -> Result<()> {
     const OUTAGE: Duration = Duration::from_secs(25);

@@ -8,11 +8,14 @@ mod mounted {
     mod clients;
     mod disks;
     mod endurance;
+    mod laggards;
     mod lost_servers;
+    mod many_files;
     mod metadata;
     mod outage;
     mod pacing;
     mod random;
     mod stragglers;
+    mod torn_logs;
 }
 mod scene;

@@ -6,6 +6,7 @@
 
 mod bytes;
 mod names;
+mod sizes;
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -61,7 +62,8 @@ impl Window<'_> {
 
 /// Every story, at step 0.
 pub fn begin_all(site: &Site) -> Result<Vec<Box<dyn Story>>> {
-    let stories: Vec<_> = bytes::stories(site)?.into_iter().chain(names::stories(site)?).collect();
+    let mut stories: Vec<_> = bytes::stories(site)?.into_iter().chain(names::stories(site)?).collect();
+    stories.push(Box::new(sizes::Leaflets::new(site)?));
     stories.iter().try_for_each(|story| story.advance(site, 0))?;
     Ok(stories)
 }
