@@ -501,3 +501,7 @@ for 30 ms outside the kernel, and the same calls took 4 ms and up to 57: `a_resi
 
 *Found by reading; no test stages it.* A size leaves out writes that are not yet on disk. A wiped holder that was sent such a write again inherited nothing for
 it, and could catch up before its sync. It would then have counted against a record whose end a `stat` had already shown. Only a member that is caught up leaves writes out now.
+## A seek gave the size from before a truncate that had returned
+
+*Found by the audit's accordion,* in a storm. The file grew and was cut while another thread's `stat` was under way, and that answer overtook the seek's.
+It was a [known gap](fuse.md#a-seek-against-a-truncate), thought too rare to pay for: `a_seek_finds_the_end_of_a_file_that_grew_and_was_cut_while_starved_threads_stat_it`.

@@ -156,7 +156,9 @@ the first try. Now it is reused only within the same system call.
 With four threads in `fstat` it was wrong in 0 of 1,000 tries, and we had taken it for a race on paper. But the kernel applies a reply when its caller next
 runs. With those threads starved of a core, **143 of 1,574** seeks gave the old size. Now, if the kernel's size is above the one that the seek has measured, the
 mount calls `stat` on the caller's descriptor until it is not: 0 of 1,306. An old reply could still land after that look and raise the size, if the file had
-both grown and been cut since the kernel last heard. Calling `stat` for every seek would close that too, and double its cost.
+both grown and been cut since the kernel last heard. We let that be, for a `stat` in every seek would double its cost, until a storm of the audit met it.
+Staged, it was **16 of 400**. Now the mount first invalidates the attributes, which asks no server and makes the kernel drop every reply that is under way: 0 of 400.
+The seek's own is dropped too, so this is done only where the mount can both lower and raise the size without it.
 
 ## A `stat` against a resize
 

@@ -50,11 +50,26 @@ impl Volume {
     async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) {
         let Some(thread) = caller.thread else { return };
         let seek = Call::of(thread).await.filter(|call| call.number == libc::SYS_lseek);
-        let sought = seek.and_then(|seek| self.descriptor(thread, seek.descriptor(0), node));
-        if let Some(sought) = sought.filter(|sought| sought.kept.size > size)
+        let look = || seek.and_then(|seek| self.descriptor(thread, seek.descriptor(0), node));
+        if look().is_none() {
+            return;
+        }
+        self.void_replies(node);
+        if let Some(sought) = look().filter(|sought| sought.kept.size > size)
             && let Ok(Err(error)) = tokio::task::spawn_blocking(move || sought.lower_size()).await
         {
             tracing::warn!("cannot tell the kernel of a truncate: {error}");
+        }
+    }
+
+    /// Has the kernel drop the attributes of every request that it has already made, the seek's own included.
+    /// So it is done only if the size can be both lowered and raised without them.
+    fn void_replies(&self, node: INodeNo) {
+        const NO_PAGES: i64 = -1;
+        if let Some(kernel) = self.kernel.get().filter(|_| !self.options.shared_maps)
+            && let Err(error) = kernel.inval_inode(node, NO_PAGES, 0)
+        {
+            tracing::warn!("cannot make the kernel drop old attributes: {error}");
         }
     }
 

@@ -52,12 +52,16 @@ fn a_seek_finds_the_end_while_others_on_its_mount_stat_the_file() {
     assert_eq!(wrong, [0; 0]);
 }
 
+/// Seeks to the end after each `resize` on another mount, and returns the sizes that were missed.
 /// A reply takes effect when its caller next runs, so a starved caller brings the kernel an old size.
-#[test]
-fn a_seek_finds_a_truncated_end_while_starved_threads_stat_the_file() {
-    let [here, there] = files("seek-back");
+fn seek_amid_starved_stats(
+    name: &str,
+    sizes: impl Iterator<Item = u64>,
+    resize: fn(&File, u64) -> std::io::Result<()>,
+) -> Vec<u64> {
+    let [here, there] = files(name);
     let (done, core) = (AtomicBool::new(false), syscalls::this_core());
-    let wrong = thread::scope(|scope| {
+    thread::scope(|scope| {
         let (done, there) = (&done, &there);
         for is_starved in [false, true, true, true] {
             scope.spawn(move || {
@@ -71,12 +75,23 @@ fn a_seek_finds_a_truncated_end_while_starved_threads_stat_the_file() {
             });
         }
         let is_wrong =
-            |&size: &u64| here.set_len(size).is_err() || (&*there).seek(SeekFrom::End(0)).ok() != Some(size);
-        let wrong: Vec<u64> = (1..=200).rev().filter(is_wrong).collect();
+            |&size: &u64| resize(&here, size).is_err() || (&*there).seek(SeekFrom::End(0)).ok() != Some(size);
+        let wrong: Vec<u64> = sizes.filter(is_wrong).collect();
         done.store(true, Relaxed);
         wrong
-    });
-    assert_eq!(wrong, [0; 0]);
+    })
+}
+
+#[test]
+fn a_seek_finds_a_truncated_end_while_starved_threads_stat_the_file() {
+    assert_eq!(seek_amid_starved_stats("seek-back", (1..=200).rev(), File::set_len), [0; 0]);
+}
+
+/// The kernel's size is right when the seek begins, and an old answer is yet to arrive.
+#[test]
+fn a_seek_finds_the_end_of_a_file_that_grew_and_was_cut_while_starved_threads_stat_it() {
+    let grow_and_cut = |file: &File, size: u64| file.set_len(size + 1000).and_then(|()| file.set_len(size));
+    assert_eq!(seek_amid_starved_stats("seek-to-and-fro", 1..=400, grow_and_cut), [0; 0]);
 }
 
 #[test]
