@@ -48,11 +48,11 @@ impl Disk {
 
     /// Brings a failed disk back, as a reboot would. Its daemon must be gone.
     pub fn power_on(&self) -> Result<()> {
-        // A forked child or a new mount namespace may hold on to the dead file system for a moment.
-        // Mounting then gives that one again, so try until it takes a write.
+        // Mounting gives the dead file system again while anything holds it. Removing the mount point takes it
+        // from other mount namespaces. A forked child may hold it for a moment, so try until it takes a write.
         let at = self.mount_point.display();
         let remount = || {
-            shell::run(&format!("umount '{at}'"))?;
+            shell::run(&format!("umount '{at}'; rmdir '{at}'; mkdir '{at}'"))?;
             self.mount()?;
             shell::run(&format!("touch '{at}/powered'; rm '{at}/powered'"))
         };
@@ -91,6 +91,7 @@ fn power_loss_keeps_only_what_was_synced_as_root() -> Result<()> {
     File::open(home.join("synced"))?.sync_all()?;
     fs::write(home.join("unsynced"), "lost")?;
 
+    let _copy_of_the_mounts = Tether::new(&["unshare", "--mount"], "")?;
     disk.fail()?;
     assert!(fs::write(home.join("late"), "refused").is_err());
     disk.power_on()?;
