@@ -63,3 +63,23 @@ mounts, twice each way, on a machine too busy for wall times to mean anything:
 | trim at 64 MiB, mmap from 32 MiB | 179k, 177k | 24.7 s, 24.1 s | 50k, 49k | 7.2 s, 7.2 s |
 
 No gain, so the daemons keep the system's allocator as it comes.
+
+## The time of the tests on two cores
+
+`./test` took 73 minutes on two cores, and 17 of them were builds. We timed each call of the compiler, and tried two cuts:
+
+| | seconds of CPU to build | to run 60 seeds |
+|---|--:|--:|
+| The tests' build, which includes a simulator | 1,030 | 24 |
+| A second build of the simulator, by `cargo xtask sim` | 434 | 18 |
+| The tests' build, with no `opt-level = 2` for dependencies | 828 | 27 |
+
+**Kept:** the 300 seeds run on the simulator that the tests have built. That step fell from 383 s to 75 s. The second build was the
+only one with the sabotage switches, so the lints now turn those on.
+
+**Not kept:** the setting for dependencies also optimises every procedural macro, which is most of what it costs. But without it
+the simulator ran 12% slower, and the tests run for far longer than they build. Naming a dozen macro crates one by one would gain
+about 2% of the whole.
+
+The rest is real clusters, one at a time. Many take about a minute, which fits the 45 s for which healing gives way to a load
+that has just begun. A shorter setting for tests would test something that we do not ship, so they stay as they are.
