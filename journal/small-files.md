@@ -63,11 +63,48 @@ not answer rests on argument: in our tests the old leader's tenure ends before i
 - `chmod` and `chown` of an open file measure it while they commit.
 - Wrong guess: that group commit held small writes back. A change that somebody waits for is written at once.
 
+## What each call costs
+
+Traced, `git clone` spent two thirds of its time on the mount in 5,616 reads, and `configure` over half in reads and writes. So names are no longer
+the bottleneck, and what remains is a chain of trips that the promises ask for. At 8+2, with five voters:
+
+| Call | Trips, one after another | Of those, with a sync |
+|---|---|---|
+| `stat` | 3: the leader, two voters, the size | 0 |
+| create | 4: the leader and two voters, for the question and then the commit | 1, on five voters |
+| first `open` | 5: a `stat` and a commit | 1 |
+| `write` | 1 | 1, on ten servers |
+| `read` | 1, or 2 if the record is not yet marked | 0, unless a member has other changes to sync |
+| `close` | 0 | 0 |
+| `unlink` | 5: the kernel's lookup is a `stat` | 1 |
+| `open` with `O_TRUNC`, of a file that exists | a `stat`, a commit, the cut to every group, and a commit | 3 |
+
+Three changes shortened them (9634582 and 970373b):
+
+- **Four members are asked for a small file's size,** not ten: a read quorum and a spare, so that one slow member costs nothing. All are asked if that
+  leaves a doubt, or if this client's own marks are still on their way.
+- **A read that passes the known end of a small file measures it meanwhile,** not afterwards. The measure need only begin after the read did.
+- **Small batches overwrite zeros** in the log: see [storage-engine.md](storage-engine.md#zeros-ahead-of-small-batches).
+
+Median microseconds of 300 calls, taken in turn on three clusters of 12 servers, in two runs at a load of about 120:
+
+| | before | the first two | all three |
+|---|---|---|---|
+| `stat` | 1,606 and 2,080 | 1,392 and 1,488 | 1,397 and 1,522 |
+| `read` of a whole file | 1,099 and 1,903 | 815 and 1,555 | 819 and 1,568 |
+| `read` at the end | 806 and 1,168 | 578 and 714 | 568 and 753 |
+| first `write` | 3,373 and 6,141 | 3,260 and 5,924 | 3,095 and 5,122 |
+| create | 3,845 and 6,140 | 3,957 and 6,378 | 3,749 and 5,916 |
+
+In `bench/everyday` that came to 7 to 16% for making 10,000 files, and elsewhere was mostly within the noise. A checkpoint of 16 slabs of 32 MiB, on links of
+200 Mbit/s, took a median of 2.61 s before and 2.60 s after (12 runs each, in turn, on three pairs of clusters). An earlier three runs on one pair, whose builds differed in other ways too, had the new 10 to 14% slower.
+
 ## What is left
 
-A `stat` is one question and then one measure, which asks all ten members of a group, and that is most of its processor time.
-Asking three would wait for a slow one, and would need a second trip for a file that has just been written. Measuring while
-the question is out needs the layouts from a listing, which would slow every listing. Neither was built.
+Measuring while the question is out would save one trip of a `stat`'s three. It needs the layouts from a listing, which would slow every listing, and was not built.
+
+A truncate goes to every group, even for a small file. With 12 servers one took 25 to 30 ms, and 45 ms of their processor time. To send it to the first group
+alone would be a new rule, for the file may spill meanwhile.
 
 A first open is a commit, each `write` waits for disks, and each `read` is a trip: the clone makes about 5,600 reads and 900 writes.
 

@@ -48,6 +48,18 @@ Buffered writes were faster with many logs of large batches, at five or more tim
 machine run out of CPU first, so the log is direct. With small batches the sync is the cost either way. Blobs are read
 directly too, so there is no read-ahead and no cache for them. [cpu.md](cpu.md) measures both choices in the whole system.
 
+## Zeros ahead of small batches
+
+A sync after an append must also record the file's length and blocks. In a bare loop of 4 KiB direct writes, at a load of about 80, it took a median of 373 to 470 us,
+against 161 to 280 over zeros that were written 256 KiB at a time. With ten such logs at once it was 937 to 1,021 us against 459 to 487.
+
+So after 16 small batches in a row the log is filled ahead (`vault/src/runway.rs`). Filling whole segments would write every byte of a checkpoint twice. As it is, a
+checkpoint wrote 676 to 688 MiB to disk, against 671 to 689 before. We hoped for much of that factor of two in a small `write`, but on a busy machine it gained
+only 5 to 14% ([small-files.md](small-files.md#what-each-call-costs)).
+
+The file's length then no longer says which batch is the last, so recovery searches back for the last header. A batch whose successor has lost its own
+header now counts as the last too.
+
 ## Holes, rather than segments for each large file
 
 The design gave each large file segments of its own, so that deleting it needs no cleaner. That costs a write and a
