@@ -16,8 +16,10 @@ const SILENCE: Duration = Duration::from_millis(600);
 pub(crate) const LEAST_COST: usize = 4096;
 /// A server whose connection failed is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
-/// An outlier becomes a laggard once it has been seen as one over this long. A mere stall is shorter.
+/// An outlier becomes a laggard once it has spent this long as one, and answering. A stalled connection is silent.
 const LAG_PROOF: Duration = Duration::from_secs(1);
+/// One sighting of an outlier stands for no more than the first of these. After the second with none, it starts afresh.
+const SIGHTING: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
 /// A server counts as a laggard for this long after it was last found behind.
 const LAG_MEMORY: Duration = Duration::from_secs(20);
 
@@ -45,8 +47,8 @@ pub(crate) struct Gauge {
     /// Since when it has owed an answer and given none, and how large its last one was.
     quiet: (Instant, f64),
     failed: Option<Instant>,
-    /// When it was first and last seen as an outlier. A gap of twice [`LAG_PROOF`] starts a new spell.
-    spell: Option<(Instant, Instant)>,
+    /// How much it has toward [`LAG_PROOF`], and when it was last seen as an outlier.
+    spell: (Duration, Instant),
     lagged: Option<Instant>,
     pub(crate) reads: Latency,
     pub(crate) writes: Latency,
@@ -75,7 +77,7 @@ pub(crate) struct Reading {
     /// Bytes for each second of waiting, if there was any.
     pub(crate) rate: Option<f64>,
     pub(crate) down: bool,
-    /// It is a *laggard*: it was an outlier for long, and it has been late now and then ever since.
+    /// It is a *laggard*: it was down, or an outlier for long, and it has been late now and then ever since.
     pub(crate) lags: bool,
     /// The wait to expect.
     pub(crate) write_time: Duration,
@@ -90,7 +92,7 @@ impl Gauge {
             updated: now,
             quiet: (now, 0.0),
             failed: None,
-            spell: None,
+            spell: (Duration::ZERO, now),
             lagged: None,
             reads: Latency { mean: Duration::ZERO, noted: now },
             writes: Latency { mean: Duration::ZERO, noted: now },
@@ -122,10 +124,14 @@ impl Gauge {
     }
 
     pub(crate) fn note_outlier(&mut self, now: Instant) {
-        let first =
-            self.spell.filter(|&(_, last)| now < last + LAG_PROOF * 2).map_or(now, |(first, _)| first);
-        self.spell = Some((first, now));
-        if now >= first + LAG_PROOF {
+        let (mut spent, gap) = (self.spell.0, now.saturating_duration_since(self.spell.1));
+        if gap >= SIGHTING.1 {
+            spent = Duration::ZERO;
+        } else if self.silence(now) < SILENCE {
+            spent += gap.min(SIGHTING.0);
+        }
+        self.spell = (spent, now);
+        if spent >= LAG_PROOF {
             self.note_lag(now);
         }
     }
@@ -136,12 +142,12 @@ impl Gauge {
 
     pub(crate) fn fail(&mut self, now: Instant) {
         self.failed = Some(now);
+        self.note_lag(now);
     }
 
     pub(crate) fn read(&mut self, now: Instant) -> Reading {
         self.advance(now);
-        let silence =
-            if self.is_awaited() { now.saturating_duration_since(self.quiet.0) } else { Duration::ZERO };
+        let silence = self.silence(now);
         let at_most = if silence >= SILENCE { self.quiet.1 / silence.as_secs_f64() } else { f64::INFINITY };
         let rate = (self.waited > 1e-6).then(|| at_most.min(self.delivered / self.waited));
         Reading {
@@ -151,6 +157,10 @@ impl Gauge {
             lags: self.lagged.is_some_and(|at| now < at + LAG_MEMORY),
             write_time: self.writes.expected(now).max(silence),
         }
+    }
+
+    fn silence(&self, now: Instant) -> Duration {
+        if self.is_awaited() { now.saturating_duration_since(self.quiet.0) } else { Duration::ZERO }
     }
 
     fn advance(&mut self, now: Instant) {

@@ -101,7 +101,7 @@ fn a_server_is_spared_writes_only_once_it_has_lagged_for_long_and_until_it_recov
             cluster.world.count_rare("skipped a member") - before
         };
         victim.pause();
-        let in_a_stall = skips_within(SECOND).await;
+        let in_a_stall = skips_within(SECOND * 3).await;
         victim.resume();
         assert_eq!(in_a_stall + skips_within(SECOND * 5).await, 0);
 
