@@ -86,6 +86,11 @@ reading at a restart. The next segment is made before the batch that points to i
 Rot in the very last batch cannot be told from a tear, and drops that batch, until a checkpoint has covered it. That
 is a disk going back in time, which a restarted server or voter already allows for.
 
+Since zeros are laid ahead of the log, a file's length no longer shows that a batch had a successor. At first only a later header
+did, so a rotten batch was cut off with a torn one that had lost its header. Now any byte but zero beyond a batch's end shows it:
+`a_batch_was_once_whole_if_anything_is_left_of_the_next`. That needs a file system that shows no stale blocks after a power cut.
+A successor of which nothing is left leaves no sign, and its predecessor then counts as the last.
+
 redb 5.0 checks its page checksums only when it repairs or is asked to, not on reads. So our backend adds a CRC-32C to
 each page. The scrubber opens a second, read-only redb with no cache over the same file, for otherwise it would check
 only memory. It still reads through the kernel's cache.

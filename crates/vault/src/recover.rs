@@ -1,6 +1,6 @@
 //! Opening a vault: the index, then the log from the index's boundary on.
 //!
-//! Nothing but zeros is written after a batch until that batch is durable. So a batch with another after it was
+//! Nothing but zeros is written after a batch until that batch is durable. So a batch with anything else after it was
 //! once whole, and damage to it is corruption; only the very last can be torn, and is then cut off. The
 //! last is also the only one whose blobs are checked, or even read.
 
@@ -110,9 +110,12 @@ impl<'a> Log<'a> {
         if length < offset {
             return Err(segment.corrupt("is cut short"));
         }
-        let is_last = self.last <= boundary.next;
         let head = self.segments.read(segment, offset..offset + HEADER_BYTES)?;
-        if let Some(header) = head.and_then(|head| Header::decode(&head, self.identity, boundary))
+        let header = head.and_then(|head| Header::decode(&head, self.identity, boundary));
+        // The next batch may have been torn, and have lost its header.
+        let end = header.as_ref().map_or(length, |header| header.outline.end_offset());
+        let is_last = self.last <= boundary.next && self.has_only_zeros(segment.at(end), length)?;
+        if let Some(header) = header
             && let Some(changes) = self.intact_changes(&header, length, is_last)?
         {
             return Ok(Some((header.outline, changes)));
@@ -136,6 +139,16 @@ impl<'a> Log<'a> {
             return Ok(None);
         }
         read(outline.changes(), header.change_sum)
+    }
+
+    fn has_only_zeros(&self, Position { segment, offset }: Position, length: u64) -> Result<bool> {
+        for start in (offset..length).step_by(SEARCH_BYTES as usize) {
+            let bytes = self.segments.read(segment, start..length.min(start + SEARCH_BYTES))?;
+            if bytes.unwrap_or_default().iter().any(|&byte| byte != 0) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Searches a segment backwards, from its `length` down to a position.

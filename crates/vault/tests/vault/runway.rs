@@ -59,6 +59,21 @@ fn zeros_after_it_make_no_torn_batch_corrupt_and_excuse_no_earlier_one() {
 }
 
 #[test]
+fn a_batch_was_once_whole_if_anything_is_left_of_the_next() {
+    simulate(0, async |node| {
+        let damage = async |byte: usize| {
+            blocks_after(&node, 20, 1000).await;
+            let segment = file(&node, SEGMENT);
+            segment.write_at((18 * BLOCK + byte) as u64, b"rot").unwrap();
+            segment.write_at(19 * BLOCK as u64, &[0; 512]).unwrap();
+            Ok(Contents::of(&open(&node).await?).await?.files.len())
+        };
+        assert!(matches!(damage(1070).await, Err(Error::Corrupt(_))));
+        assert!(matches!(damage(500).await, Ok(19)), "rot in a blob is its owner's business");
+    });
+}
+
+#[test]
 fn power_may_be_lost_anywhere_in_a_run_of_small_batches() {
     for changes in 0..400 {
         simulate(changes.into(), async |node| {
