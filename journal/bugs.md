@@ -499,8 +499,10 @@ for 30 ms outside the kernel, and the same calls took 4 ms and up to 57: `a_resi
 
 ## A member that had just caught up could deny a complete record
 
-*Found by reading; no test stages it.* A size leaves out writes that are not yet on disk. A wiped holder that was sent such a write again inherited nothing for
-it, and could catch up before its sync. It would then have counted against a record whose end a `stat` had already shown. Only a member that is caught up leaves writes out now.
+*Suspected from reading.* A size leaves out writes that are not yet on disk. A wiped holder that was sent such a write again inherited nothing for
+it, and could catch up before its sync. It would then have counted against a record whose end a `stat` had already shown. Only a member that is caught up leaves writes out now:
+`only_a_member_that_is_caught_up_leaves_a_write_out_and_the_others_wait_for_it`. A second reading found no way to stage the wrong size. A restart begins an epoch, and
+a writer draws a new version in each, so a holder is never sent what it lost. The rule stays, for it is the cautious one.
 ## A seek gave the size from before a truncate that had returned
 
 *Found by the audit's accordion,* in a storm. The file grew and was cut while another thread's `stat` was under way, and that answer overtook the seek's.

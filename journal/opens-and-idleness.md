@@ -105,6 +105,11 @@ To leave out a write is to answer as if it were still on the wire, so no rule of
 cannot be left out, and is still waited for. **Tried and dropped:** sharing Raft's read-index when a muster falls short. Opens took 0.6 to 1.1 s with it and
 0.4 to 0.9 s without, apart from one first run of 2.3 s. A `stat` of an open file still measures twice, in its lookup and after it.
 
+A review looked for a size that a power cut could take back, and found none. A mark, cut, spill or tombstone is true before it is on this disk.
+Every count of holders that leads to a mark, the member's own vote included, waits for the disk, and so does every lookup. `sim/src/sizes.rs` cuts the power
+under slow disks, and sees a size fall at its first seed if nothing is left out. The model does not cover this. `mtime` does count a write that is left out,
+so it can go back if that write is lost, as it always could when a failed write had reached only a few members.
+
 Run in turn on a quiet machine. The very first run was of the new code; first runs of the old had taken 3.0 to 3.6 s.
 
 | | before | after |

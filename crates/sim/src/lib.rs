@@ -26,6 +26,8 @@ mod plan;
 mod regressions;
 mod scenario;
 #[cfg(test)]
+mod sizes;
+#[cfg(test)]
 mod stragglers;
 mod traps;
 mod workload;

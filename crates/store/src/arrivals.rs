@@ -47,3 +47,35 @@ impl Arrivals {
         self.new.drain(..self.new.partition_point(|(lsn, _)| *lsn <= on_disk));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use protocol::{Epoch, GroupId, Seat};
+    use vault::Vault;
+
+    use super::*;
+
+    const TENURE: Tenure = Tenure { group: GroupId(0), since: Epoch::FIRST, seat: Seat(0) };
+
+    /// How many records a size leaves out before and after a write's sync, and whether it waits for that.
+    fn after_a_write(standing: Standing) -> ([usize; 2], bool) {
+        let run = simhost::run(0, simhost::Tracing::Off, async |world| {
+            let host = world.node("a").boot();
+            let vault = Vault::open(&host, "d".as_ref(), vault::Options::tiny()).await.unwrap();
+            vault.lock().append_blob(Bytes::from_static(b"data")).unwrap();
+            let (lsn, on_disk, mut arrivals) = (vault.lock().lsn(), vault.on_disk(), Arrivals::default());
+            arrivals.note(Arrival::New(RecordKey::first(((TENURE, 5), 0))), standing, lsn, on_disk);
+            let left_out = [on_disk, lsn].map(|on_disk| arrivals.unacknowledged(TENURE, on_disk).len());
+            (left_out, arrivals.supplied() > on_disk)
+        });
+        run.outcome.unwrap()
+    }
+
+    #[test]
+    fn only_a_member_that_is_caught_up_leaves_a_write_out_and_the_others_wait_for_it() {
+        assert_eq!(after_a_write(Standing::CaughtUp), ([1, 0], false));
+        assert_eq!(after_a_write(Standing::Joining), ([0, 0], true));
+        assert_eq!(after_a_write(Standing::Blank), ([0, 0], true));
+    }
+}

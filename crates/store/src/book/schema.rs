@@ -99,7 +99,7 @@ impl RecordKey {
     }
 
     /// No record of the chunk, or of a later one, is below this.
-    pub(super) fn first(chunk: ChunkKey) -> Self {
+    pub(crate) fn first(chunk: ChunkKey) -> Self {
         Self { chunk, class: 0, start: 0, version: Version::default() }
     }
 
