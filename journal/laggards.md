@@ -40,6 +40,22 @@ took 6.3 s where 8+2 took 5.8 and 6.2.
 **The price.** With two slow servers a mount skipped 1,100 fragments where it had skipped 250 to 310. Those records can bear one loss, and not two, until they
 are healed. A server that is only far away, with bandwidth to spare, is skipped too.
 
+## On the rig, and a stall that passed for a lag
+
+`bench/run stragglers`: 64 servers at 200 Mbit/s, three of them at a quarter of that. Before is `51dd797` and after is `30e0479`, in turn, on a quiet machine.
+
+| seconds | before | after |
+|---|---|---|
+| No fault | 6.4, 6.4, 6.5 | 6.4, 6.4, 6.4 |
+| Three slow | 20.6, 20.9, 20.3 | 10.7, 11.2, 9.5 |
+| Three slow and one stopped | 21.0, 21.3, 21.2 | **23.5**, 12.5, **20.1** |
+| The same, the median rank | 16.0, 16.7, 14.3 | 10.9, 10.8, 9.9 |
+
+In the two bad runs one call took 16 and 9 s. These links drop what does not fit in 50 ms, and the first two seconds overflow them before anyone is a laggard.
+
+The same runs showed a cost: the saturated, healthy cluster skipped 0, **32** and 0 fragments, where it had skipped none. We did not trace it, but a connection
+that stalls for two seconds would do it. So time counts toward the proof only while the server is answering. A silent one has its 4 MiB, as before.
+
 ## What failed
 
 - **Skip only a server that some write is known to need** (`c8cf3ad`). That costs nothing with one slow server. But a client learns of the need only when its
