@@ -4,7 +4,8 @@
 //! which is never replayed. So no crash can bring back a need for what it took. Each checkpoint records
 //! what is still to be swept, and sweeping twice does no harm.
 //!
-//! Segments take turns, so those that keep getting small holes do not hold up the rest.
+//! Segments take short turns, so those with many small holes do not hold up the rest. Each turn judges afresh:
+//! by then the holes may have merged, or the whole segment be free.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,6 +23,8 @@ use crate::tables::BLOBS;
 
 /// Litter is remembered by the zones of a segment that it begins in.
 const ZONE: u64 = 1 << 20;
+/// A turn takes no more zones once it has this many holes. Each may wait for the disk to discard its blocks.
+const HOLES_PER_TURN: usize = 64;
 
 /// Why a zone needs sweeping.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -109,26 +112,33 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
 /// Returns whose turn is next.
 fn sweep_next(shared: &Shared, turn: SegmentId) -> Result<SegmentId> {
     let mut state = shared.state.lock();
-    let Some((segment, zones)) = state.litter.take_from(turn) else { return Ok(turn) };
+    let Some((segment, mut zones)) = state.litter.take_from(turn) else { return Ok(turn) };
     state.sweeping.0.insert(segment, zones.clone());
     let index = state.index.clone();
     drop(state);
-    match sweep(shared, index, segment, &zones) {
-        Ok(()) | Err(Error::Gone) => shared.state.lock().sweeping = Litter::default(),
+    match sweep(shared, index, segment, &mut zones) {
+        Ok(()) => {}
+        Err(Error::Gone) => zones.clear(),
         Err(error) => return Err(error),
     }
+    let mut state = shared.state.lock();
+    zones.into_iter().for_each(|(zone, cause)| state.litter.add(segment, zone, cause));
+    state.sweeping = Litter::default();
+    drop(state);
     shared.directory.measure();
     Ok(segment.next())
 }
 
-fn sweep(shared: &Shared, index: Arc<Snapshot>, segment: SegmentId, zones: &Zones) -> Result<()> {
+/// Leaves in `zones` those that must wait for another turn.
+fn sweep(shared: &Shared, index: Arc<Snapshot>, segment: SegmentId, zones: &mut Zones) -> Result<()> {
     let indexed = index.summary.boundary.next;
     let is_active = segment == indexed.segment;
     if !is_active && blobs(&index, segment, 0..u64::MAX).next().transpose()?.is_none() {
+        zones.clear();
         return shared.segments.remove(segment);
     }
     let file = shared.segments.writer(segment)?;
-    let holes = holes(&index, segment, zones, if is_active { indexed.offset } else { file.length()? })?;
+    let holes = take_holes(&index, segment, zones, if is_active { indexed.offset } else { file.length()? })?;
     drop(index);
     if holes.is_empty() {
         return Ok(());
@@ -151,10 +161,12 @@ fn blobs(
     rows.map(|row| row.map(|(at, length)| at.offset..at.offset.saturating_add(length)))
 }
 
-/// The whole blocks, before `end`, of the gaps between live blobs that touch `zones`.
-fn holes(index: &Snapshot, segment: SegmentId, zones: &Zones, end: u64) -> Result<Vec<Range<u64>>> {
+/// Takes a turn's worth of `zones`. Returns the whole blocks, before `end`, of the gaps between live blobs that touch them.
+fn take_holes(index: &Snapshot, segment: SegmentId, zones: &mut Zones, end: u64) -> Result<Vec<Range<u64>>> {
     let mut holes: Vec<Range<u64>> = Vec::new();
-    for (zone, cause) in zones {
+    while holes.len() < HOLES_PER_TURN
+        && let Some((zone, cause)) = zones.pop_first()
+    {
         let zone = zone * ZONE..(zone + 1) * ZONE;
         let before = blobs(index, segment, 0..zone.start).next_back().transpose()?;
         let mut gap_start = before.map_or(0, |blob| blob.end);

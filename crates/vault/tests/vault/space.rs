@@ -164,6 +164,30 @@ fn segments_that_keep_getting_holes_do_not_hold_up_the_rest() {
 }
 
 #[test]
+fn a_segment_with_many_holes_does_not_hold_up_the_rest_and_gets_them_all_in_the_end() {
+    const HOLES: usize = 500;
+    simulate(0, async |node| {
+        let options = Options { segment_bytes: 1, batch_bytes: 1 << 30, ..Options::default() };
+        let vault = open_with(&node, options).await.unwrap();
+        let riddled = fill(&vault, 2 * HOLES).await;
+        let whole = fill(&vault, 1).await[0];
+        settle().await;
+        let vault = {
+            vault.close().await.unwrap();
+            open_with(&node, Options::default()).await.unwrap()
+        };
+        let files = node.files().len();
+        riddled.iter().step_by(2).chain([&whole]).for_each(|&blob| vault.lock().free_blob(blob));
+        node.stop_after_disk_changes(HOLES as u32 / 2, Stop::PowerOff);
+        settle().await;
+        assert_eq!(node.files().len(), files - 1, "the free segment waited for the other's holes");
+        let _vault = open(&node).await.unwrap();
+        settle().await;
+        assert!(allocated(&node, ".log") <= (HOLES * (BLOB + 2 * BLOCK)) as u64);
+    });
+}
+
+#[test]
 fn a_full_vault_still_takes_table_changes_and_frees() {
     for (disk, capacity) in [(4 << 20, None), (1 << 30, Some(4 << 20))] {
         simulate(0, async |node| {
