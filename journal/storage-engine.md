@@ -153,3 +153,24 @@ Writing them, restarting and rebuilding showed nothing that grows. Deleting 1.5 
 
 What still grows: a server lists its segments, at four bytes each, and redb keeps a bitmap of the index's pages. The sweep's backlog takes an entry for
 each MiB that is freed and not yet swept, and nothing bounds that but the disk's speed.
+
+## A sweep that lost itself in small holes
+
+The test of a million records once gave up waiting for its space, on a busy machine. Run again unchanged, it passed, which explained nothing. But in nearly every
+sample of that delete, a thread was waiting for the disk inside `fallocate`: ext4, mounted with `discard` and no journal, discards as it punches.
+So a scratch build slept for 5 ms in each punch that freed a block, as a busier disk would. One run of each, with 4.0 GiB on three servers before the delete:
+
+| | as it was | with short turns |
+|---|---|---|
+| the disk as it is | a quarter left after about 35 s | after about 40 s |
+| 5 ms more for a punch | **grew to 6.5 GiB** in 35 s, and was stopped | grew to 5.4 GiB; a quarter left after about 40 s |
+
+Files are freed one after another, and their blobs lie interleaved. So a segment first gets a great many small holes, and is soon after free as a whole.
+A turn punched every hole that it had found at its start, while free segments and the load's garbage waited. On each server, 3,700 of 5,000 punches
+gave back 35 MiB between them. With all the deleted rows gone, one server still had 1.6 GiB of log, which shrank by 3 MiB a second.
+
+A turn now takes no more zones once it has 64 holes, and the rest are judged afresh at the next. The price is a sync for each such turn.
+`a_segment_with_many_holes_does_not_hold_up_the_rest` pins it. Not punching small holes at all would be simpler, but their space would be lost for as long as a
+neighbour lives. The first failure left no trace, so that this was its cause is an inference.
+
+**Wrong guesses:** that freeing waited too long for a burst, or that the scrubber kept the index from shrinking. The rows were gone, and the index small, within 45 s each time.
