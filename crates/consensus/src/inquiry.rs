@@ -7,10 +7,14 @@
 //! adopts the highest term that it saw, and until its own log is as good as the best that it saw, it neither
 //! stands for election nor votes for a worse one.
 //!
+//! A leader that does not answer may still hold an acknowledgement which the voter has forgotten, and could count it
+//! toward a majority later. So the witnesses are then asked again, and first promise to take no more entries from it.
+//!
 //! If only a bare majority answers, it settles for that after a long wait. That is safe unless its disk did go
 //! back and the silent voters alone knew better.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,8 +27,8 @@ use vault::Tables;
 
 use crate::log;
 use crate::network::{Body, Network};
-use crate::scrutiny::is_reachable;
-use crate::tables::{APPLIED, LOG, MEMBERSHIP, VOTE};
+use crate::scrutiny::{NEVER, is_reachable};
+use crate::tables::{APPLIED, FENCES, LOG, MEMBERSHIP, VOTE};
 use crate::types::{LogId, Membership, Vote, VoterId};
 
 /// How long the others have to answer in one round.
@@ -61,6 +65,32 @@ impl Testimony {
     }
 }
 
+/// A promise to acknowledge no more entries from these voters, as leaders of this term or an earlier one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Fence {
+    silent: BTreeSet<VoterId>,
+    term: u64,
+}
+
+impl Fence {
+    pub fn is_credible(&self) -> bool {
+        self.silent.len() <= MAX_CALLERS && self.term < NEVER
+    }
+
+    pub fn raise(&self, tables: &mut Tables) -> Result<(), vault::Error> {
+        for voter in &self.silent {
+            let term = tables.get(FENCES, &voter.0)?.unwrap_or_default().max(self.term);
+            tables.put(FENCES, &voter.0, &term);
+        }
+        Ok(())
+    }
+
+    /// Whether any that has been raised shuts out the leader that won `vote`.
+    pub fn bars(tables: &Tables, vote: &Vote) -> Result<bool, vault::Error> {
+        Ok(tables.get(FENCES, &vote.leader_id.node_id.0)? >= Some(vote.leader_id.term))
+    }
+}
+
 /// What one round of asking has brought in, the asker's own testimony included.
 #[derive(Debug)]
 pub(crate) struct Findings(BTreeMap<VoterId, Testimony>);
@@ -82,6 +112,23 @@ impl Findings {
         Some(Vote { leader_id, committed: false })
     }
 
+    /// Whether the highest vote is for one that has answered.
+    fn has_leader(&self) -> bool {
+        self.highest_vote().is_none_or(|vote| self.0.contains_key(&vote.leader_id.node_id))
+    }
+
+    /// Whether no silent voter could get an entry past the witnesses: all hold one vote, and it is for one of them.
+    fn is_conclusive(&self, asker: VoterId) -> bool {
+        let highest = self.highest_vote().map(|vote| vote.leader_id);
+        let mut witnesses = self.0.iter().filter(|(id, _)| **id != asker);
+        self.has_leader() && witnesses.all(|(_, it)| it.vote.map(|vote| vote.leader_id) == highest)
+    }
+
+    fn silent_voters(&self) -> BTreeSet<VoterId> {
+        let named = self.0.values().flat_map(|testimony| testimony.membership.voter_ids());
+        named.filter(|id| !self.0.contains_key(id)).take(MAX_CALLERS).collect()
+    }
+
     /// Whether a majority and `extra` more have answered, or all if there are fewer, among the voters that
     /// the best log names. While those are changing, that must hold of both the old and the new.
     fn has_majority_plus(&self, extra: usize) -> bool {
@@ -101,6 +148,8 @@ pub(crate) struct Inquiry {
     network: Network,
     /// From when a bare majority will do.
     lenient_from: Instant,
+    /// The highest term that it first heard of. No leader of a later one has a forgotten acknowledgement.
+    last_term: OnceLock<u64>,
     /// The last few to call this voter, for any purpose. They may be the only leads to voters that this disk has
     /// never heard of, and there may be no leader among them until this one votes.
     callers: Mutex<VecDeque<(VoterId, String)>>,
@@ -108,7 +157,8 @@ pub(crate) struct Inquiry {
 
 impl Inquiry {
     pub fn new(id: VoterId, network: Network, bare_majority_wait: Duration) -> Self {
-        Self { id, network, lenient_from: Instant::now() + bare_majority_wait, callers: Mutex::default() }
+        let lenient_from = Instant::now() + bare_majority_wait;
+        Self { id, network, lenient_from, last_term: OnceLock::new(), callers: Mutex::default() }
     }
 
     pub fn called_by(&self, id: VoterId, address: String) {
@@ -118,11 +168,23 @@ impl Inquiry {
         callers.truncate(MAX_CALLERS);
     }
 
-    /// Asks the others until enough have answered in one round.
+    /// Finds out what this voter may have helped to commit, or may yet be counted toward.
     pub async fn conduct(&self, own: Testimony) -> Findings {
+        let mut findings = self.ask_enough(&own, None).await;
+        let term = *self.last_term.get_or_init(|| findings.highest_vote().map_or(0, |it| it.leader_id.term));
+        let fence = Fence { silent: findings.silent_voters(), term };
+        if !findings.is_conclusive(self.id) && !fence.silent.is_empty() {
+            tracing::debug!(rare = "silent voters fenced", voter = %self.id, term);
+            findings.0.extend(self.ask_enough(&own, Some(&fence)).await.0);
+        }
+        findings
+    }
+
+    /// Asks the others until enough have answered in one round.
+    async fn ask_enough(&self, own: &Testimony, fence: Option<&Fence>) -> Findings {
         let mut pause = PAUSES.0;
         loop {
-            let findings = self.round(own.clone()).await;
+            let findings = self.round(own.clone(), fence).await;
             if findings.has_majority_plus(1) {
                 return findings;
             }
@@ -135,7 +197,7 @@ impl Inquiry {
         }
     }
 
-    async fn round(&self, own: Testimony) -> Findings {
+    async fn round(&self, own: Testimony, fence: Option<&Fence>) -> Findings {
         let mut findings = Findings(BTreeMap::new());
         let mut leads: Vec<_> = self.callers.lock().iter().cloned().collect();
         let mut asked = vec![self.id];
@@ -146,16 +208,16 @@ impl Inquiry {
                 leads.extend(testimony.membership.nodes().map(|(id, voter)| (*id, voter.address.clone())));
                 findings.0.insert(id, testimony);
             }
-            if findings.has_majority_plus(1) {
+            // A leader that is merely the last to answer must not be fenced.
+            if findings.has_majority_plus(1) && (fence.is_some() || findings.has_leader()) {
                 break;
             }
             for (id, address) in leads.drain(..) {
                 if !asked.contains(&id) {
                     asked.push(id);
                     let peer = self.network.peer(id, &address);
-                    calls.push(async move {
-                        (id, peer.ask(Body::Inquire, PATIENCE, Testimony::is_credible).await)
-                    });
+                    let body = fence.cloned().map_or(Body::Inquire, Body::Fence);
+                    calls.push(async move { (id, peer.ask(body, PATIENCE, Testimony::is_credible).await) });
                 }
             }
             answer = calls.next().await;
@@ -166,8 +228,6 @@ impl Inquiry {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn testimony(term: u64, index: u64, sets: &[&[u64]]) -> Testimony {

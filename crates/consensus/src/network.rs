@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use transport::{ClusterKey, Link, Message, Service};
 
+use crate::inquiry::Fence;
 use crate::scrutiny::{fit_to, is_reachable};
 use crate::snapshot::{Image, Page, Snapshot};
 use crate::types::{SnapshotMeta, Types, Vote, VoterId};
@@ -52,8 +53,15 @@ pub(crate) enum Body {
     Vote(VoteRequest<Types>),
     TakeOver(TransferLeaderRequest<Types>),
     Page(Page),
-    Install { transfer: u64, pages: u64, vote: Vote, meta: SnapshotMeta },
+    Install {
+        transfer: u64,
+        pages: u64,
+        vote: Vote,
+        meta: SnapshotMeta,
+    },
     Muster,
+    /// An inquiry that first raises a fence.
+    Fence(Fence),
 }
 
 /// The encoded reply, or why there is none.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use host::Host;
 use openraft::SnapshotPolicy;
-use openraft::raft::StreamAppendResult;
+use openraft::raft::{AppendEntriesRequest, StreamAppendError, StreamAppendResult};
 use parking_lot::Mutex;
 use protocol::{Sabotage, sabotaged, wire};
 use serde::Serialize;
@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use vault::Vault;
 
-use crate::inquiry::{Findings, Inquiry, Testimony};
+use crate::inquiry::{Fence, Findings, Inquiry, Testimony};
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::network::{Body, Letter, Network, Reply, Silence};
@@ -24,7 +24,7 @@ use crate::scrutiny::{check_own, is_credible};
 use crate::snapshot::{self, Image, Snapshot, Stage};
 use crate::tables::{ID, VOTE};
 use crate::tenure::{self, Tenure};
-use crate::types::{LogId, Raft, Types, VoterId};
+use crate::types::{LogId, Raft, Types, Vote, VoterId};
 use crate::{Config, abdication};
 
 /// A follower stands for election once it has heard nothing for the greater of these, and then for a random
@@ -214,12 +214,8 @@ impl Seat {
             Body::Inquire => reply(self.testimony()),
             // An old disk may have forgotten a later vote, so a voter in doubt does not answer.
             Body::Muster => raft.and_then(|_| reply(self.vault.lock().get(VOTE, &()))),
-            Body::Append(mut request) => {
-                // Only so much is shown to be in this log. `openraft` would remember the rest on trust.
-                request.leader_commit = request.leader_commit.min(request.last_log_id());
-                let result = raft?.append_entries(request).await;
-                reply(result.map(|result| -> StreamAppendResult<Types> { result.map_err(Into::into) }))
-            }
+            Body::Fence(fence) => reply(self.raise(&fence).await),
+            Body::Append(request) => self.append(raft?, request).await,
             Body::PreVote(request) => reply(self.backer_of(request.last_log_id)?.pre_vote(request).await),
             Body::Vote(request) => reply(self.backer_of(request.last_log_id)?.vote(request).await),
             Body::TakeOver(request) => {
@@ -231,6 +227,35 @@ impl Seat {
                 reply(raft?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)
             }
         }
+    }
+
+    async fn raise(&self, fence: &Fence) -> Result<Testimony, vault::Error> {
+        let lsn = {
+            let mut tables = self.vault.lock();
+            fence.raise(&mut tables)?;
+            tables.lsn()
+        };
+        self.vault.durable(lsn).await?;
+        self.testimony()
+    }
+
+    async fn append(&self, raft: &Raft, mut request: AppendEntriesRequest<Types>) -> Reply {
+        let vote = request.vote;
+        let is_barred = || Fence::bars(&self.vault.lock(), &vote).map_err(Silence::failed);
+        // Only so much is shown to be in this log. `openraft` would remember the rest on trust.
+        request.leader_commit = request.leader_commit.min(request.last_log_id());
+        if !is_barred()? {
+            let result = raft.append_entries(request).await;
+            // A fence may have risen meanwhile, with testimony that lacked these entries.
+            if !is_barred()? {
+                return reply(
+                    result.map(|result| -> StreamAppendResult<Types> { result.map_err(Into::into) }),
+                );
+            }
+        }
+        // This ends its term, so that it does not lead on without those who have fenced it.
+        let higher = StreamAppendError::HigherVote(Vote::new(vote.leader_id.term + 1, self.id));
+        Ok(wire::encode(&StreamAppendResult::<Types>::Err(higher)))
     }
 
     /// Raft, if this voter may help a candidate whose log ends at `last`. The candidate may be itself.
