@@ -8,12 +8,14 @@ use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, ptr, slice};
+use std::{env, ptr};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use io_uring::{IoUring, opcode, types::Fd};
+use rustix::io::Errno;
 
 /// One directory, as each mount shows it.
 #[derive(Clone)]
@@ -63,7 +65,7 @@ impl Site {
             Door::Plain => read_once(held, start, length)?,
             Door::Ring => read_by_ring(held, start, length)?,
             Door::Sendfile => read_by_sendfile(&File::open(path)?, start, length)?,
-            Door::Mapping => read_by_mapping(&File::open(path)?, start, length)?,
+            Door::Mapping => read_by_mapping(File::open(path)?, start, length)?,
             Door::Preload => {
                 let operands = format!("iflag=skip_bytes,count_bytes skip={start} count={length}");
                 self.dd(&format!("if={}", path.display()), &operands, &[])?
@@ -132,21 +134,38 @@ fn read_by_sendfile(file: &File, mut offset: u64, length: usize) -> io::Result<V
     copy.read_to_end(&mut bytes).map(|_| bytes)
 }
 
-/// The file must reach the end of the range.
-fn read_by_mapping(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-    let (mut copy, end) = (tempfile::tempfile()?, offset as usize + length);
-    // SAFETY: the mapping is new, is used only if it was made, and outlives the slice.
+/// The file must reach the end of the range. A child maps it, for a mapping that waits for the servers can lock its
+/// process's address space, and this one must be able to start them.
+fn read_by_mapping(file: File, offset: u64, length: usize) -> Result<Vec<u8>> {
+    let (copy, mut command) = (tempfile::tempfile()?, Command::new("false"));
+    command.stdin(file).stdout(copy.try_clone()?);
+    // SAFETY: the child makes only system calls, and uses no descriptor once it has closed it.
     unsafe {
-        let start = libc::mmap(ptr::null_mut(), end, libc::PROT_READ, libc::MAP_PRIVATE, file.as_raw_fd(), 0);
-        if start == libc::MAP_FAILED {
-            return Err(io::Error::last_os_error());
-        }
-        // The kernel does the touching, so that a failed fault is an error and not a signal.
-        let copied = copy.write_all(&slice::from_raw_parts(start.cast(), end)[offset as usize..]);
-        libc::munmap(start, end);
-        copied?;
+        command.pre_exec(move || {
+            // Others wait for the ends of these pipes.
+            libc::close_range(3, u32::MAX, 0);
+            libc::_exit(copy_mapped_input(offset as usize, length).map_or_else(Errno::raw_os_error, |()| 0))
+        })
+    };
+    let errno = command.status()?.code().context("the reader of a mapping was killed")?;
+    ensure!(errno == 0, io::Error::from_raw_os_error(errno));
+    Ok(read_once(&copy, 0, length)?)
+}
+
+/// Maps standard input, and copies a range of it to standard output.
+fn copy_mapped_input(mut offset: usize, length: usize) -> Result<(), Errno> {
+    let (end, errno) = (offset + length, || Errno::from_io_error(&io::Error::last_os_error()).unwrap());
+    // SAFETY: the mapping is new.
+    let start = unsafe { libc::mmap(ptr::null_mut(), end, libc::PROT_READ, libc::MAP_PRIVATE, 0, 0) };
+    if start == libc::MAP_FAILED {
+        return Err(errno());
     }
-    read_once(&copy, 0, length)
+    while offset < end {
+        // SAFETY: the range is mapped. The kernel does the touching, so a failed fault is an error and not a signal.
+        let written = unsafe { libc::write(1, start.add(offset), end - offset) };
+        offset += usize::try_from(written).map_err(|_| errno())?;
+    }
+    Ok(())
 }
 
 /// Takes or drops a lock of the open file description on the first bytes, and waits for it.
