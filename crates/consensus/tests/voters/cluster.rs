@@ -145,12 +145,31 @@ impl Cluster {
         }
     }
 
+    /// The list, which must be the same whoever leads.
+    pub async fn agreed_list(&self) -> Vec<u64> {
+        let list = self.list().await;
+        for voter in 0..self.machines.len() {
+            self.crown(voter).await;
+            assert_eq!(self.list().await, list, "voter {voter} disagrees");
+        }
+        list
+    }
+
     /// Cuts these voters off from the others, or mends that.
     pub fn partition(&self, side: &[usize], change: fn(&World, &Node, &Node)) {
         for (_, outside) in self.machines.iter().enumerate().filter(|(voter, _)| !side.contains(voter)) {
             for &inside in side {
                 change(&self.world, &self.machines[inside], outside);
                 change(&self.world, outside, &self.machines[inside]);
+            }
+        }
+    }
+
+    /// Cuts these voters off from one another, or mends that.
+    pub fn sever(&self, voters: &[usize], change: fn(&World, &Node, &Node)) {
+        for &from in voters {
+            for &to in voters.iter().filter(|&&to| to != from) {
+                change(&self.world, &self.machines[from], &self.machines[to]);
             }
         }
     }

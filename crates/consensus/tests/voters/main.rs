@@ -10,7 +10,10 @@ use simhost::{Latency, Stop, World};
 use stripeline_consensus::Deposed;
 use tokio::time::{Instant, sleep, timeout};
 
-use cluster::{append, list, scenario};
+use cluster::{Cluster, append, list, scenario};
+
+/// Time for a few messages and syncs, but not for anyone to miss a leader.
+const MOMENT: Duration = Duration::from_millis(150);
 
 const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -141,6 +144,49 @@ fn an_old_disk_gives_a_deposed_leader_no_majority() {
         cluster.partition(&[2], World::mend);
         assert_eq!(cluster.list().await, numbers(10));
     });
+}
+
+#[test]
+fn an_acknowledgement_forgotten_by_a_voter_in_doubt_commits_nothing_that_is_then_lost() {
+    scenario(5, async |cluster| forget_an_acknowledgement(cluster, MOMENT).await);
+}
+
+#[test]
+fn an_acknowledgement_forgotten_by_a_voter_that_has_rejoined_commits_nothing_that_is_then_lost() {
+    scenario(5, async |cluster| forget_an_acknowledgement(cluster, seconds(2) + MOMENT).await);
+}
+
+/// Only 1 takes an entry from 0. It forgets it, and has `inquiry` to ask the others, who cannot reach one another
+/// to elect anyone. Then 0 reaches 2, which would make three, while 1, 3 and 4 are left to elect one of themselves.
+async fn forget_an_acknowledgement(cluster: &mut Cluster, inquiry: Duration) {
+    cluster.append_all(0..3).await;
+    cluster.await_catch_up().await;
+    let old = cluster.machines[1].snapshot();
+    let (_, tenure) = cluster.leader().await;
+    cluster.partition(&[0, 1], World::cut);
+    let (told, ()) = tokio::join!(append(&tenure, 99), async {
+        sleep(MOMENT).await;
+        cluster.machines[1].restore(old);
+        cluster.partition(&[0], World::cut);
+        cluster.partition(&[0, 1], World::mend);
+        cluster.sever(&[2, 3, 4], World::cut);
+        cluster.restart(1).await;
+        sleep(inquiry).await;
+        cluster.partition(&[0, 2], World::cut);
+        cluster.partition(&[0], World::mend);
+        cluster.sever(&[2, 3, 4], World::mend);
+    });
+    // Not so long that a bare majority would do for the inquiry.
+    drop(
+        timeout(seconds(20), async {
+            tenure.ended().await;
+            cluster.append_all(3..6).await
+        })
+        .await,
+    );
+    cluster.partition(&[0, 2], World::mend);
+    let list = cluster.agreed_list().await;
+    assert!(told.is_err() || list.contains(&99), "99 was committed at {told:?}, but the list is {list:?}");
 }
 
 #[test]
