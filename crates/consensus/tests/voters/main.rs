@@ -190,6 +190,29 @@ async fn forget_an_acknowledgement(cluster: &mut Cluster, inquiry: Duration) {
 }
 
 #[test]
+fn a_bare_majority_goes_on_when_the_best_log_that_one_of_them_heard_of_is_lost() {
+    scenario(5, async |cluster| {
+        cluster.append_all(0..3).await;
+        cluster.await_catch_up().await;
+        let (_, tenure) = cluster.leader().await;
+        cluster.partition(&[0, 2], World::cut);
+        assert!(timeout(MOMENT, append(&tenure, 99)).await.is_err());
+        // Only 2 is left with that entry. It lasts just long enough to tell 1.
+        cluster.machines[0].power_off();
+        cluster.machines[1].power_off();
+        cluster.sever(&[2, 3, 4], World::cut);
+        cluster.partition(&[0], World::cut);
+        cluster.partition(&[0, 2], World::mend);
+        cluster.restart(1).await;
+        sleep(seconds(2) + MOMENT).await;
+        cluster.machines[2].power_off();
+        cluster.partition(&[2], World::cut);
+        cluster.sever(&[2, 3, 4], World::mend);
+        assert_eq!(timeout(seconds(60), cluster.list()).await, Ok(numbers(3)));
+    });
+}
+
+#[test]
 fn an_old_disk_catches_up_with_a_leader_that_saw_it_further_on() {
     scenario(5, async |cluster| {
         let old = cluster.machines[1].snapshot();
