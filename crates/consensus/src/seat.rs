@@ -186,7 +186,8 @@ impl Seat {
                 tokio::select! {
                     biased;
                     findings = inquiry.conduct(own) => *self.floor.lock() = findings.best_log(),
-                    () = sleep(crate::inquiry::PATIENCE * 2) => {}
+                    // An inquiry that raises a fence may wait out the silent voters twice.
+                    () = sleep(crate::inquiry::PATIENCE * 4) => {}
                 }
             }
         }
