@@ -8,7 +8,7 @@
 //! nothing, so its successor may take the client back, or start again.
 //!
 //! A truncate cannot be fenced, for it is certain once it is committed. So no grant is told to its client until
-//! the file's committed truncates are complete, however the last holder came to lose the lock.
+//! the file's truncates that have reached this leader are complete, however the last holder came to lose the lock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,6 +28,7 @@ use vault::Tables;
 
 use super::locks::{Decision, FileLocks};
 use super::schema::{Detail, INODES};
+use super::truncates::Truncates;
 use super::{Change, Command, holds};
 use crate::{Deposed, Leader, cluster};
 
@@ -41,6 +42,7 @@ pub struct Leases {
     leader: Leader,
     cluster: Arc<cluster::Service>,
     ticks: watch::Sender<u64>,
+    pub truncates: Truncates,
     /// Taken before the tables, never after.
     memory: Mutex<Memory>,
 }
@@ -59,7 +61,8 @@ impl Leases {
         for (file, lease) in leader.peek(holds::all)? {
             memory.files.entry(file).or_default().await_claim(lease);
         }
-        Ok(Self { leader, cluster, ticks: watch::Sender::new(0), memory: Mutex::new(memory) })
+        let (ticks, truncates) = (watch::Sender::new(0), Truncates::default());
+        Ok(Self { leader, cluster, ticks, truncates, memory: Mutex::new(memory) })
     }
 
     pub async fn renew(&self, call: RenewLease) -> Result<Result<(), Setback>, Deposed> {
@@ -104,6 +107,7 @@ impl Leases {
             other => return Ok(other.map(|_| None)),
         };
         if verdict == Some(Verdict::Granted) && !is_test {
+            self.truncates.await_commits(file).await;
             self.cluster.await_cuts(file).await?;
         }
         Ok(Ok(verdict))

@@ -19,6 +19,7 @@ mod schema;
 mod service;
 #[cfg(test)]
 mod tests;
+mod truncates;
 mod xattr;
 
 use bytes::Bytes;

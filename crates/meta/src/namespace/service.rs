@@ -15,6 +15,7 @@ use vault::Tables;
 
 use super::leases::Leases;
 use super::schema::COUNTS;
+use super::truncates::Truncating;
 use super::{Change, Command, Stop, answer, find, limbo, xattr};
 use crate::{Deposed, Leader, cluster};
 
@@ -29,17 +30,6 @@ pub struct Service {
 impl Command {
     pub(super) fn new(leader: &Leader, change: Change) -> Self {
         Self { now: Timestamp(leader.host().wall_nanos()), change }
-    }
-}
-
-impl Change {
-    fn truncates(&self) -> bool {
-        match self {
-            Change::SetAttributes(call) => call.changes.size.is_some(),
-            Change::Open(call) => call.truncate,
-            Change::Create(call) => call.options.truncate,
-            _ => false,
-        }
     }
 }
 
@@ -62,6 +52,7 @@ impl Service {
 
     /// Serves a request, and encodes the reply.
     pub async fn handle(self: &Arc<Self>, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
+        let truncating = self.leases.truncates.note(&request);
         let change = match request {
             Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
             Request::Walk(call) => return self.ask(|tables| find::walk(tables, call)).await,
@@ -108,10 +99,9 @@ impl Service {
                 Change::Retake(call)
             }
         };
-        if change.truncates() {
-            self.commit_truncate(id, change).await
-        } else {
-            self.commit(id, change).await
+        match truncating {
+            Some(truncating) => self.commit_truncate(id, change, truncating).await,
+            None => self.commit(id, change).await,
         }
     }
 
@@ -128,10 +118,16 @@ impl Service {
 
     /// The cut goes out as soon as it is committed, even if the caller has died and this call is dropped. Otherwise
     /// it would change the file later, under those who have come to see what the caller left.
-    async fn commit_truncate(self: &Arc<Self>, id: RequestId, change: Change) -> Result<Bytes, Deposed> {
+    async fn commit_truncate(
+        self: &Arc<Self>,
+        id: RequestId,
+        change: Change,
+        truncating: Truncating,
+    ) -> Result<Bytes, Deposed> {
         let (service, (reply, replied)) = (self.clone(), oneshot::channel());
         self.leader.host().detach(async move {
             let outcome = service.commit(id, change).await;
+            drop(truncating);
             service.cluster.hasten_cuts();
             let _caller_is_gone = reply.send(outcome);
         });

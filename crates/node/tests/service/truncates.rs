@@ -1,4 +1,4 @@
-//! Truncates that are committed, but wait for a group that is down.
+//! Truncates that wait: for their commit, or for a group that is down.
 
 use std::pin::pin;
 
@@ -9,6 +9,7 @@ use client::{Client, Handle, Stripes};
 use futures::future::try_join_all;
 use layout::Code;
 use protocol::{Group, Timestamp};
+use simhost::Latency;
 use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, scenario, seconds, voters};
@@ -77,6 +78,26 @@ fn a_new_leader_grants_no_lock_before_an_old_ones_truncate_is_complete() {
 fn a_lock_that_a_killed_process_gave_up_is_not_granted_before_its_truncate_is_complete() {
     the_next_holder_waits_for_the_cut(async |_, holder| {
         holder.unlock(LockFamily::Range, OWNER, Lock::EVERYTHING).await.unwrap();
+    });
+}
+
+#[test]
+fn a_lock_does_not_overtake_a_killed_holders_truncate_that_is_not_yet_committed() {
+    scenario(async |site| {
+        format(site, 4, (2, 2)).await;
+        let (holder, successor) = (site.client("a").await, site.client("b").await);
+        let (holder, successor) = (create(&holder, "f").await, create(&successor, "f").await);
+        holder.lock(everything()).await.unwrap();
+        for name in ["m0", "s0", "s1", "s2", "s3"] {
+            site.world.node(name).set_disk_latency(Latency { usual: 300, slow_share: 0.0, slow: 0 });
+        }
+        assert!(timeout(seconds(1) / 50, holder.set_attributes(emptying())).await.is_err());
+        holder.unlock(LockFamily::Range, OWNER, Lock::EVERYTHING).await.unwrap();
+
+        successor.lock(everything()).await.unwrap();
+        successor.write(0, b"fresh").await.unwrap();
+        sleep(LEASE_TIME).await;
+        assert_eq!(successor.read(0, 100).await.unwrap(), "fresh");
     });
 }
 
