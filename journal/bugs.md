@@ -507,3 +507,9 @@ a writer draws a new version in each, so a holder is never sent what it lost. Th
 
 *Found by the audit's accordion,* in a storm. The file grew and was cut while another thread's `stat` was under way, and that answer overtook the seek's.
 It was a [known gap](fuse.md#a-seek-against-a-truncate), thought too rare to pay for: `a_seek_finds_the_end_of_a_file_that_grew_and_was_cut_while_starved_threads_stat_it`.
+
+## A lock overtook a killed holder's truncate
+
+*Found by the audit's heirs,* in a storm on a busy machine. A grant waited for committed truncates, but not for one that was waiting for the voters' disks.
+That then [cut what the next holder had written](leases-and-locks.md#a-truncate-that-outlives-its-lock):
+`a_lock_does_not_overtake_a_killed_holders_truncate_that_is_not_yet_committed`.

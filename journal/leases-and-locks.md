@@ -64,6 +64,12 @@ only once the cuts that were committed before it are complete. The table of cuts
 It costs a grant one look in a table. The price is that `F_SETLK` can wait, while a group is down; `F_GETLK` does not. The first three tests in
 `crates/node/tests/service/truncates.rs` lose the lock by a lapse, by a lapse under a new leader, and by an unlock. All failed before.
 
+That left out a truncate that was proposed and not yet committed. A mount lets a killed caller go after 250 ms, and its lock passes on with no commit.
+A storm of the audit met that once. With the voters' disks frozen for 1.2 s, the next holder had the lock after 0.26 s and lost its write, three times out of three.
+The leader now notes each truncate as it arrives, and a grant waits for those before it: the lock came after 1.21 s, and the write stayed. An `O_CREAT|O_TRUNC` goes by
+a name, so it holds up grants on every file, for one commit. To keep the dying process until its truncate is answered would be simpler, but it could then not be killed in an outage.
+**Still open, and never seen:** a truncate that is held up on its way to the leader while the unlock gets through on a new connection.
+
 ## Many ranks open one file
 
 512 creates from 32 library clients take 45 to 81 ms, and 72 to 98 ms if each truncates. Through 32 mounts the slowest
