@@ -9,6 +9,7 @@
 //!
 //! A leader that does not answer may still hold an acknowledgement which the voter has forgotten, and could count it
 //! toward a majority later. So the witnesses are then asked again, and first promise to take no more entries from it.
+//! A silent candidate may likewise hold a forgotten vote, so unless all answer, the voter first lets any such candidacy run out.
 //!
 //! If only a bare majority answers, it settles for that after a long wait. That is safe unless its disk did go
 //! back and the silent voters alone knew better.
@@ -22,11 +23,11 @@ use futures::stream::FuturesUnordered;
 use openraft::EntryPayload;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use vault::Tables;
 
 use crate::log;
-use crate::network::{Body, Network};
+use crate::network::{Body, CANDIDACY, Network};
 use crate::scrutiny::{NEVER, is_reachable};
 use crate::tables::{APPLIED, FENCES, LOG, MEMBERSHIP, VOTE};
 use crate::types::{LogId, Membership, Vote, VoterId};
@@ -124,6 +125,10 @@ impl Findings {
         self.has_leader() && witnesses.all(|(_, it)| it.vote.map(|vote| vote.leader_id) == highest)
     }
 
+    fn has_everyone(&self) -> bool {
+        self.has_majority_plus(1) && self.silent_voters().is_empty()
+    }
+
     fn silent_voters(&self) -> BTreeSet<VoterId> {
         let named = self.0.values().flat_map(|testimony| testimony.membership.voter_ids());
         named.filter(|id| !self.0.contains_key(id)).take(MAX_CALLERS).collect()
@@ -146,6 +151,7 @@ impl Findings {
 pub(crate) struct Inquiry {
     id: VoterId,
     network: Network,
+    began: Instant,
     /// From when a bare majority will do.
     lenient_from: Instant,
     /// The highest term that it first heard of. No leader of a later one has a forgotten acknowledgement.
@@ -157,8 +163,9 @@ pub(crate) struct Inquiry {
 
 impl Inquiry {
     pub fn new(id: VoterId, network: Network, bare_majority_wait: Duration) -> Self {
-        let lenient_from = Instant::now() + bare_majority_wait;
-        Self { id, network, lenient_from, last_term: OnceLock::new(), callers: Mutex::default() }
+        let began = Instant::now();
+        let lenient_from = began + bare_majority_wait;
+        Self { id, network, began, lenient_from, last_term: OnceLock::new(), callers: Mutex::default() }
     }
 
     pub fn called_by(&self, id: VoterId, address: String) {
@@ -170,7 +177,10 @@ impl Inquiry {
 
     /// Finds out what this voter may have helped to commit, or may yet be counted toward.
     pub async fn conduct(&self, own: Testimony) -> Findings {
-        let mut findings = self.ask_enough(&own, None).await;
+        let mut findings = match timeout_at(self.began + CANDIDACY, self.ask_all(&own)).await {
+            Ok(findings) => findings,
+            Err(_) => self.ask_enough(&own, None).await,
+        };
         let term = *self.last_term.get_or_init(|| findings.highest_vote().map_or(0, |it| it.leader_id.term));
         let fence = Fence { silent: findings.silent_voters(), term };
         if !findings.is_conclusive(self.id) && !fence.silent.is_empty() {
@@ -180,11 +190,23 @@ impl Inquiry {
         findings
     }
 
+    async fn ask_all(&self, own: &Testimony) -> Findings {
+        loop {
+            let findings = self.round(own.clone(), None, Findings::has_everyone).await;
+            if findings.has_everyone() {
+                return findings;
+            }
+            sleep(PAUSES.0).await;
+        }
+    }
+
     /// Asks the others until enough have answered in one round.
     async fn ask_enough(&self, own: &Testimony, fence: Option<&Fence>) -> Findings {
+        // A leader that is merely the last to answer must not be fenced.
+        let is_enough = |it: &Findings| it.has_majority_plus(1) && (fence.is_some() || it.has_leader());
         let mut pause = PAUSES.0;
         loop {
-            let findings = self.round(own.clone(), fence).await;
+            let findings = self.round(own.clone(), fence, is_enough).await;
             if findings.has_majority_plus(1) {
                 return findings;
             }
@@ -197,7 +219,12 @@ impl Inquiry {
         }
     }
 
-    async fn round(&self, own: Testimony, fence: Option<&Fence>) -> Findings {
+    async fn round(
+        &self,
+        own: Testimony,
+        fence: Option<&Fence>,
+        is_enough: impl Fn(&Findings) -> bool,
+    ) -> Findings {
         let mut findings = Findings(BTreeMap::new());
         let mut leads: Vec<_> = self.callers.lock().iter().cloned().collect();
         let mut asked = vec![self.id];
@@ -208,8 +235,7 @@ impl Inquiry {
                 leads.extend(testimony.membership.nodes().map(|(id, voter)| (*id, voter.address.clone())));
                 findings.0.insert(id, testimony);
             }
-            // A leader that is merely the last to answer must not be fenced.
-            if findings.has_majority_plus(1) && (fence.is_some() || findings.has_leader()) {
+            if is_enough(&findings) {
                 break;
             }
             for (id, address) in leads.drain(..) {

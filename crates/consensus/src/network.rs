@@ -21,7 +21,7 @@ use protocol::meta::Voter;
 use protocol::wire;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use transport::{ClusterKey, Link, Message, Service};
 
 use crate::inquiry::Fence;
@@ -29,6 +29,8 @@ use crate::scrutiny::{fit_to, is_reachable};
 use crate::snapshot::{Image, Page, Snapshot};
 use crate::types::{SnapshotMeta, Types, Vote, VoterId};
 
+/// A candidate counts no vote that comes later than this after it asked.
+pub(crate) const CANDIDACY: Duration = Duration::from_secs(3);
 /// How long a voter has to answer. This bounds no failover: it only starts a lost exchange again.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long it has to install a snapshot.
@@ -225,8 +227,13 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let own = request.vote;
-        self.canvass(Body::Vote(request), own).await
+        let (own, asked) = (request.vote, Instant::now());
+        let reply = self.canvass(Body::Vote(request), own).await?;
+        // A time-out alone would let it through, if this process had been paused.
+        if asked.elapsed() > CANDIDACY {
+            return Err(Unreachable::new(&Silence::failed("its vote came too late")).into());
+        }
+        Ok(reply)
     }
 
     async fn transfer_leader(
