@@ -56,6 +56,9 @@ In the two bad runs one call took 16 and 9 s. These links drop what does not fit
 The same runs showed a cost: the saturated, healthy cluster skipped 0, **32** and 0 fragments, where it had skipped none. We did not trace it, but a connection
 that stalls for two seconds would do it. So time counts toward the proof only while the server is answering. A silent one has its 4 MiB, as before.
 
+With that, at `81128e7`, three saturated runs skipped nothing. Three slow servers took 13.0 to 13.6 s, which is worse, and probably the later proof; with a fourth stopped, 13.6 to 14.6 s.
+The table of options above predates this change. [The reference checkpoint](../docs/PERFORMANCE.md#the-reference-checkpoint) followed it: 42.9 s with two slow servers, and 40.4 s with none.
+
 ## What failed
 
 - **Skip only a server that some write is known to need** (`c8cf3ad`). That costs nothing with one slow server. But a client learns of the need only when its

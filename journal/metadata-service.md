@@ -49,8 +49,22 @@ dead, restarting a second stalls the service for 30 s.
 With the inquiry switched off, that test, `an_old_disk_elects_nobody_who_lacks_what_it_had_acknowledged` and
 `a_bare_majority_that_restarts_waits_before_it_goes_on` fail, as they should.
 
-Not covered: a disk that goes back in the instant between granting a vote or acknowledging an entry and that
-election or commit completing elsewhere. The voters that it asks may not have heard yet either.
+**A majority plus one is not enough either.** It covers what the voter helped to decide, but not what it may yet be *counted toward*. We had
+noted that, and taken it for a matter of an instant. Seed 14185718 stretched it to 8 s: a leader kept an acknowledgement from a disk that then went back,
+was cut off during the inquiry, later reached one more voter and committed. The other three elected a leader without that entry. One old disk lost a committed change.
+
+| Option | Why not |
+|---|---|
+| Wait for the leader's own answer | After a power cut that the leader does not survive, that is 30 s. |
+| Have a leader forget the acknowledgements of a voter that it cannot reach | It means forging replies to `openraft`, and still needs a clock. |
+| Depose a leader that holds an entry uncommitted for long | Slow disks would then depose every leader. |
+| **The witnesses promise to take no more entries from a silent voter** | Chosen. It is skipped when the leader answers and all hold its vote. |
+
+A forgotten *vote* cannot be fenced so, for no witness need know the candidate's term. But a candidate counts no vote after 3 s, so unless everyone answers, the
+inquiry begins again after that time. This half was found by reasoning, and has no staged test. The price: with a voter down, another's restart takes 3 s longer,
+and up to 5 s if the silent one led. Neither half covers a bare majority after its 30 s, nor a candidate that is paused between sending one request and the next.
+
+**A mistake in the mend:** the second round did not fit the time allowed to a renewed inquiry, so a bare majority could stay leaderless. The simulator passed, by a tie at exactly 4 s.
 
 A voter's id is drawn when its vault is made, and every message names the id that it is for. A wiped voter
 therefore cannot be mistaken for its predecessor, and `allow_log_reversion` is needed only for old disks.
