@@ -406,3 +406,31 @@ fn a_read_that_keeps_advancing_outlasts_the_deadline() {
         read.ok_or_else(|| Failure::Error("every server answered, yet the read failed".into()))
     });
 }
+
+/// Seed 15204538, bent. All that the disk had forgotten was deleted, so it logged nothing in its place.
+#[test]
+fn a_disk_that_went_back_once_is_not_called_old_at_its_next_restart() {
+    passes(
+        2,
+        |dice| Plan::quiet(dice, "1+2", 3),
+        async |cluster, workload| {
+            let (victim, mut worker) = (&servers(cluster)[0], workload.worker(cluster).await);
+            let image = victim.snapshot();
+            worker.create("a", false).await.expect("all is well");
+            worker.write(0, cluster.plan.span).await.expect("all is well");
+            sleep(SECOND * 10).await;
+            worker.open = None;
+            worker.unlink("a").await.expect("all is well");
+            sleep(SECOND * 60).await;
+
+            victim.restore(image);
+            sleep(SECOND * 60).await;
+            let accusations = cluster.world.count_rare("disk went back");
+            assert!(accusations > 0);
+            victim.kill();
+            sleep(SECOND * 60).await;
+            assert_eq!(cluster.world.count_rare("disk went back"), accusations);
+            Ok(())
+        },
+    );
+}

@@ -87,6 +87,15 @@ impl Book<'_, '_> {
         super::head(self.tables, self.tenure)
     }
 
+    /// Moves the end of the log into this epoch. A peer's cursor into a part that the disk has lost would otherwise
+    /// stay ahead of it, and show at every restart that the disk has gone back again.
+    pub(crate) fn outrun_cursors(&mut self) -> Result<()> {
+        let mut ledger = ledger(self.tables, self.tenure)?;
+        ledger.head.epoch = self.epoch;
+        self.tables.put(LEDGERS, &self.tenure, &ledger);
+        Ok(())
+    }
+
     /// How far the log of the peer in a seat has been read. A new occupant's entries are of later epochs.
     pub(crate) fn cursor(&self, seat: Seat) -> Result<Cursor> {
         Ok(self.tables.get(CURSORS, &(self.tenure, seat.0))?.unwrap_or_default())

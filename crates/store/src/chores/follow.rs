@@ -141,7 +141,7 @@ impl Member {
         self.standing = Standing::CaughtUp;
         self.undecided = book::inherited(book.tables, self.tenure)?.len() as u64;
         book.set_trust(self.trust());
-        Ok(())
+        book.outrun_cursors()
     }
 }
 
