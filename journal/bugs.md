@@ -519,8 +519,9 @@ That then [cut what the next holder had written](leases-and-locks.md#a-truncate-
 *Seed 14185718 at `81128e7`.* A cut-off leader counted an acknowledgement that the voter had since forgotten. The fault was in the design's rule, and is
 [told in full](metadata-service.md#a-voter-that-restarts): `an_acknowledgement_forgotten_by_a_voter_in_doubt_commits_nothing_that_is_then_lost`.
 
-## Open: a disk that went back once is accused again
+## A disk that went back once is accused again
 
 *Bent seed 15204538 at `ee866d9`.* At 1+2, a member's disk went back, and it caught up. A minute later a second member was wiped, and all lost power. The first
-then called its disk old again, which left two blank members and a group that never answered. No answer was wrong. The likely cause, not confirmed: a peer's cursor
-into the lost part of its log stays ahead of its head until it logs something new (`learn_from` in `store/src/chores/follow.rs`).
+then called its disk old again, which left two blank members and a group that never answered. No answer was wrong. A peer's cursor
+into the lost part of its log stayed ahead of its head until it logged something new. Now catching up moves the head on. The seed itself was not replayed with the mend,
+but the staged case fails without it: `a_disk_that_went_back_once_is_not_called_old_at_its_next_restart`.
