@@ -87,7 +87,7 @@ impl OpenFile {
 impl DiskFile for OpenFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.assert_aligned(offset, buffer);
-        Ok(self.process.inspect_disk()?.file(self.inode).read(offset, buffer))
+        self.process.inspect_disk()?.read(self.inode, offset, buffer)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

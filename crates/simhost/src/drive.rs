@@ -116,11 +116,22 @@ impl Drive {
         self.image.files.entry(inode).or_default()
     }
 
+    pub(crate) fn read(&mut self, inode: Inode, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let file = self.file(inode);
+        if !file.is_readable(offset..offset.saturating_add(buffer.len() as u64).min(file.length())) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        Ok(file.read(offset, buffer))
+    }
+
     /// A write that fails may have been made in part.
     pub(crate) fn write(&mut self, inode: Inode, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let growth = self.file(inode).growth(offset..offset + bytes.len() as u64);
         if growth > 0 && self.capacity != Node::DEFAULT_CAPACITY && self.used() + growth > self.capacity {
             return Err(io::Error::from_raw_os_error(ENOSPC));
+        }
+        if !self.file(inode).is_writable(offset..offset + bytes.len() as u64) {
+            return Err(io::Error::from_raw_os_error(EIO));
         }
         let outcome = self.survive();
         let written = if outcome.is_ok() { bytes.len() } else { self.dice.range(0..=bytes.len()) };
@@ -149,11 +160,45 @@ impl Drive {
     }
 
     pub(crate) fn rot(&mut self, eligible: impl Fn(&str) -> bool) -> Option<(String, u64)> {
+        let (path, inode) = self.pick_file(eligible)?;
+        Some((path, self.image.files.get_mut(&inode)?.rot(&self.dice)?))
+    }
+
+    pub(crate) fn make_random_block_unreadable(
+        &mut self,
+        eligible: impl Fn(&str) -> bool,
+    ) -> Option<(String, u64)> {
+        let (path, inode) = self.pick_file(eligible)?;
+        let file = self.image.files.get_mut(&inode)?;
+        let offset = file.pick_block(&self.dice)?;
+        file.make_unreadable(offset).then_some((path, offset))
+    }
+
+    pub(crate) fn make_unreadable(&mut self, path: &str, offset: u64) -> bool {
+        let found = self.image.paths().find(|(candidate, _)| candidate == path);
+        found.is_some_and(|(_, inode)| self.file(inode).make_unreadable(offset))
+    }
+
+    pub(crate) fn unreadable_blocks(&self) -> Vec<(String, u64)> {
+        let of_file = |(path, inode): (String, Inode)| {
+            self.image.files[&inode].unreadable_offsets().map(move |offset| (path.clone(), offset))
+        };
+        self.image.paths().flat_map(of_file).collect()
+    }
+
+    pub(crate) fn contents(&self, path: &str) -> Option<Vec<u8>> {
+        let (_, inode) = self.image.paths().find(|(candidate, _)| candidate == path)?;
+        let file = &self.image.files[&inode];
+        let mut bytes = vec![0; file.length() as usize];
+        file.read(0, &mut bytes);
+        Some(bytes)
+    }
+
+    fn pick_file(&self, eligible: impl Fn(&str) -> bool) -> Option<(String, Inode)> {
         let holds_data = |inode: &Inode| self.image.files[inode].allocated() > 0;
         let files: Vec<_> =
             self.image.paths().filter(|(path, inode)| eligible(path) && holds_data(inode)).collect();
-        let (path, inode) = (!files.is_empty()).then(|| self.dice.pick(&files))?;
-        Some((path, self.image.files.get_mut(&inode)?.rot(&self.dice)?))
+        (!files.is_empty()).then(|| self.dice.pick(&files))
     }
 
     pub(crate) fn lose_power(&mut self) {

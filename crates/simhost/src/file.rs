@@ -3,7 +3,7 @@
 //! Until a sync, each sector may end up with any of the contents that it has had since the last one,
 //! whatever became of its neighbours, and the file may have its old length or its new one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +24,8 @@ pub(crate) struct File {
     /// What each changed block has held since the last sync, oldest first. `None` is a hole.
     former: BTreeMap<u64, Vec<Option<Block>>>,
     synced_length: u64,
+    /// Blocks with a bad sector. Each stays bad until it is overwritten whole, or freed.
+    unreadable: BTreeSet<u64>,
 }
 
 /// The blocks that a range of bytes touches: each one's number, and the part of it.
@@ -50,6 +52,15 @@ impl File {
         parts(range).filter(|(number, _)| !self.blocks.contains_key(number)).count() as u64 * BLOCK_BYTES
     }
 
+    pub(crate) fn is_readable(&self, range: Range<u64>) -> bool {
+        self.unreadable.is_empty() || parts(range).all(|(number, _)| !self.unreadable.contains(&number))
+    }
+
+    /// To change part of a block, the kernel must first read the rest of it.
+    pub(crate) fn is_writable(&self, range: Range<u64>) -> bool {
+        parts(range).all(|(number, part)| part.len() == BLOCK || !self.unreadable.contains(&number))
+    }
+
     pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> usize {
         let mut filled = 0;
         for (number, part) in parts(offset..self.length.min(offset.saturating_add(buffer.len() as u64))) {
@@ -68,6 +79,7 @@ impl File {
         for (number, part) in parts(offset..end) {
             let (now, later) = bytes.split_at(part.len());
             self.change(number)[part].copy_from_slice(now);
+            self.unreadable.remove(&number);
             self.length = self.length.max(end);
             bytes = later;
         }
@@ -79,6 +91,7 @@ impl File {
             for (number, part) in parts(range.start.max(start)..range.end.min(start + BLOCK_BYTES)) {
                 if part.len() == BLOCK {
                     self.former.entry(number).or_default().push(self.blocks.remove(&number));
+                    self.unreadable.remove(&number);
                 } else {
                     self.change(number)[part].fill(0);
                 }
@@ -127,6 +140,25 @@ impl File {
         let byte = dice.range(0..used);
         Arc::make_mut(self.blocks.get_mut(&number)?)[byte] ^= 1 << dice.range(0..8);
         Some(number * BLOCK_BYTES + byte as u64)
+    }
+
+    /// The offset of a random block that holds something other than zeros.
+    pub(crate) fn pick_block(&self, dice: &Dice) -> Option<u64> {
+        let in_use = self.blocks.iter().filter(|(_, block)| ***block != [0; BLOCK]);
+        let offsets: Vec<_> = in_use.map(|(&number, _)| number * BLOCK_BYTES).collect();
+        (!offsets.is_empty()).then(|| dice.pick(&offsets))
+    }
+
+    /// Returns false if `offset` is in a hole, which has no sector to go bad.
+    pub(crate) fn make_unreadable(&mut self, offset: u64) -> bool {
+        let number = offset / BLOCK_BYTES;
+        let allocated = self.blocks.contains_key(&number);
+        self.unreadable.extend(allocated.then_some(number));
+        allocated
+    }
+
+    pub(crate) fn unreadable_offsets(&self) -> impl Iterator<Item = u64> {
+        self.unreadable.iter().map(|number| number * BLOCK_BYTES)
     }
 
     fn change(&mut self, number: u64) -> &mut [u8; BLOCK] {

@@ -180,6 +180,28 @@ impl Node {
         self.drive().rot(eligible)
     }
 
+    /// Gives the 4 KiB block at `offset` of a file a bad sector. Every read that touches the block fails with
+    /// EIO, through restarts, until the block is overwritten whole or freed. So does a write to part of it.
+    /// Returns false if there is no such file, or the block is a hole.
+    pub fn make_unreadable(&self, path: &str, offset: u64) -> bool {
+        self.drive().make_unreadable(path, offset)
+    }
+
+    /// [`Self::make_unreadable`] for a random block of a file whose path is `eligible`. Says where.
+    pub fn make_random_block_unreadable(&self, eligible: impl Fn(&str) -> bool) -> Option<(String, u64)> {
+        self.drive().make_random_block_unreadable(eligible)
+    }
+
+    /// The path and offset of every block that is still unreadable.
+    pub fn unreadable_blocks(&self) -> Vec<(String, u64)> {
+        self.drive().unreadable_blocks()
+    }
+
+    /// The bytes of a file, unreadable ones included, so that a test can aim its damage.
+    pub fn contents(&self, path: &str) -> Option<Vec<u8>> {
+        self.drive().contents(path)
+    }
+
     /// A copy of its disk, as a power loss now might leave it.
     pub fn snapshot(&self) -> Image {
         self.drive().snapshot()

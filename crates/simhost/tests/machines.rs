@@ -59,6 +59,24 @@ fn a_kill_loses_nothing_that_was_written() {
 }
 
 #[test]
+fn a_bad_sector_gives_errors_until_its_block_is_rewritten() {
+    outcomes(async |world| {
+        let node = world.node("a");
+        overwrite(&node.boot()).unwrap();
+        assert!(node.make_unreadable("d/f", 600));
+        node.power_off();
+        let file = node.boot().open_disk(Path::new("d")).unwrap().open("f", Access::Cached).unwrap();
+        file.write_at(4096, &[3; 4096]).unwrap();
+        assert_eq!(file.read_at(0, &mut [0; 8192]).unwrap_err().raw_os_error(), Some(libc::EIO));
+        assert_eq!(file.read_at(4096, &mut [0; 4096]).unwrap(), 4096);
+        assert!(file.write_at(0, &[4; 100]).is_err());
+        assert_eq!(node.unreadable_blocks(), [("d/f".to_owned(), 0)]);
+        file.write_at(0, &[4; 4096]).unwrap();
+        assert_eq!(file.read_at(0, &mut [0; 8192]).unwrap(), 8192);
+    });
+}
+
+#[test]
 fn a_cut_holds_bytes_one_way_until_it_is_mended() {
     outcomes(async |world| {
         let (a, b) = (world.node("a"), world.node("b"));
