@@ -12,7 +12,7 @@ use protocol::wire;
 use store::Store;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use transport::{Caller, Handler, Message};
+use transport::{Caller, Handler, Limit, Message};
 
 /// The least and the greatest pause before a store is opened again.
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(15));
@@ -31,6 +31,11 @@ impl Handler for Door {
             Some(store) => store.handle(caller, request),
             None => Box::pin(async { Message::new(wire::encode(&Err::<(), _>(Refusal::NotReady))) }),
         }
+    }
+
+    fn over_limit(&self, user: u32, limit: Limit) {
+        let store = self.handler.lock().clone();
+        store.inspect(|store| store.over_limit(user, limit));
     }
 }
 

@@ -143,7 +143,8 @@ pub(crate) async fn greet(
     let chosen = services.into_iter().position(|service| {
         service as u8 == hello.service && (hello.claim.is_none() || service == Service::Store)
     });
-    let credential = hello.claim.clone().map_or_else(|| key.clone().into(), |claim| key.delegate(claim));
+    let credential =
+        hello.claim.clone().map_or_else(|| key.clone().into(), |claim| key.credential_for(claim));
     let nonce = random_bytes(host);
     let transcript = hello.transcript(&nonce, binding);
     let proof = credential.prove(SERVER, &transcript);

@@ -71,8 +71,14 @@ impl ClusterKey {
         mac(&self.secret, context, bytes) == *signature
     }
 
-    /// A credential for a guest that must not see the key. Servers learn the claim, and can trust it.
-    pub fn delegate(&self, claim: Bytes) -> Credential {
+    /// A credential for a guest that must not see the key. Its claim is the guest's uid followed by `issuer`,
+    /// which names the mount. Servers learn the claim, and can trust it.
+    pub fn delegate(&self, user: u32, issuer: &[u8]) -> Credential {
+        self.credential_for([&user.to_le_bytes(), issuer].concat().into())
+    }
+
+    /// The credential that a guest with this claim must hold.
+    pub(crate) fn credential_for(&self, claim: Bytes) -> Credential {
         Credential { secret: self.mac("delegate", &claim), claim: Some(claim), tls: self.tls }
     }
 }
@@ -122,6 +128,11 @@ impl fmt::Debug for Credential {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Credential").field("claim", &self.claim).finish_non_exhaustive()
     }
+}
+
+/// The uid with which a claim begins. Only a claim that no mount issued can be too short for one.
+pub(crate) fn user_of(claim: &[u8]) -> u32 {
+    claim.first_chunk().map_or(u32::MAX, |uid| u32::from_le_bytes(*uid))
 }
 
 fn mac(secret: &[u8; 32], context: &str, bytes: &[u8]) -> blake3::Hash {

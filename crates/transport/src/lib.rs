@@ -23,7 +23,7 @@ pub use error::Error;
 pub use frame::{MAX_BULK, MAX_HEAD};
 pub use key::{BadKey, ClusterKey, Credential, MAX_CLAIM};
 pub use link::{Link, Pending};
-pub use server::{Caller, Handler, Reservation, serve};
+pub use server::{Caller, Handler, Limit, Reservation, serve};
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

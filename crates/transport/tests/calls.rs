@@ -100,8 +100,11 @@ async fn a_missing_service_is_named() {
 #[tokio::test]
 async fn a_guest_shows_its_claim_and_reaches_only_the_store() {
     let (_server, address) = server().await;
-    let guest = key().delegate("file 9".into());
-    assert_eq!(call(&address, Service::Store, guest.clone()).await, Ok(Message::new("file 9")));
+    let guest = key().delegate(9, b"mount");
+    assert_eq!(
+        call(&address, Service::Store, guest.clone()).await,
+        Ok(Message::new(&b"\x09\0\0\0mount"[..]))
+    );
     assert!(matches!(call(&address, Service::Raft, guest).await, Err(Error::NoService { .. })));
 }
 

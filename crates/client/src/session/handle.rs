@@ -58,10 +58,11 @@ impl Handle {
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
         let terms = Terms { file: file.id(), right, unit: file.layout().unit, generation, expires };
-        let claim = wire::encode(&(patron, user));
-        let capability = Capability { terms, signature: key.mac(Terms::CONTEXT, &terms.for_guest(&claim)) };
+        let credential = key.delegate(user, &wire::encode(&patron));
+        let claim = credential.claim()?;
+        let capability = Capability { terms, signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)) };
         let deadline = client.servers().options().deadline;
-        Some(Pass { credential: key.delegate(claim), capability, after, deadline })
+        Some(Pass { credential, capability, after, deadline })
     }
 
     /// Another descriptor on a file that the client has open already.

@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, Refusal};
+use crate::key::user_of;
 use crate::silence::{PATIENCE, TICK};
 use crate::tls::Acceptor;
 use crate::{ClusterKey, Message, Service};
@@ -39,6 +40,18 @@ pub trait Handler: Send + Sync + 'static {
     /// Called in the order of a connection's requests. The futures run concurrently on the connection's
     /// task, so they must not block, and are dropped if the connection goes.
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message>;
+
+    /// Told each time a guest of `user` runs into one of the port's limits, so that the service can count it.
+    fn over_limit(&self, _user: u32, _limit: Limit) {}
+}
+
+/// A limit that the port sets for each user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Limit {
+    /// A connection was refused, because the user has too many.
+    Connections,
+    /// A connection was dropped, because it sent a request or read its replies too slowly.
+    SlowPeer,
 }
 
 /// Who is at the other end of a connection.
@@ -52,6 +65,11 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// A guest's uid, as its mount wrote it into the credential. `None` if the caller holds the key.
+    pub fn user(&self) -> Option<u32> {
+        self.claim.as_deref().map(user_of)
+    }
+
     /// Waits for room for a reply of `bytes`. A handler whose replies can be large does this once, before
     /// it builds one, so that callers who ask much and read little cannot fill the daemon's memory.
     pub async fn reserve(&self, bytes: usize) -> Reservation {

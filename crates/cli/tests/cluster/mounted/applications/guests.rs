@@ -168,7 +168,7 @@ async fn a_guest_cannot_read_anothers_file() {
 async fn a_capability_is_no_good_to_another_guest_or_once_it_has_expired() {
     let mut guest = Guest::new(Right::Read);
     let (key, own) = (key(&guest.site.cluster), guest.pass.credential.clone());
-    guest.pass.credential = key.delegate("someone else".into());
+    guest.pass.credential = key.delegate(0, b"someone else");
     assert_eq!(guest.refusal(guest.lookup(guest.file())).await, DENIED);
 
     let terms = Terms { expires: Timestamp(Host::real().wall_nanos()), ..guest.pass.capability.terms };
