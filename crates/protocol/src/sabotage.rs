@@ -50,6 +50,8 @@ rules! {
     KeepRot,
     /// A member frees no fragment's space.
     LeakFragments,
+    /// A file is deleted with its last name, though it is open.
+    DeleteOpenFiles,
     /// A voter that restarts takes part at once.
     TrustOldVoter,
     /// The metadata service carries out a retried request again.

@@ -149,8 +149,10 @@ impl Plan {
         (self.span + 40).next_multiple_of(self.chunk.into()) + u64::from(self.chunk)
     }
 
-    pub(crate) fn does(&self, deed: Deed) -> bool {
-        self.deeds.iter().any(|&(_, chosen)| chosen == deed)
+    /// Whether delays alone, with no fault, can make a call miss a short deadline.
+    pub(crate) fn is_sluggish(&self) -> bool {
+        let is_slow = |latency: Latency| latency.slow_share > 0.0 && latency.slow >= 300;
+        is_slow(self.latency) || is_slow(self.disk_latency)
     }
 
     /// Whether calls outwait every fault, so that none may fail for want of servers.

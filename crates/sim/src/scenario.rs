@@ -10,6 +10,7 @@ use simhost::{Abort, Dice, Tracing, World};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
+use crate::excuses::Target;
 use crate::faults::{self, Fault, Faults};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, bent, inspection};
@@ -54,11 +55,23 @@ pub struct Report {
 
 /// Runs one seed, on this thread.
 pub fn simulate(seed: u64, tracing: Tracing, plan: fn(&Dice) -> Plan) -> Report {
-    stage(seed, tracing, plan, storms)
+    play(seed, tracing, plan, storms)
 }
 
 /// Runs `trouble` on a healthy cluster, and then demands all that must follow in the calm.
 pub(crate) fn stage(
+    seed: u64,
+    tracing: Tracing,
+    plan: impl FnOnce(&Dice) -> Plan,
+    trouble: impl AsyncFnOnce(&Cluster, &Workload) -> Result<(), Failure>,
+) -> Report {
+    play(seed, tracing, plan, async |cluster, workload| {
+        let _staged = workload.excuses().disturb(Target::Everything);
+        trouble(cluster, workload).await
+    })
+}
+
+fn play(
     seed: u64,
     tracing: Tracing,
     plan: impl FnOnce(&Dice) -> Plan,

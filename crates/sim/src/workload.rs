@@ -16,10 +16,11 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use simhost::{Dice, Node, World};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Plan;
 use crate::cluster::Cluster;
+use crate::excuses::{Excuses, FailedCall};
 
 /// Well short of how long a gentle run's faults last, so that no call can simply wait one out.
 const LONGEST_GENTLE_CALL: Duration = Duration::from_secs(20);
@@ -68,6 +69,7 @@ struct Shared {
     /// Most calls start near one of these offsets.
     hot: [u64; 2],
     ledger: Mutex<Ledger>,
+    excuses: Excuses,
     /// Changes at each burst. `false` ends the workers, each of which holds a receiver.
     storm: watch::Sender<bool>,
     acknowledged: Notify,
@@ -105,6 +107,7 @@ impl Workload {
             dice,
             hot,
             ledger,
+            excuses: Excuses::new(world),
             storm,
             acknowledged: Notify::new(),
         }))
@@ -124,7 +127,7 @@ impl Workload {
         let workload = self.clone();
         host.detach(async move {
             let client = connecting.await;
-            let worker = || Worker { workload: workload.clone(), client: client.clone(), number, open: None };
+            let worker = || Worker::new(&workload, client.clone(), number);
             join_all(bells.into_iter().map(|bell| worker().work(bell))).await;
             // A mount outlives its applications, and so do its lease and its unsent marks.
             std::future::pending::<()>().await;
@@ -134,7 +137,7 @@ impl Workload {
     /// A worker on a new client, for the caller to direct.
     pub(crate) async fn worker(&self, cluster: &Cluster) -> Worker {
         let client = connect(cluster, &cluster.console).await;
-        Worker { workload: self.clone(), client, number: self.enrol(&"admin".into()), open: None }
+        Worker::new(self, client, self.enrol(&"admin".into()))
     }
 
     pub(crate) fn burst(&self) {
@@ -183,18 +186,8 @@ impl Workload {
         self.0.world.elapsed().as_nanos() as u64
     }
 
-    fn excuses(&self, error: &Error) -> bool {
-        let plan = &self.0.plan;
-        match error {
-            // A client that is cut off loses its lease, and with it any file that has no name.
-            Error::Stale | Error::Refused(Refusal::NotFound) => {
-                plan.does(Deed::Rename) || plan.does(Deed::Unlink)
-            }
-            Error::Full => plan.has(crate::faults::Fault::FullDisk),
-            Error::Unavailable | Error::Meta(_) => !plan.is_patient(),
-            Error::Refused(Refusal::Lapsed) => plan.does(Deed::LockedWrite) && !plan.gentle,
-            _ => false,
-        }
+    pub(crate) fn excuses(&self) -> &Excuses {
+        &self.0.excuses
     }
 
     /// An offset and a length, often on a hot spot or a boundary.
@@ -235,9 +228,15 @@ pub(crate) struct Worker {
     pub(crate) client: Client,
     number: u32,
     pub(crate) open: Option<Handle>,
+    /// When the call that opened it began.
+    opened: Duration,
 }
 
 impl Worker {
+    fn new(workload: &Workload, client: Client, number: u32) -> Self {
+        Self { workload: workload.clone(), client, number, open: None, opened: Duration::ZERO }
+    }
+
     async fn work(mut self, mut bell: watch::Receiver<bool>) {
         let dice = self.workload.0.dice.clone();
         while *bell.borrow() && bell.changed().await.is_ok() {
@@ -298,11 +297,8 @@ impl Worker {
         let (handle, file) = self.file()?;
         let (family, owner) = (LockFamily::Range, LockOwner(self.workload.0.dice.word()));
         let ledger = &self.workload.0.ledger;
-        if handle
-            .lock(Lock { family, owner, mode: LockMode::Exclusive, range: Lock::EVERYTHING, pid: 0 })
-            .await
-            .is_ok()
-        {
+        let lock = Lock { family, owner, mode: LockMode::Exclusive, range: Lock::EVERYTHING, pid: 0 };
+        if self.judged("a lock", handle.lock(lock)).await.is_some() {
             tracing::debug!("has the lock on file {file}");
             ledger.lock().lock_holders.insert(file, owner);
             sleep(pause).await;
@@ -346,8 +342,9 @@ impl Worker {
         let options = OpenOptions { exclusive, truncate: false, striping };
         let create = self.client.create(ROOT, name.as_bytes(), Permissions::default(), options);
         let call = Call::Create { name: name.into(), exclusive };
-        self.open =
-            Some(self.record(call, create, |created| Outcome::File(created.handle.id().0)).await?.handle);
+        let began = self.workload.0.world.elapsed();
+        let created = self.record(call, create, |created| Outcome::File(created.handle.id().0)).await?;
+        (self.open, self.opened) = (Some(created.handle), began);
         Some(())
     }
 
@@ -371,6 +368,22 @@ impl Worker {
         self.open.as_ref().map(|handle| (handle, handle.id().0))
     }
 
+    /// Makes a call that the history has no place for. Its error needs an excuse all the same.
+    async fn judged<T>(&self, what: &str, work: impl Future<Output = client::Result<T>>) -> Option<T> {
+        let began = self.workload.0.world.elapsed();
+        let result = work.await;
+        result.inspect_err(|error| self.judge(&mut self.workload.0.ledger.lock(), what, began, error)).ok()
+    }
+
+    fn judge(&self, ledger: &mut Ledger, what: &str, began: Duration, error: &Error) {
+        let machine = &ledger.clients[self.number as usize];
+        let open = self.file().map(|(_, file)| (file, self.opened));
+        let call = FailedCall { error, machine, began, open };
+        if !self.workload.0.excuses.cover(&call, &self.workload.0.plan, &ledger.history) {
+            ledger.complain(format!("{what} failed on {machine} without excuse: {error}"));
+        }
+    }
+
     async fn record<T>(
         &self,
         call: Call,
@@ -380,11 +393,13 @@ impl Worker {
         let workload = &self.workload;
         tracing::debug!("{call} ...");
         let ticket = workload.0.ledger.lock().history.begin(self.number, workload.now(), call.clone());
-        let (began, _under_way) = (Instant::now(), workload.0.ledger.lock().under_way.subscribe());
+        let (began, _under_way) =
+            (workload.0.world.elapsed(), workload.0.ledger.lock().under_way.subscribe());
         let result = work.await;
         let mut ledger = workload.0.ledger.lock();
-        if workload.0.plan.gentle && began.elapsed() > LONGEST_GENTLE_CALL {
-            ledger.complain(format!("{call} took {:?}, with only one fault", began.elapsed()));
+        let took = workload.0.world.elapsed() - began;
+        if workload.0.plan.gentle && took > LONGEST_GENTLE_CALL {
+            ledger.complain(format!("{call} took {took:?}, with only one fault"));
         }
         let outcome = match (&result, &call) {
             (Ok(value), _) => describe(value),
@@ -394,9 +409,7 @@ impl Worker {
                 Call::Lookup { .. } | Call::Rename { .. } | Call::Unlink { .. },
             ) => Outcome::NotFound,
             (Err(error), _) => {
-                if !workload.excuses(error) {
-                    ledger.complain(format!("{call} failed without excuse: {error}"));
-                }
+                self.judge(&mut ledger, &call.to_string(), began, error);
                 Outcome::Failed(error.to_string())
             }
         };

@@ -1,7 +1,7 @@
 //! The end of names and inodes: unlink, rmdir and burial.
 
-use protocol::FileId;
 use protocol::namespace::{Place, Refusal};
+use protocol::{FileId, Sabotage, sabotaged};
 use vault::Tables;
 
 use super::schema::{self, Child, INODES, LISTINGS, Node};
@@ -42,7 +42,7 @@ pub fn take_name(edit: &mut Edit, place: &Place, child: Child) -> Result<(), Sto
 pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     if Node::load(tables, id)?.attributes.links > 0
         || limbo::contains(tables, id)?
-        || holds::is_held(tables, id)?
+        || holds::is_held(tables, id)? && !sabotaged(Sabotage::DeleteOpenFiles)
     {
         return Ok(());
     }

@@ -7,6 +7,7 @@
 mod kinds;
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::kinds::Fault;
 use crate::cluster::{Cluster, Daemon, Role};
+use crate::excuses::{Disturbance, Target};
 use crate::workload::Workload;
 use crate::{Failure, bent, inspection};
 
@@ -67,6 +69,7 @@ impl<'a> Faults<'a> {
         if alone && self.loss_unhealed.replace(true) {
             return Ok(());
         }
+        let _until_healed = fault.is_loss().then(|| self.workload.excuses().disturb(Target::Daemons));
         self.inflict(fault, culprit).await;
         // Rot goes unnoticed until something reads it, so the cluster's word does not end that loss.
         if alone && fault != Fault::Rot {
@@ -121,6 +124,17 @@ impl<'a> Faults<'a> {
             daemon.node.clone()
         } else {
             self.client()
+        };
+        let _disturbances = match fault {
+            // A cut notes its own paths, and no clock may make a call fail.
+            Fault::Isolation
+            | Fault::Partition
+            | Fault::BlindSpot
+            | Fault::ClientDeath
+            | Fault::ClockJump => vec![],
+            Fault::Pause | Fault::Resets | Fault::SlowLink => self.disturb([self.target(&machine)]),
+            Fault::FullDisk => self.disturb([Target::Daemons, Target::Space]),
+            _ => self.disturb([Target::Daemons]),
         };
         match fault {
             Fault::Crash => self.stop(&daemon, Stop::Kill).await,
@@ -179,6 +193,16 @@ impl<'a> Faults<'a> {
         }
     }
 
+    fn target(&self, machine: &Node) -> Target {
+        let is_client = self.workload.machines().contains(machine);
+        if is_client { Target::Client(machine.name().clone()) } else { Target::Daemons }
+    }
+
+    fn disturb(&self, targets: impl IntoIterator<Item = Target>) -> Vec<Disturbance> {
+        let targets = BTreeSet::from_iter(targets);
+        targets.into_iter().map(|target| self.workload.excuses().disturb(target)).collect()
+    }
+
     async fn stop(&self, daemon: &Daemon, how: Stop) {
         let time = self.time();
         tracing::debug!(?how, ?time, "stops {}", daemon.node.name());
@@ -219,6 +243,11 @@ impl<'a> Faults<'a> {
         let pairs = machines.iter().flat_map(|from| machines.iter().map(move |to| (from, to)));
         let paths: Vec<_> = pairs.filter(|(from, to)| from != to && is_cut(from, to)).collect();
         tracing::debug!(?time, "cuts {paths:?}");
+        let targets = paths.iter().filter_map(|(from, to)| match (self.target(from), self.target(to)) {
+            (Target::Daemons, other) | (other, Target::Daemons) => Some(other),
+            _ => None,
+        });
+        let _disturbances = self.disturb(targets);
         paths.iter().for_each(|(from, to)| world.cut(from, to));
         sleep(time).await;
         paths.iter().for_each(|(from, to)| world.mend(from, to));

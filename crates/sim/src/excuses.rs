@@ -1,0 +1,139 @@
+//! Which errors the faults excuse.
+//!
+//! Each fault is noted with what it disturbed, and when. An error is excused only by a fault that could have caused
+//! it: one that reached that client, during that call or shortly before. So a partition of `client0` in the first
+//! minute excuses nothing on `client1`, and nothing on `client0` in the third minute.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use checker::{Call, Event, History};
+use client::Error;
+use client::namespace::{LEASE_TIME, Refusal};
+use parking_lot::Mutex;
+use simhost::World;
+
+use crate::Plan;
+
+/// How long a fault's effects may outlast it. A dead connection is noticed in 10 s, and an election may follow.
+const AFTERMATH: Duration = Duration::from_secs(20);
+/// A lease lapses only if its client is disturbed for at least this long in all. It is less than the lease's time,
+/// because a renewal is held for some seconds before the fault, and a new connection takes some after it.
+const SHORTEST_LAPSE: Duration = Duration::from_secs(LEASE_TIME.as_secs() / 3);
+
+/// What a fault disturbs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Target {
+    /// Daemons, or paths between them. That may delay any client, but costs none its lease.
+    Daemons,
+    /// The free space on some daemon's disk.
+    Space,
+    /// The machine of one client, or its paths to the daemons.
+    Client(Arc<str>),
+    /// A staged scenario does its own harm, and judges its own errors.
+    Everything,
+}
+
+/// A call that returned an error.
+pub(crate) struct FailedCall<'a> {
+    pub(crate) error: &'a Error,
+    pub(crate) machine: &'a Arc<str>,
+    pub(crate) began: Duration,
+    /// The file of its descriptor, and when the open of that began.
+    pub(crate) open: Option<(u64, Duration)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Excuses {
+    world: World,
+    episodes: Arc<Mutex<Vec<Episode>>>,
+}
+
+struct Episode {
+    target: Target,
+    began: Duration,
+    ended: Option<Duration>,
+}
+
+/// A fault that lasts until this is dropped.
+#[must_use]
+pub(crate) struct Disturbance {
+    excuses: Excuses,
+    episode: usize,
+}
+
+impl Drop for Disturbance {
+    fn drop(&mut self) {
+        self.excuses.episodes.lock()[self.episode].ended = Some(self.excuses.world.elapsed());
+    }
+}
+
+impl Excuses {
+    pub(crate) fn new(world: &World) -> Self {
+        Self { world: world.clone(), episodes: Arc::default() }
+    }
+
+    pub(crate) fn disturb(&self, target: Target) -> Disturbance {
+        let mut episodes = self.episodes.lock();
+        episodes.push(Episode { target, began: self.world.elapsed(), ended: None });
+        Disturbance { excuses: self.clone(), episode: episodes.len() - 1 }
+    }
+
+    /// Whether some fault excuses a call that has failed just now.
+    pub(crate) fn cover(&self, call: &FailedCall, plan: &Plan, history: &History) -> bool {
+        let client = Target::Client(call.machine.clone());
+        let met = |target: &Target| self.disturbed_for(target, call.began).is_some();
+        let was_delayed =
+            || !plan.is_patient() && (met(&Target::Daemons) || met(&client) || plan.is_sluggish());
+        // A descriptor that has lost its lock or its file keeps failing, so this looks back to its open.
+        let may_have_lapsed = || {
+            let since = call.open.map_or(call.began, |(_, opened)| opened);
+            self.disturbed_for(&client, since).is_some_and(|time| time >= SHORTEST_LAPSE)
+        };
+        let awaited_a_peer = || {
+            !plan.is_patient()
+                && call.open.is_some_and(|(file, _)| self.has_stuck_change(file, call, history))
+        };
+        match call.error {
+            Error::Full => met(&Target::Space),
+            Error::Unavailable | Error::Meta(_) => was_delayed() || awaited_a_peer(),
+            // It is also the error of a call under a lock that waited in vain for a renewal.
+            Error::Refused(Refusal::Lapsed) => may_have_lapsed() || was_delayed(),
+            // An open file is deleted only if it has no name, and its client's lease has lapsed.
+            Error::Stale | Error::Refused(Refusal::NotFound) => {
+                may_have_lapsed() && history.events().iter().any(may_remove_a_name)
+            }
+            _ => false,
+        }
+    }
+
+    /// For how long in all the faults that were felt after `since` have lasted. `None` if there was none.
+    fn disturbed_for(&self, target: &Target, since: Duration) -> Option<Duration> {
+        let (now, episodes) = (self.world.elapsed(), self.episodes.lock());
+        let aimed = episodes.iter().filter(|it| it.target == *target || it.target == Target::Everything);
+        let spans = aimed.map(|episode| episode.began..episode.ended.unwrap_or(now));
+        spans
+            .filter(|span| span.end + AFTERMATH >= since)
+            .map(|span| span.end - span.start)
+            .reduce(|a, b| a + b)
+    }
+
+    /// Whether a change to the file has lately failed, or is still under way. A call that meets its records waits
+    /// until they are settled, which takes longer than a short deadline. That change needs an excuse of its own.
+    fn has_stuck_change(&self, file: u64, call: &FailedCall, history: &History) -> bool {
+        let began = call.began.as_nanos() as u64;
+        let stuck = history.failures().filter(|event| {
+            event.start < began && event.end.saturating_add(AFTERMATH.as_nanos() as u64) >= began
+        });
+        stuck.into_iter().any(|event| match event.call {
+            Call::Write { file: changed, .. }
+            | Call::Allocate { file: changed, .. }
+            | Call::Truncate { file: changed, .. } => changed == file,
+            _ => false,
+        })
+    }
+}
+
+fn may_remove_a_name(event: &Event) -> bool {
+    matches!(event.call, Call::Rename { .. } | Call::Unlink { .. })
+}
