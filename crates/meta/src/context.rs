@@ -14,6 +14,9 @@ use transport::{ClusterKey, Link, Message, Service};
 /// How long another node has to answer.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// The most users whose requests are counted.
+const MAX_COUNTED_USERS: usize = 4096;
+
 pub(crate) struct Context {
     pub host: Host,
     pub key: ClusterKey,
@@ -23,6 +26,8 @@ pub(crate) struct Context {
     pub link: MetaLink,
     /// The requests that this process has served, by kind.
     pub requests: Mutex<BTreeMap<&'static str, u64>>,
+    /// The namespace requests among them, by uid.
+    pub requests_by_user: Mutex<BTreeMap<u32, u64>>,
 }
 
 /// Why another node gave no answer.
@@ -35,6 +40,18 @@ pub(crate) enum NoAnswer {
 impl Context {
     pub fn requests(&self) -> BTreeMap<String, u64> {
         self.requests.lock().iter().map(|(kind, count)| (kind.to_string(), *count)).collect()
+    }
+
+    /// When the table is full, the user with the fewest requests makes room.
+    pub fn count_user(&self, uid: u32) {
+        let mut users = self.requests_by_user.lock();
+        if users.len() == MAX_COUNTED_USERS
+            && !users.contains_key(&uid)
+            && let Some((&quietest, _)) = users.iter().min_by_key(|&(_, count)| count)
+        {
+            users.remove(&quietest);
+        }
+        *users.entry(uid).or_default() += 1;
     }
 
     pub fn directory(&self) -> Option<Directory> {

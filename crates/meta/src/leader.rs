@@ -83,6 +83,11 @@ impl Leader {
         self.context.requests()
     }
 
+    /// How many namespace requests this process has served for each uid.
+    pub fn requests_by_user(&self) -> BTreeMap<u32, u64> {
+        self.context.requests_by_user.lock().clone()
+    }
+
     /// The file system.
     pub fn cluster_id(&self) -> ClusterId {
         self.cluster

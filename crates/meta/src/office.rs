@@ -54,16 +54,20 @@ impl Office {
                 Ok(wire::encode(&()))
             }
             Request::Service(ServiceRequest::Counters(_)) => Ok(wire::encode(&self.leader.requests())),
+            Request::Service(ServiceRequest::CountersByUser(_)) => {
+                Ok(wire::encode(&self.leader.requests_by_user()))
+            }
             Request::Cluster(request) => {
                 self.count(request.name());
                 self.cluster.handle(id, request).await
             }
-            Request::Namespace(request) => {
+            Request::Namespace(caller, request) => {
                 self.count(request.name());
+                self.context.count_user(caller.uid);
                 if !self.is_formatted() {
                     drop(self.formatted.subscribe().wait_for(|formatted| *formatted).await);
                 }
-                self.namespace.handle(id, request).await
+                self.namespace.handle(id, caller, request).await
             }
         }
     }

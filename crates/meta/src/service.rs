@@ -72,6 +72,7 @@ impl MetaService {
                 domain,
                 link,
                 requests: Mutex::default(),
+                requests_by_user: Mutex::default(),
             }),
             office: Mutex::default(),
             chartered: Notify::new(),

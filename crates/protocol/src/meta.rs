@@ -102,8 +102,8 @@ pub enum Request {
     Service(ServiceRequest),
     /// About servers and groups.
     Cluster(cluster::Request),
-    /// About names, leases and locks.
-    Namespace(namespace::Request),
+    /// About names, leases and locks, with the user who asks.
+    Namespace(namespace::Credentials, namespace::Request),
 }
 
 impl From<ServiceRequest> for Request {
@@ -120,7 +120,7 @@ impl From<cluster::Request> for Request {
 
 impl From<namespace::Request> for Request {
     fn from(request: namespace::Request) -> Self {
-        Self::Namespace(request)
+        Self::Namespace(namespace::Credentials::ROOT, request)
     }
 }
 
@@ -242,6 +242,7 @@ crate::calls! {
     pub enum ServiceRequest {
         Volunteer => (),
         Counters => BTreeMap<String, u64>,
+        CountersByUser => BTreeMap<u32, u64>,
     }
 }
 
@@ -252,3 +253,7 @@ pub struct Volunteer(pub String);
 /// Asks how many requests of each kind the leader's process has served.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Counters;
+
+/// Asks how many namespace requests the leader's process has served for each uid.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountersByUser;

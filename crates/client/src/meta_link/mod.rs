@@ -15,13 +15,17 @@ use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::meta::{Answer, Ask, Directory, Edition, FormatError, Question, Request, Verdict};
+use protocol::namespace::{self, Credentials, MAX_REQUESTS_PER_USER};
 use protocol::wire::{self, Call};
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Credential, Link, Message};
 
 use search::{Leader, Map};
 use slots::Slots;
+
+use crate::PerUser;
 
 /// How long a call keeps trying, unless it is told otherwise.
 const DEADLINE: Duration = Duration::from_secs(60);
@@ -61,6 +65,7 @@ struct Shared {
     host: Host,
     credential: Credential,
     slots: Slots,
+    in_flight: PerUser,
     map: Mutex<Map>,
     /// The directory of the cluster that this link belongs to. It belongs to the first whose leader answers.
     directory: watch::Sender<Option<Directory>>,
@@ -75,6 +80,7 @@ impl MetaLink {
             host: host.clone(),
             credential: credential.into(),
             slots: Slots::new(host.random()),
+            in_flight: PerUser::new(MAX_REQUESTS_PER_USER),
             map: Mutex::new(Map::new(addresses)),
             directory: watch::Sender::new(None),
             searching: tokio::sync::Mutex::new(()),
@@ -89,8 +95,30 @@ impl MetaLink {
 
     /// Has the leader serve a request, once.
     pub async fn call<C: Call<Request: Into<Request>>>(&self, call: C) -> Result<C::Reply, MetaError> {
-        let slot = self.shared.slots.take();
-        let delivery = self.deliver(Question::Call(slot.id(), call.into().into()));
+        self.request(call.into().into()).await
+    }
+
+    /// The same on behalf of a user. Only a few of that user's requests are sent at once, so that they cannot fill
+    /// the connection that all users share.
+    pub async fn call_as<C: Call<Request = namespace::Request>>(
+        &self,
+        caller: &Credentials,
+        call: C,
+    ) -> Result<C::Reply, MetaError> {
+        self.request(Request::Namespace(caller.clone(), call.into())).await
+    }
+
+    async fn request<T: DeserializeOwned>(&self, request: Request) -> Result<T, MetaError> {
+        let delivery = async {
+            let _permit = match &request {
+                Request::Namespace(caller, _) if !caller.is_root() => {
+                    Some(self.shared.in_flight.acquire(caller.uid).await)
+                }
+                _ => None,
+            };
+            let slot = self.shared.slots.take();
+            self.deliver(Question::Call(slot.id(), request)).await
+        };
         let reply = match self.deadline {
             Some(deadline) => timeout(deadline, delivery).await.map_err(|_| self.unreachable())?,
             None => delivery.await,

@@ -5,9 +5,9 @@
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Attributes, AwaitCut, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, LeaseId, ListXattrs,
-    Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs, Striping,
-    XattrMode,
+    Access, Attributes, AwaitCut, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, LeaseId,
+    ListXattrs, Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs,
+    Striping, XattrMode,
 };
 use protocol::{FileId, Group, Timestamp};
 
@@ -41,9 +41,17 @@ impl Client {
         Ok(self.ask(Describe(id)).await?.attributes)
     }
 
+    /// Checks an inode's mode as it is now. Root passes without a request.
+    pub async fn check_access(&self, id: FileId, access: Access) -> Result<()> {
+        if !self.credentials().is_root() {
+            self.credentials().may_access(&self.describe(id).await?, access)?;
+        }
+        Ok(())
+    }
+
     /// Changes an inode, and returns its attributes as they then are.
     pub async fn set_attributes(&self, id: FileId, changes: Changes) -> Result<Attributes> {
-        self.set_under(None, id, changes).await
+        self.set_under(None, id, changes, false).await
     }
 
     /// The same, but if a lease is named, only while it stands.
@@ -52,6 +60,7 @@ impl Client {
         lease: Option<LeaseId>,
         id: FileId,
         changes: Changes,
+        open_for_writing: bool,
     ) -> Result<Attributes> {
         // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
         let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
@@ -62,7 +71,7 @@ impl Client {
             None => self.inspect(id).await?.1,
         };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
-        let change = self.send_change(lease, SetAttributes { id, changes, written });
+        let change = self.send_change(lease, SetAttributes { id, changes, written, open_for_writing });
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
             let (inode, measure) = futures::try_join!(change, file.measure_by_proxy())?;
             return Ok(combine(&inode, Some(measure)));
@@ -107,7 +116,7 @@ impl Client {
 
     /// How full the file system is.
     pub async fn statfs(&self) -> Result<Capacity> {
-        Ok(self.meta().call(StatFs).await?)
+        Ok(self.meta().call_as(self.credentials(), StatFs).await?)
     }
 
     /// What the service knows of an inode's bytes, if it is a regular file.

@@ -1,6 +1,7 @@
 //! The file system as a library: what a mount, the benchmark and the simulator all call.
 //!
-//! Calls go by inode, as the kernel's do. No name or attribute is cached, and no permission is checked.
+//! Calls go by inode, as the kernel's do. No name or attribute is cached. A client acts as root, and
+//! [`Client::as_user`] gives a view whose changes and opens the service judges as another user's.
 
 mod attributes;
 mod open;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use host::{Host, Task};
 use parking_lot::Mutex;
-use protocol::namespace::{Answer, Request};
+use protocol::namespace::{Answer, Credentials, Request};
 use protocol::wire::Call;
 use transport::{ClusterKey, Credential};
 
@@ -23,7 +24,7 @@ use crate::{MetaLink, Options, Result, Servers};
 
 /// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<Shared>, Arc<Credentials>);
 
 struct Shared {
     host: Host,
@@ -52,7 +53,20 @@ impl Client {
         servers.set_directory(meta.clone());
         let kept = session.clone();
         let keeper = Mutex::new(Some(host.spawn(async move { kept.keep().await })));
-        Ok(Self(Arc::new(Shared { host: host.clone(), patron, meta, servers, session, keeper })))
+        Ok(Self(
+            Arc::new(Shared { host: host.clone(), patron, meta, servers, session, keeper }),
+            Arc::default(),
+        ))
+    }
+
+    /// The same client, with the same lease and open files, acting for this user.
+    pub fn as_user(&self, credentials: Credentials) -> Self {
+        Self(self.0.clone(), Arc::new(credentials))
+    }
+
+    /// The user that this view acts for.
+    pub fn credentials(&self) -> &Credentials {
+        &self.1
     }
 
     /// Finishes sending to stragglers, then closes every file and releases every lock. A client that ends
@@ -88,6 +102,6 @@ impl Client {
     }
 
     async fn ask<T>(&self, call: impl Call<Request = Request, Reply = Answer<T>>) -> Result<T> {
-        Ok(self.0.meta.call(call).await??)
+        Ok(self.0.meta.call_as(self.credentials(), call).await??)
     }
 }

@@ -1,8 +1,10 @@
-//! Opening files: one commit for a client's first descriptor on a file, and nothing for the others.
+//! Opening files: one commit for a client's first descriptor on a file, and for the others only a check of
+//! the mode, which root skips.
 
 use protocol::FileId;
 use protocol::namespace::{
-    Attributes, Body, Contents, Create, Hold, Inode, Open, OpenOptions, Opened, Permissions, Place, Refusal,
+    Access, Attributes, Body, Contents, Create, Credentials, Hold, Inode, Open, OpenOptions, Opened,
+    Permissions, Place, Refusal,
 };
 
 use super::Client;
@@ -15,28 +17,39 @@ pub struct Created {
     pub handle: Handle,
     /// The file's attributes, with its size.
     pub attributes: Attributes,
-    /// Whether it was there already. If so, nobody has checked that the caller may open it.
+    /// Whether it was there already.
     pub existed: bool,
 }
 
 impl Client {
-    /// Opens a regular file.
+    /// Opens a regular file, which the caller must be allowed to read and write.
     pub async fn open(&self, id: FileId) -> Result<Handle> {
+        self.open_for(id, Access::READ_WRITE).await
+    }
+
+    /// Opens a regular file. It is up to the caller to use the handle for nothing beyond `access`.
+    pub async fn open_for(&self, id: FileId, access: Access) -> Result<Handle> {
         loop {
             if let Some(handle) = Handle::reopen(self, id) {
-                return Ok(handle);
+                return self.check_access(id, access).await.map(|()| handle);
             }
             let (reservation, inode) =
-                self.with_hold(|hold| self.ask(Open { id, truncate: false, hold })).await?;
+                self.with_hold(|hold| self.ask(Open { id, access, truncate: false, hold })).await?;
             if let Some(handle) = self.adopt(reservation, &inode).await? {
                 return Ok(handle);
             }
         }
     }
 
-    /// Opens a regular file and empties it.
+    /// Opens a regular file for reading and writing, and empties it.
     pub async fn open_truncated(&self, id: FileId) -> Result<Handle> {
-        let (reservation, inode) = self.with_hold(|hold| self.ask(Open { id, truncate: true, hold })).await?;
+        self.open_truncated_for(id, Access::READ_WRITE).await
+    }
+
+    /// Like [`Client::open_for`], but empties the file, which the caller must also be allowed to write.
+    pub async fn open_truncated_for(&self, id: FileId, access: Access) -> Result<Handle> {
+        let (reservation, inode) =
+            self.with_hold(|hold| self.ask(Open { id, access, truncate: true, hold })).await?;
         self.await_cut(&inode).await?;
         self.adopt_or_open(reservation, &inode).await
     }
@@ -100,7 +113,12 @@ impl Client {
     async fn adopt_or_open(&self, reservation: Reservation<'_>, inode: &Inode) -> Result<Handle> {
         match self.adopt(reservation, inode).await? {
             Some(handle) => Ok(handle),
-            None => self.open(inode.attributes.id).await,
+            // The service has allowed this open already, and a new file's mode may not allow a second.
+            None => {
+                let id = inode.attributes.id;
+                let _held = self.as_user(Credentials::ROOT).open(id).await?;
+                Ok(Handle::reopen(self, id).ok_or(Refusal::NotFound)?)
+            }
         }
     }
 }

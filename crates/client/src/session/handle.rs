@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
-use protocol::namespace::{Attributes, Changes, LeaseId, Refusal};
+use protocol::namespace::{Attributes, Changes, Credentials, LeaseId, Refusal};
 use protocol::{FileId, Timestamp, wire};
 use tokio::time::Instant;
 use transport::Credential;
@@ -46,7 +46,12 @@ impl Handle {
 
     /// Changes the inode, as `ftruncate` does. Like a write, that fails once this descriptor has lost a lock.
     pub async fn set_attributes(&self, changes: Changes) -> Result<Attributes> {
-        self.0.client.set_under(self.0.watch.lease_of_locks()?, self.id(), changes).await
+        self.set_attributes_as(self.0.client.credentials().clone(), changes).await
+    }
+
+    /// The same for a user who need not be the one who opened it. The handle must have been opened for writing.
+    pub async fn set_attributes_as(&self, user: Credentials, changes: Changes) -> Result<Attributes> {
+        self.0.client.as_user(user).set_under(self.0.watch.lease_of_locks()?, self.id(), changes, true).await
     }
 
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.

@@ -63,7 +63,7 @@ fn no_message_changes_unnoticed() {
             meta::Ask, meta::Answer, meta::FormatProgress,
             cluster::Request, cluster::Orders, cluster::Objection, Group, status::Status,
             namespace::Request, namespace::Answer<namespace::Opened>, namespace::Entry, namespace::Capacity,
-            namespace::Setback, namespace::Verdict,
+            namespace::Credentials, namespace::Setback, namespace::Verdict,
         };
     let pinned = String::from_utf8(crate::golden("wire.txt", || now.clone().into())).expect("it is text");
     let changed: Vec<_> = now.lines().filter(|line| !pinned.contains(line)).collect();

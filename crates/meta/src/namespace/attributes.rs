@@ -1,26 +1,26 @@
 //! Changes to an inode: chmod, chown, utimens, truncate, and a directory's default striping.
 
 use layout::MAX_FILE_SIZE;
-use protocol::namespace::{Body, Changes, Inode, Refusal, SetAttributes, SetStriping, SetTime, Time};
+use protocol::namespace::{
+    Body, Changes, Inode, Permissions, Refusal, SetAttributes, SetStriping, SetTime, Time,
+};
 use protocol::{Generation, Timestamp};
 
 use super::schema::{Detail, Directory, Node};
 use super::{Edit, Stop, make, require};
 use crate::cluster;
 
-pub const MODE_BITS: u16 = 0o7777;
-
 pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
-    let Changes { mode, uid, gid, size, atime, mtime } = call.changes;
+    let Changes { size, atime, mtime, .. } = call.changes;
     let mut node = Node::load(edit.tables, call.id)?;
+    let Permissions { mode, uid, gid } =
+        edit.caller.may_change(&node.attributes, &call.changes, call.open_for_writing)?;
     let atime = resolve(atime, edit.now)?;
     let mtime = resolve(mtime.or(size.map(|_| SetTime::Now)), edit.now)?;
     let cut = size.map(|size| truncate(edit, &node, size)).transpose()?;
 
     let attributes = &mut node.attributes;
-    attributes.mode = mode.unwrap_or(attributes.mode) & MODE_BITS;
-    attributes.uid = uid.unwrap_or(attributes.uid);
-    attributes.gid = gid.unwrap_or(attributes.gid);
+    (attributes.mode, attributes.uid, attributes.gid) = (mode, uid, gid);
     attributes.atime = atime.unwrap_or(attributes.atime);
     attributes.mtime = mtime.unwrap_or(attributes.mtime);
     if let (Some(_), Detail::File { mtime_order, .. }) = (mtime, &mut node.detail) {
@@ -37,6 +37,7 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
 
 pub fn set_striping(edit: &mut Edit, call: SetStriping) -> Result<(), Stop> {
     let mut node = Node::load(edit.tables, call.directory)?;
+    edit.caller.must_own(&node.attributes)?;
     node.detail = Detail::Directory(Directory { striping: call.striping, ..node.directory()? });
     make::choose_layout(edit.tables, call.striping)?;
     node.save_changed(edit);

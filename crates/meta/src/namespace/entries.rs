@@ -3,7 +3,7 @@
 //! Every entry is in both `ENTRIES` and `LISTINGS`, and a directory's links count its subdirectories.
 
 use protocol::FileId;
-use protocol::namespace::{Cookie, Entry, Kind, MAX_NAME, Place, Refusal};
+use protocol::namespace::{Access, Cookie, Entry, Kind, MAX_DEPTH, MAX_NAME, Place, ROOT, Refusal};
 use vault::Tables;
 
 use super::schema::{Child, Detail, ENTRIES, LISTINGS, Node};
@@ -22,7 +22,39 @@ pub fn child(tables: &Tables, place: &Place) -> Result<Option<Child>, Stop> {
     Ok(child)
 }
 
+/// The directories that a new subdirectory of `parent` would lie in, from `parent` up, without the root.
+///
+/// Refuses if that would be deeper than [`MAX_DEPTH`], which bounds the walk. Moving a tall tree can still leave its
+/// lower levels deeper than that, because its height is unknown. No directory can be put in those levels.
+pub fn ancestors(tables: &Tables, mut parent: FileId) -> Result<Vec<FileId>, Stop> {
+    let mut ancestors = Vec::new();
+    while parent != ROOT {
+        ancestors.push(parent);
+        require(ancestors.len() < MAX_DEPTH, Refusal::TooDeep)?;
+        parent = Node::load(tables, parent)?.directory()?.parent;
+    }
+    Ok(ancestors)
+}
+
 impl Edit<'_, '_> {
+    /// Like [`child`], if the caller may search the directory.
+    pub fn search(&self, place: &Place) -> Result<Option<Child>, Stop> {
+        let child = child(self.tables, place)?;
+        self.caller.may_access(&Node::load(self.tables, place.parent)?.attributes, Access::EXECUTE)?;
+        Ok(child)
+    }
+
+    /// Checks that the caller may put something at a free place.
+    pub fn may_attach(&self, place: &Place) -> Result<(), Stop> {
+        Ok(self.caller.may_add_name(&Node::load(self.tables, place.parent)?.attributes)?)
+    }
+
+    /// Checks that the caller may take `child` from its place.
+    pub fn may_detach(&self, place: &Place, child: Child) -> Result<(), Stop> {
+        let (parent, child) = (Node::load(self.tables, place.parent)?, Node::load(self.tables, child.id)?);
+        Ok(self.caller.may_remove_name(&parent.attributes, &child.attributes)?)
+    }
+
     /// Puts an inode at a free place. It is listed last, unless it takes over a cookie that has been freed.
     pub fn attach(
         &mut self,

@@ -4,7 +4,7 @@
 //! `HOLDS` and `HOLDERS`.
 
 use protocol::namespace::{
-    BeginLease, Changes, Close, Hold, HoldId, Inode, LeaseId, Open, Refusal, Retake, SetAttributes,
+    Access, BeginLease, Changes, Close, Hold, HoldId, Inode, LeaseId, Open, Refusal, Retake, SetAttributes,
 };
 use protocol::{FileId, Timestamp};
 use vault::Tables;
@@ -42,16 +42,20 @@ pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
 }
 
 pub fn open(edit: &mut Edit, call: Open) -> Result<Inode, Stop> {
-    let Open { id, truncate, hold } = call;
+    let Open { id, access, truncate, hold } = call;
     check(edit.tables, hold)?;
     let node = Node::load(edit.tables, id)?;
     node.layout()?;
+    edit.caller.may_access(&node.attributes, if truncate { access | Access::WRITE } else { access })?;
     take(edit.tables, hold, id);
     if !truncate {
         return node.report(edit.tables);
     }
     let changes = Changes { size: Some(0), ..Changes::default() };
-    attributes::set(edit, SetAttributes { id, changes, written: Timestamp::default() })
+    attributes::set(
+        edit,
+        SetAttributes { id, changes, written: Timestamp::default(), open_for_writing: true },
+    )
 }
 
 pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {
@@ -103,7 +107,7 @@ fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, vault::Error> {
     Ok(tables.get(HOLDS, &(hold.lease.0, hold.id.0))?.is_none())
 }
 
-fn take(tables: &mut Tables, hold: Hold, file: FileId) {
+pub fn take(tables: &mut Tables, hold: Hold, file: FileId) {
     tables.put(HOLDS, &(hold.lease.0, hold.id.0), &Some(file));
     tables.put(HOLDERS, &(file.0, hold.lease.0, hold.id.0), &());
 }

@@ -3,17 +3,15 @@
 use layout::Layout;
 use protocol::FileId;
 use protocol::namespace::{
-    Attributes, Blueprint, Cookie, Create, Inode, Kind, Link, MAX_LINKS, MAX_TARGET, Make, Open, Opened,
-    Permissions, ROOT, Refusal, Striping,
+    Attributes, Blueprint, Cookie, Create, Inode, Kind, Link, MAX_LINKS, MAX_TARGET, MODE_BITS, Make, Open,
+    Opened, Permissions, ROOT, Refusal, Striping,
 };
 use vault::Tables;
 
-use super::attributes::MODE_BITS;
 use super::schema::{self, COUNTS, Detail, Directory, INODES, Node};
 use super::{Edit, Stop, entries, holds, require};
 use crate::cluster;
 
-const SETGID: u16 = 0o2000;
 /// Directories have no bytes, but some programs distrust a size of zero.
 const DIRECTORY_SIZE: u64 = 4096;
 
@@ -30,36 +28,41 @@ pub fn root(edit: &mut Edit) -> Result<(), Stop> {
 
 pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
     let Make { place, permissions, blueprint } = call;
-    require(entries::child(edit.tables, &place)?.is_none(), Refusal::Exists)?;
+    require(edit.search(&place)?.is_none(), Refusal::Exists)?;
     let parent = Node::load(edit.tables, place.parent)?;
     let (kind, device, detail) = build(edit, &parent, blueprint)?;
-    let node = add_inode(edit, kind, device, inherit(permissions, kind, &parent.attributes), detail)?;
+    let permissions = edit.caller.may_make(&parent.attributes, kind, permissions)?;
+    let node = add_inode(edit, kind, device, permissions, detail)?;
     edit.attach(&place, node.attributes.id, kind, None)?;
     node.report(edit.tables)
 }
 
-/// A file that has just been made is not truncated, so the first of many ranks costs no cut.
+/// A file that has just been made is not truncated, so the first of many ranks costs no cut. Its maker may open it
+/// whatever its mode.
 pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
     let Create { place, permissions, options, hold } = call;
     holds::check(edit.tables, hold)?;
-    let found = entries::child(edit.tables, &place)?;
-    let id = match found {
+    match edit.search(&place)? {
         None => {
-            let blueprint = Blueprint::File(options.striping);
-            make(edit, Make { place, permissions, blueprint })?.attributes.id
+            let inode =
+                make(edit, Make { place, permissions, blueprint: Blueprint::File(options.striping) })?;
+            holds::take(edit.tables, hold, inode.attributes.id);
+            Ok(Opened { inode, existed: false })
         }
-        Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => child.id,
-        Some(_) => return Err(Refusal::Exists.into()),
-    };
-    let existed = found.is_some();
-    let inode = holds::open(edit, Open { id, truncate: existed && options.truncate, hold })?;
-    Ok(Opened { inode, existed })
+        Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => {
+            let open = Open { id: child.id, access: options.access, truncate: options.truncate, hold };
+            Ok(Opened { inode: holds::open(edit, open)?, existed: true })
+        }
+        Some(_) => Err(Refusal::Exists.into()),
+    }
 }
 
 pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
     let mut node = Node::load(edit.tables, call.id)?;
     let Attributes { kind, links, .. } = node.attributes;
-    require(entries::child(edit.tables, &call.place)?.is_none(), Refusal::Exists)?;
+    require(edit.search(&call.place)?.is_none(), Refusal::Exists)?;
+    edit.caller.may_link(&node.attributes)?;
+    edit.may_attach(&call.place)?;
     require(kind != Kind::Directory, Refusal::LinkToDirectory)?;
     require(links > 0, Refusal::NotFound)?;
     require(links < MAX_LINKS, Refusal::TooManyLinks)?;
@@ -87,6 +90,7 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32,
         }
         Blueprint::Directory => {
             let parent = parent.attributes.id;
+            entries::ancestors(edit.tables, parent)?;
             let directory = Directory { parent, last_cookie: Cookie::DOT_DOT, striping: inherited };
             Ok((Kind::Directory, 0, Detail::Directory(directory)))
         }
@@ -101,17 +105,6 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32,
         }
         Blueprint::Special(..) => Err(Refusal::Invalid.into()),
     }
-}
-
-/// A setgid directory hands down its group, and to subdirectories the bit too.
-fn inherit(mut permissions: Permissions, kind: Kind, parent: &Attributes) -> Permissions {
-    if parent.mode & SETGID != 0 {
-        permissions.gid = parent.gid;
-        if kind == Kind::Directory {
-            permissions.mode |= SETGID;
-        }
-    }
-    permissions
 }
 
 fn add_inode(

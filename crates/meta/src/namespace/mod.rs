@@ -1,7 +1,7 @@
 //! The namespace: a deterministic state machine over the replicated tables, and the leader's service of it.
 //!
 //! Every operation makes all its checks before its first change, so a refusal leaves the tables as they were.
-//! The time of day is chosen by the leader and travels in the command.
+//! That includes permission. The caller's credentials and the leader's time of day travel in the command.
 //!
 //! An inode lives while it has a name, a hold or a place in `limbo`. The command that takes the last buries it.
 
@@ -24,8 +24,8 @@ mod xattr;
 
 use bytes::Bytes;
 use protocol::namespace::{
-    Answer, BeginLease, Close, Create, EndLease, Link, Make, Open, Refusal, RemoveDirectory, RemoveXattr,
-    Rename, Retake, SetAttributes, SetStriping, SetXattr, Unlink,
+    Answer, BeginLease, Close, Create, Credentials, EndLease, Link, Make, Open, Refusal, RemoveDirectory,
+    RemoveXattr, Rename, Retake, SetAttributes, SetStriping, SetXattr, Unlink,
 };
 use protocol::{FileId, Timestamp, wire};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,7 @@ pub use service::Service;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Command {
     now: Timestamp,
+    caller: Credentials,
     change: Change,
 }
 
@@ -70,7 +71,7 @@ impl crate::Proposal for Command {
 
 /// Applies a committed command.
 pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Error> {
-    let edit = &mut Edit { tables, now: command.now };
+    let edit = &mut Edit { tables, now: command.now, caller: command.caller };
     match command.change {
         Change::MakeRoot => encode(make::root(edit)),
         Change::Make(call) => encode(make::make(edit, call)),
@@ -96,6 +97,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
 struct Edit<'a, 'vault> {
     tables: &'a mut Tables<'vault>,
     now: Timestamp,
+    caller: Credentials,
 }
 
 /// Why an operation stopped short. A refusal is an answer for the client; a failed vault ends the voter.

@@ -5,17 +5,19 @@ use protocol::{FileId, Sabotage, sabotaged};
 use vault::Tables;
 
 use super::schema::{self, Child, INODES, LISTINGS, Node};
-use super::{Edit, Stop, entries, holds, limbo, require, xattr};
+use super::{Edit, Stop, holds, limbo, require, xattr};
 use crate::cluster;
 
 pub fn unlink(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
-    let child = entries::child(edit.tables, place)?.ok_or(Refusal::NotFound)?;
+    let child = edit.search(place)?.ok_or(Refusal::NotFound)?;
+    edit.may_detach(place, child)?;
     require(!child.is_directory(), Refusal::IsDirectory)?;
     take_name(edit, place, child)
 }
 
 pub fn directory(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
-    let child = entries::child(edit.tables, place)?.ok_or(Refusal::NotFound)?;
+    let child = edit.search(place)?.ok_or(Refusal::NotFound)?;
+    edit.may_detach(place, child)?;
     require_empty_directory(edit.tables, child)?;
     take_name(edit, place, child)
 }

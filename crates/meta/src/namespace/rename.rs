@@ -1,16 +1,14 @@
 //! Rename. It is one command, so it is atomic, and no two renames can together make a loop.
 
-use protocol::FileId;
-use protocol::namespace::{Cookie, Place, ROOT, Refusal, Rename, RenameMode};
-use vault::Tables;
+use protocol::namespace::{Access, Cookie, Place, Refusal, Rename, RenameMode};
 
 use super::schema::{Child, Detail, Node};
 use super::{Edit, Stop, entries, remove, require};
 
 pub fn rename(edit: &mut Edit, call: Rename) -> Result<(), Stop> {
     let Rename { from, to, mode } = &call;
-    let source = entries::child(edit.tables, from)?.ok_or(Refusal::NotFound)?;
-    let target = entries::child(edit.tables, to)?;
+    let source = edit.search(from)?.ok_or(Refusal::NotFound)?;
+    let target = edit.search(to)?;
     match (mode, target) {
         (RenameMode::NoReplace, Some(_)) => Err(Refusal::Exists.into()),
         (RenameMode::Exchange, None) => Err(Refusal::NotFound.into()),
@@ -22,8 +20,9 @@ pub fn rename(edit: &mut Edit, call: Rename) -> Result<(), Stop> {
 
 fn replace(edit: &mut Edit, call: &Rename, source: Child, target: Option<Child>) -> Result<(), Stop> {
     let Rename { from, to, .. } = call;
-    require_outside(edit.tables, to.parent, source)?;
+    may_move(edit, source, from, to)?;
     if let Some(target) = target {
+        edit.may_detach(to, target)?;
         if source.is_directory() {
             remove::require_empty_directory(edit.tables, target)?;
         } else {
@@ -40,8 +39,8 @@ fn replace(edit: &mut Edit, call: &Rename, source: Child, target: Option<Child>)
 
 fn exchange(edit: &mut Edit, call: &Rename, source: Child, target: Child) -> Result<(), Stop> {
     let Rename { from, to, .. } = call;
-    require_outside(edit.tables, to.parent, source)?;
-    require_outside(edit.tables, from.parent, target)?;
+    may_move(edit, source, from, to)?;
+    may_move(edit, target, to, from)?;
     edit.detach(from, source)?;
     edit.detach(to, target)?;
     arrive(edit, to, source, Some(target.cookie))?;
@@ -58,11 +57,12 @@ fn arrive(edit: &mut Edit, place: &Place, child: Child, freed: Option<Cookie>) -
     Ok(())
 }
 
-/// Refuses a destination that is the directory being moved, or lies below it.
-fn require_outside(tables: &Tables, mut destination: FileId, moved: Child) -> Result<(), Stop> {
-    while moved.is_directory() && destination != ROOT {
-        require(destination != moved.id, Refusal::IntoItself)?;
-        destination = Node::load(tables, destination)?.directory()?.parent;
+/// A directory that gets a new parent must not come to lie below itself, and must be writable, because its `..` changes.
+fn may_move(edit: &Edit, moved: Child, from: &Place, to: &Place) -> Result<(), Stop> {
+    if moved.is_directory() && from.parent != to.parent {
+        require(!entries::ancestors(edit.tables, to.parent)?.contains(&moved.id), Refusal::IntoItself)?;
+        edit.caller.may_access(&Node::load(edit.tables, moved.id)?.attributes, Access::WRITE)?;
     }
-    Ok(())
+    edit.may_detach(from, moved)?;
+    edit.may_attach(to)
 }

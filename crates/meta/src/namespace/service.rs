@@ -1,13 +1,17 @@
 //! The leader's answers to requests about the namespace.
 //!
 //! A question costs one linearizable read, a change costs one commit, and a lock costs neither.
+//!
+//! Only a few requests of each user are served at once, and that user's others wait here. So however many one user
+//! sends, another's request has only a few ahead of it in the log.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use client::PerUser;
 use host::Task;
 use protocol::meta::RequestId;
-use protocol::namespace::{Answer, Capacity, Inode, Refusal, Request};
+use protocol::namespace::{Answer, Capacity, Credentials, Inode, MAX_REQUESTS_PER_USER, Refusal, Request};
 use protocol::{Timestamp, wire};
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -24,12 +28,14 @@ pub struct Service {
     leader: Leader,
     cluster: Arc<cluster::Service>,
     leases: Arc<Leases>,
+    in_progress: PerUser,
     _timekeeper: Task<Result<(), Deposed>>,
 }
 
 impl Command {
+    /// A change that the service makes by itself.
     pub(super) fn new(leader: &Leader, change: Change) -> Self {
-        Self { now: Timestamp(leader.host().wall_nanos()), change }
+        Self { now: Timestamp(leader.host().wall_nanos()), caller: Credentials::ROOT, change }
     }
 }
 
@@ -42,7 +48,8 @@ impl Service {
     pub fn start(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Arc<Self>, Deposed> {
         let leases = Arc::new(Leases::new(leader.clone(), cluster.clone())?);
         let _timekeeper = leader.host().spawn(keep_time(leader.clone(), leases.clone()));
-        Ok(Arc::new(Self { leader, cluster, leases, _timekeeper }))
+        let in_progress = PerUser::new(MAX_REQUESTS_PER_USER);
+        Ok(Arc::new(Self { leader, cluster, leases, in_progress, _timekeeper }))
     }
 
     /// Makes the root directory, unless there is one.
@@ -51,8 +58,15 @@ impl Service {
     }
 
     /// Serves a request, and encodes the reply.
-    pub async fn handle(self: &Arc<Self>, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
+    pub async fn handle(
+        self: &Arc<Self>,
+        id: RequestId,
+        caller: Credentials,
+        request: Request,
+    ) -> Result<Bytes, Deposed> {
         let truncating = self.leases.truncates.note(&request);
+        // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
+        let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let change = match request {
             Request::Find(call) => return self.ask(|tables| find::find(tables, &call.0)).await,
             Request::Walk(call) => return self.ask(|tables| find::walk(tables, call)).await,
@@ -60,7 +74,7 @@ impl Service {
             Request::List(call) => return self.ask(|tables| find::list(tables, &call)).await,
             Request::ListInodes(call) => return self.ask(|tables| find::list_inodes(tables, &call.0)).await,
             Request::ReadLink(call) => return self.ask(|tables| find::read_link(tables, call.0)).await,
-            Request::GetXattr(call) => return self.ask(|tables| xattr::get(tables, call)).await,
+            Request::GetXattr(call) => return self.ask(|tables| xattr::get(tables, &caller, call)).await,
             Request::ListXattrs(call) => return self.ask(|tables| xattr::list(tables, call.0)).await,
             Request::StatFs(_) => return Ok(wire::encode(&self.capacity().await?)),
             Request::AwaitCut(call) => {
@@ -70,7 +84,10 @@ impl Service {
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::EndLease(call) => {
                 let lease = call.0;
-                return self.commit(id, Change::EndLease(call)).await.inspect(|_| self.leases.forget(lease));
+                return self
+                    .commit(id, caller, Change::EndLease(call))
+                    .await
+                    .inspect(|_| self.leases.forget(lease));
             }
             Request::SetUnderLock(call) => {
                 if !self.leases.prolong(call.lease).await? {
@@ -100,8 +117,8 @@ impl Service {
             }
         };
         match truncating {
-            Some(truncating) => self.commit_truncate(id, change, truncating).await,
-            None => self.commit(id, change).await,
+            Some(truncating) => self.commit_truncate(id, caller, change, truncating).await,
+            None => self.commit(id, caller, change).await,
         }
     }
 
@@ -112,8 +129,8 @@ impl Service {
         Ok(wire::encode(&self.leader.read(|tables| answer(question(tables))).await?))
     }
 
-    async fn commit(&self, id: RequestId, change: Change) -> Result<Bytes, Deposed> {
-        self.leader.propose(Some(id), Command::new(&self.leader, change)).await
+    async fn commit(&self, id: RequestId, caller: Credentials, change: Change) -> Result<Bytes, Deposed> {
+        self.leader.propose(Some(id), Command { caller, ..Command::new(&self.leader, change) }).await
     }
 
     /// The cut goes out as soon as it is committed, even if the caller has died and this call is dropped. Otherwise
@@ -121,12 +138,13 @@ impl Service {
     async fn commit_truncate(
         self: &Arc<Self>,
         id: RequestId,
+        caller: Credentials,
         change: Change,
         truncating: Truncating,
     ) -> Result<Bytes, Deposed> {
         let (service, (reply, replied)) = (self.clone(), oneshot::channel());
         self.leader.host().detach(async move {
-            let outcome = service.commit(id, change).await;
+            let outcome = service.commit(id, caller, change).await;
             drop(truncating);
             service.cluster.hasten_cuts();
             let _caller_is_gone = reply.send(outcome);

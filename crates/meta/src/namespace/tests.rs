@@ -15,6 +15,7 @@ use crate::cluster;
 struct Tree {
     vault: Vault,
     clock: u64,
+    caller: Credentials,
     _directory: TempDir,
 }
 
@@ -36,7 +37,7 @@ impl Tree {
         let found =
             cluster::Command::Found { code: Code::COPIES, unit: 4096, chunk: None, groups: vec![servers] };
         cluster::apply(&mut vault.lock(), found).unwrap();
-        let mut tree = Self { vault, clock: 0, _directory: directory };
+        let mut tree = Self { vault, clock: 0, caller: Credentials::ROOT, _directory: directory };
         tree.change::<()>(Change::MakeRoot).unwrap();
         tree
     }
@@ -45,7 +46,10 @@ impl Tree {
     fn change<T: DeserializeOwned>(&mut self, change: Change) -> Answer<T> {
         let before = self.vault.lock().lsn();
         self.clock += 1;
-        let outcome = apply(&mut self.vault.lock(), Command { now: Timestamp(self.clock), change });
+        let outcome = apply(
+            &mut self.vault.lock(),
+            Command { now: Timestamp(self.clock), caller: self.caller.clone(), change },
+        );
         let reply: Answer<T> = wire::decode(&outcome.unwrap()).unwrap();
         assert!(reply.is_ok() || self.vault.lock().lsn() == before);
         reply
@@ -76,7 +80,12 @@ impl Tree {
     }
 
     fn set(&mut self, id: FileId, changes: Changes, written: u64) -> Answer<Inode> {
-        self.change(Change::SetAttributes(SetAttributes { id, changes, written: Timestamp(written) }))
+        self.change(Change::SetAttributes(SetAttributes {
+            id,
+            changes,
+            written: Timestamp(written),
+            open_for_writing: false,
+        }))
     }
 
     fn lease(&mut self) -> LeaseId {
@@ -84,7 +93,12 @@ impl Tree {
     }
 
     fn open(&mut self, id: FileId, lease: LeaseId, hold: u64) -> Answer<Inode> {
-        self.change(Change::Open(Open { id, truncate: false, hold: Hold { lease, id: HoldId(hold) } }))
+        self.change(Change::Open(Open {
+            id,
+            access: Access::READ,
+            truncate: false,
+            hold: Hold { lease, id: HoldId(hold) },
+        }))
     }
 
     fn close(&mut self, lease: LeaseId, hold: u64) {
@@ -163,6 +177,65 @@ async fn a_rename_that_would_lose_or_loop_a_tree_is_refused() {
     }
     let remove = Change::RemoveDirectory(RemoveDirectory(at(ROOT, "outer")));
     assert_eq!(tree.change::<()>(remove), Err(Refusal::NotEmpty));
+}
+
+#[tokio::test]
+async fn no_directory_is_made_or_moved_below_the_greatest_depth() {
+    let mut tree = Tree::new().await;
+    let mut chain = |name| (0..MAX_DEPTH - 1).fold(ROOT, |parent, _| tree.directory(parent, name));
+    let (upper, lower) = (chain("upper"), chain("lower"));
+    let deepest = tree.directory(upper, "deepest");
+    assert_eq!(tree.make(at(deepest, "a"), Blueprint::Directory), Err(Refusal::TooDeep));
+    assert_eq!(tree.rename(at(ROOT, "lower"), at(deepest, "a"), RenameMode::Replace), Err(Refusal::TooDeep));
+
+    tree.directory(lower, "leaf");
+    tree.directory(ROOT, "other");
+    tree.rename(at(ROOT, "lower"), at(upper, "stacked"), RenameMode::Replace).unwrap();
+    assert_eq!(tree.make(at(lower, "a"), Blueprint::Directory), Err(Refusal::TooDeep));
+    assert_eq!(
+        tree.rename(at(lower, "leaf"), at(ROOT, "other"), RenameMode::Exchange),
+        Err(Refusal::TooDeep)
+    );
+    tree.rename(at(lower, "leaf"), at(ROOT, "rescued"), RenameMode::Replace).unwrap();
+}
+
+#[tokio::test]
+async fn every_change_is_judged_by_its_callers_credentials() {
+    use Refusal::{Denied, NotPermitted};
+    let mut tree = Tree::new().await;
+    let (id, sticky, lease) = (tree.file(ROOT, "file"), tree.directory(ROOT, "sticky"), tree.lease());
+    tree.set(sticky, Changes { mode: Some(0o1777), ..Changes::default() }, 0).unwrap();
+    tree.file(sticky, "theirs");
+    tree.directory(sticky, "their directory");
+    tree.caller = Credentials::new(7, 7, []);
+    let own = tree.file(sticky, "own");
+
+    let rename = |from, to, mode| Change::Rename(Rename { from, to, mode });
+    let (hold, name) = (Hold { lease, id: HoldId(1) }, || b"user.x".to_vec());
+    let (permissions, options) = Default::default();
+    let cases = [
+        (Change::Make(Make { place: at(ROOT, "a"), permissions, blueprint: Blueprint::Directory }), Denied),
+        (Change::Create(Create { place: at(ROOT, "a"), permissions, options, hold }), Denied),
+        (Change::Create(Create { place: at(sticky, "theirs"), permissions, options, hold }), Denied),
+        (Change::Open(Open { id, access: Access::WRITE, truncate: false, hold }), Denied),
+        (Change::Open(Open { id, access: Access::READ, truncate: true, hold }), Denied),
+        (Change::Link(Link { id: own, place: at(ROOT, "a") }), Denied),
+        (Change::Link(Link { id, place: at(sticky, "a") }), NotPermitted),
+        (Change::Unlink(Unlink(at(ROOT, "file"))), Denied),
+        (Change::Unlink(Unlink(at(sticky, "theirs"))), NotPermitted),
+        (Change::RemoveDirectory(RemoveDirectory(at(sticky, "their directory"))), NotPermitted),
+        (rename(at(sticky, "own"), at(ROOT, "a"), RenameMode::Replace), Denied),
+        (rename(at(sticky, "theirs"), at(sticky, "a"), RenameMode::Replace), NotPermitted),
+        (rename(at(sticky, "own"), at(sticky, "theirs"), RenameMode::Replace), NotPermitted),
+        (rename(at(sticky, "own"), at(sticky, "theirs"), RenameMode::Exchange), NotPermitted),
+        (Change::SetStriping(SetStriping { directory: sticky, striping: Striping::default() }), NotPermitted),
+        (Change::SetXattr(SetXattr { id, name: name(), value: Vec::new(), mode: XattrMode::Any }), Denied),
+        (Change::RemoveXattr(RemoveXattr { id: sticky, name: name() }), NotPermitted),
+    ];
+    for (change, refusal) in cases {
+        assert_eq!(tree.change::<()>(change.clone()), Err(refusal), "{change:?}");
+    }
+    assert_eq!(tree.set(id, Changes { size: Some(0), ..Changes::default() }, 0), Err(Denied));
 }
 
 #[tokio::test]
@@ -301,7 +374,10 @@ async fn extended_attributes_obey_their_modes_and_die_with_the_inode() {
     assert_eq!(tree.change::<()>(set(2, XattrMode::Create)), Err(Refusal::Exists));
     assert_eq!(tree.change::<()>(set(MAX_XATTR + 1, XattrMode::Any)), Err(Refusal::XattrTooLong));
     assert_eq!(tree.change(set(3, XattrMode::Replace)), Ok(()));
-    assert_eq!(xattr::get(&tree.vault.lock(), GetXattr { id, name: b"user.x".to_vec() }).unwrap(), [7; 3]);
+    assert_eq!(
+        xattr::get(&tree.vault.lock(), &tree.caller, GetXattr { id, name: b"user.x".to_vec() }).unwrap(),
+        [7; 3]
+    );
     assert_eq!(xattr::list(&tree.vault.lock(), id).unwrap(), [b"user.x"]);
 
     tree.unlink(at(ROOT, "a")).unwrap();

@@ -1,17 +1,21 @@
-//! Extended attributes. Names are opaque here: which namespaces a user may touch is the kernel's business.
+//! Extended attributes.
 
 use protocol::FileId;
-use protocol::namespace::{GetXattr, MAX_NAME, MAX_XATTR, Refusal, RemoveXattr, SetXattr, XattrMode};
+use protocol::namespace::{
+    Access, Credentials, GetXattr, MAX_NAME, MAX_XATTR, Refusal, RemoveXattr, SetXattr, XattrMode,
+};
 use vault::Tables;
 
 use super::schema::{Node, XATTRS};
 use super::{Edit, Stop, require};
 
-/// The most bytes of names and values on one inode. It bounds what a listing or a burial reads.
-const MAX_TOTAL: usize = 1 << 20;
+/// The most attributes on one inode, and the most bytes of their names and values. Every change of an attribute, and
+/// every deletion of an inode, reads them all.
+const MAX_COUNT: usize = 128;
+const MAX_TOTAL: usize = 128 << 10;
 
-pub fn get(tables: &Tables, call: GetXattr) -> Result<Vec<u8>, Stop> {
-    Node::load(tables, call.id)?;
+pub fn get(tables: &Tables, caller: &Credentials, call: GetXattr) -> Result<Vec<u8>, Stop> {
+    caller.may_use_xattr(&Node::load(tables, call.id)?.attributes, &call.name, Access::READ)?;
     Ok(tables.get(XATTRS, &(call.id.0, call.name))?.ok_or(Refusal::NoXattr)?)
 }
 
@@ -23,6 +27,7 @@ pub fn list(tables: &Tables, id: FileId) -> Result<Vec<Vec<u8>>, Stop> {
 pub fn set(edit: &mut Edit, call: SetXattr) -> Result<(), Stop> {
     let SetXattr { id, name, value, mode } = call;
     let mut node = Node::load(edit.tables, id)?;
+    edit.caller.may_use_xattr(&node.attributes, &name, Access::WRITE)?;
     require(!name.is_empty() && !name.contains(&0), Refusal::Invalid)?;
     require(name.len() <= MAX_NAME && value.len() <= MAX_XATTR, Refusal::XattrTooLong)?;
 
@@ -31,9 +36,8 @@ pub fn set(edit: &mut Edit, call: SetXattr) -> Result<(), Stop> {
     require(!replaced || mode != XattrMode::Create, Refusal::Exists)?;
     require(replaced || mode != XattrMode::Replace, Refusal::NoXattr)?;
     all.push((name.clone(), value.len()));
-    let names: usize = all.iter().map(|(name, _)| name.len() + 1).sum();
-    let values: usize = all.iter().map(|(_, size)| size).sum();
-    require(names <= MAX_XATTR && names + values <= MAX_TOTAL, Refusal::TooManyXattrs)?;
+    let total: usize = all.iter().map(|(name, size)| name.len() + size).sum();
+    require(all.len() <= MAX_COUNT && total <= MAX_TOTAL, Refusal::TooManyXattrs)?;
 
     edit.tables.put(XATTRS, &(id.0, name), &value);
     node.save_changed(edit);
@@ -42,6 +46,7 @@ pub fn set(edit: &mut Edit, call: SetXattr) -> Result<(), Stop> {
 
 pub fn remove(edit: &mut Edit, call: RemoveXattr) -> Result<(), Stop> {
     let mut node = Node::load(edit.tables, call.id)?;
+    edit.caller.may_use_xattr(&node.attributes, &call.name, Access::WRITE)?;
     let key = (call.id.0, call.name);
     require(edit.tables.get(XATTRS, &key)?.is_some(), Refusal::NoXattr)?;
     edit.tables.delete(XATTRS, &key);

@@ -125,7 +125,12 @@ fn thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file() {
         let can_go = |group: &Vec<String>| among(group, &voters) <= 2 && among(group, &needed) <= 1;
         site.power_off(&members(&client, &wide[0]).await.into_iter().find(can_go).unwrap().join(" "));
         let commit = |file: &Handle| {
-            let change = SetAttributes { id: file.id(), changes: emptying(), written: Timestamp::default() };
+            let change = SetAttributes {
+                id: file.id(),
+                changes: emptying(),
+                written: Timestamp::default(),
+                open_for_writing: true,
+            };
             client.meta().call(change)
         };
         assert!(try_join_all(wide.iter().map(commit)).await.unwrap().iter().all(Result::is_ok));

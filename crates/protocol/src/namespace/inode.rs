@@ -106,7 +106,7 @@ pub struct Attributes {
 pub struct Permissions {
     /// The permission bits, with the umask applied.
     pub mode: u16,
-    /// The owner.
+    /// The owner. Only root may choose: anyone else gets its own uid and gid.
     pub uid: u32,
     /// The group, unless the directory is setgid.
     pub gid: u32,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Claim;
+use super::{Access, Claim};
 use crate::FileId;
 
 /// A lease lasts at least this long from the sending of a renewal that succeeds, whoever leads.
@@ -82,6 +82,8 @@ pub enum Setback {
 pub struct Open {
     /// The file.
     pub id: FileId,
+    /// What the caller must be allowed to do.
+    pub access: Access,
     /// Whether to empty it.
     pub truncate: bool,
     /// What keeps it open.

@@ -1,11 +1,12 @@
 //! What clients ask of the metadata service: names, inodes, opens and locks.
 //!
-//! The service checks no permissions: whoever has the cluster key is trusted to, as the kernel does for a
-//! mount. It stores no sizes either. A regular file is measured on the storage servers.
+//! Each request comes with its caller's [`Credentials`], by which the service judges every change and open. It
+//! stores no sizes: a regular file is measured on the storage servers.
 
 mod inode;
 mod lease;
 mod lock;
+mod permission;
 mod refusal;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ pub use lease::{
     BeginLease, Close, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Retake, Setback, Term,
 };
 pub use lock::{Claim, Declare, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict, Wish};
+pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
 pub use refusal::{Answer, Refusal};
 
 use crate::{FileId, Generation, Timestamp};
@@ -29,6 +31,10 @@ pub const MAX_TARGET: usize = 4095;
 pub const MAX_XATTR: usize = 65536;
 /// The most hard links to one inode.
 pub const MAX_LINKS: u32 = 65000;
+/// The deepest level at which a directory can be made, or to which one can be moved. The root is at level 0.
+pub const MAX_DEPTH: usize = 256;
+/// The most requests of one user, other than root, that a client sends at once and that the leader serves at once.
+pub const MAX_REQUESTS_PER_USER: usize = 32;
 /// The most names that one walk follows.
 pub const MAX_WALK: usize = 32;
 /// The most entries in one page of a directory.
@@ -215,6 +221,8 @@ pub struct OpenOptions {
     pub exclusive: bool,
     /// Empty a file that exists.
     pub truncate: bool,
+    /// What the caller must be allowed to do to a file that exists.
+    pub access: Access,
     /// The striping of a file that is made.
     pub striping: Striping,
 }
@@ -224,7 +232,7 @@ pub struct OpenOptions {
 pub struct Opened {
     /// The file.
     pub inode: Inode,
-    /// Whether it was there already, so that the caller has still to check its permissions.
+    /// Whether it was there already.
     pub existed: bool,
 }
 
@@ -276,6 +284,8 @@ pub struct SetAttributes {
     pub changes: Changes,
     /// The time of the file's latest write, which a new mtime must outrank.
     pub written: Timestamp,
+    /// Whether the caller has the file open for writing, and so may truncate it whatever its mode is now.
+    pub open_for_writing: bool,
 }
 
 /// The same, through a descriptor that holds a lock. It is refused once the lock may have gone to another.

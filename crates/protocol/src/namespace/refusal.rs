@@ -45,6 +45,12 @@ pub enum Refusal {
     TooManyLocks,
     #[error("this client was silent for too long, and lost its lease and its locks")]
     Lapsed,
+    #[error("permission denied")]
+    Denied,
+    #[error("only the owner or root may do that")]
+    NotPermitted,
+    #[error("directories cannot be nested more than {} deep", super::MAX_DEPTH)]
+    TooDeep,
 }
 
 impl Refusal {
@@ -56,9 +62,10 @@ impl Refusal {
             Self::NotDirectory => libc::ENOTDIR,
             Self::IsDirectory => libc::EISDIR,
             Self::NotEmpty => libc::ENOTEMPTY,
-            Self::NameTooLong => libc::ENAMETOOLONG,
+            Self::NameTooLong | Self::TooDeep => libc::ENAMETOOLONG,
             Self::TooManyLinks => libc::EMLINK,
-            Self::LinkToDirectory => libc::EPERM,
+            Self::LinkToDirectory | Self::NotPermitted => libc::EPERM,
+            Self::Denied => libc::EACCES,
             Self::IntoItself | Self::Invalid | Self::BadStriping(_) => libc::EINVAL,
             Self::TooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,

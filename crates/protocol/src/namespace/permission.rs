@@ -1,0 +1,311 @@
+//! Who may do what to an inode: Linux's rules for owners, modes, and sticky and set-id bits.
+//!
+//! The metadata service calls these functions in the step that applies a change, so no other change can come
+//! between the check and the effect. A mount's kernel checks the same rules first, but from attributes that may be
+//! out of date: for example, it still believes that a descriptor's holder owns a file that root has since taken away.
+//!
+//! As on NFS, only uid 0 is privileged. A process's capabilities mean nothing here, because any user can have them
+//! all inside a user namespace.
+
+use std::ops::BitOr;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Attributes, Changes, Kind, Permissions, Refusal, SetTime};
+
+/// The bits that `chmod` can set.
+pub const MODE_BITS: u16 = 0o7777;
+/// The set-user-id and set-group-id bits.
+pub const SET_ID_BITS: u16 = SET_UID | SET_GID;
+/// The most supplementary groups that a request carries.
+pub const MAX_GROUPS: usize = 1024;
+
+const SET_UID: u16 = 0o4000;
+const SET_GID: u16 = 0o2000;
+const STICKY: u16 = 0o1000;
+const GROUP_EXECUTE: u16 = 0o010;
+
+/// Who makes a request. The sender holds the cluster key, and so is believed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credentials {
+    /// The user.
+    pub uid: u32,
+    /// The primary group.
+    pub gid: u32,
+    /// The supplementary groups.
+    pub groups: Vec<u32>,
+}
+
+/// A set of the rights to read, write and execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access(u8);
+
+impl Access {
+    /// To read a file, or list a directory.
+    pub const READ: Self = Self(4);
+    /// To write a file, or change the names in a directory.
+    pub const WRITE: Self = Self(2);
+    /// To run a file, or search a directory.
+    pub const EXECUTE: Self = Self(1);
+    /// To read and to write.
+    pub const READ_WRITE: Self = Self(6);
+}
+
+impl Default for Access {
+    fn default() -> Self {
+        Self::READ_WRITE
+    }
+}
+
+impl BitOr for Access {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl Credentials {
+    /// Root, who is also the default.
+    pub const ROOT: Self = Self { uid: 0, gid: 0, groups: Vec::new() };
+
+    /// Groups beyond [`MAX_GROUPS`] are left out.
+    pub fn new(uid: u32, gid: u32, groups: impl IntoIterator<Item = u32>) -> Self {
+        Self { uid, gid, groups: groups.into_iter().take(MAX_GROUPS).collect() }
+    }
+
+    /// Whether every check passes.
+    pub fn is_root(&self) -> bool {
+        self.uid == 0
+    }
+
+    /// Checks the inode's mode. Only one class of bits counts: the owner of a file with mode 0077 may not read it.
+    pub fn may_access(&self, inode: &Attributes, wanted: Access) -> Answer<()> {
+        let class = match () {
+            () if self.uid == inode.uid => inode.mode >> 6,
+            () if self.is_in_group(inode.gid) => inode.mode >> 3,
+            () => inode.mode,
+        };
+        if self.is_root() || u16::from(wanted.0) & !(class & 0o7) == 0 {
+            Ok(())
+        } else {
+            Err(Refusal::Denied)
+        }
+    }
+
+    /// Checks that the caller is the owner, or root.
+    pub fn must_own(&self, inode: &Attributes) -> Answer<()> {
+        permitted(self.owns(inode))
+    }
+
+    /// Checks that the caller may add a name to a directory.
+    pub fn may_add_name(&self, directory: &Attributes) -> Answer<()> {
+        self.may_access(directory, Access::WRITE | Access::EXECUTE)
+    }
+
+    /// Checks that the caller may remove, move or replace the name that `child` has in a directory.
+    pub fn may_remove_name(&self, directory: &Attributes, child: &Attributes) -> Answer<()> {
+        self.may_add_name(directory)?;
+        permitted(directory.mode & STICKY == 0 || self.owns(directory) || self.owns(child))
+    }
+
+    /// Checks that the caller may give an inode another name, as Linux does with `fs.protected_hardlinks` on.
+    /// Otherwise a user could keep another's set-id program alive after its owner has deleted it.
+    pub fn may_link(&self, inode: &Attributes) -> Answer<()> {
+        let is_plain_file = inode.kind == Kind::File && privileges(inode.mode) == 0;
+        permitted(self.owns(inode) || (is_plain_file && self.may_access(inode, Access::READ_WRITE).is_ok()))
+    }
+
+    /// Checks that the caller may read or write an extended attribute. All but `user.*` are root's alone.
+    pub fn may_use_xattr(&self, inode: &Attributes, name: &[u8], wanted: Access) -> Answer<()> {
+        permitted(self.is_root() || name.starts_with(b"user."))?;
+        if wanted != Access::READ && inode.kind == Kind::Directory && inode.mode & STICKY != 0 {
+            self.must_own(inode)?;
+        }
+        self.may_access(inode, wanted)
+    }
+
+    /// Checks that the caller may make an inode in a directory, and returns its owner and mode. Only root may
+    /// choose the owner.
+    pub fn may_make(&self, directory: &Attributes, kind: Kind, wanted: Permissions) -> Answer<Permissions> {
+        self.may_add_name(directory)?;
+        permitted(self.is_root() || !matches!(kind, Kind::CharDevice | Kind::BlockDevice))?;
+        let mut made =
+            if self.is_root() { wanted } else { Permissions { uid: self.uid, gid: self.gid, ..wanted } };
+        if directory.mode & SET_GID != 0 {
+            made.gid = directory.gid;
+            if kind == Kind::Directory {
+                made.mode |= SET_GID;
+            } else if made.mode & GROUP_EXECUTE != 0 && !self.may_set_gid(made.gid) {
+                made.mode &= !SET_GID;
+            }
+        }
+        Ok(made)
+    }
+
+    /// Checks a chmod, chown, utimes or truncate, and returns the inode's new owner and mode.
+    ///
+    /// `open_for_writing` says that the caller acts through such a descriptor, which stays good whatever the mode
+    /// has become. With no changes at all, this is `chown(-1, -1)`, which only clears set-id bits. That is also how
+    /// a writer has them cleared.
+    pub fn may_change(
+        &self,
+        inode: &Attributes,
+        changes: &Changes,
+        open_for_writing: bool,
+    ) -> Answer<Permissions> {
+        let Changes { mode, uid, gid, size, atime, mtime } = *changes;
+        let may_write = if open_for_writing { Ok(()) } else { self.may_access(inode, Access::WRITE) };
+        let is_chown = uid.is_some() || gid.is_some();
+        if mode.is_some() || is_chown {
+            self.must_own(inode)?;
+        }
+        permitted(uid.is_none_or(|uid| uid == inode.uid || self.is_root()))?;
+        permitted(gid.is_none_or(|gid| gid == inode.gid || self.may_set_gid(gid)))?;
+        if size.is_some() {
+            may_write.clone()?;
+        }
+        match (atime, mtime) {
+            _ if self.owns(inode) => {}
+            (None, None) => {}
+            (None, Some(SetTime::Now)) if size.is_some() => {}
+            (Some(SetTime::Now), Some(SetTime::Now)) => may_write.clone()?,
+            _ => return Err(Refusal::NotPermitted),
+        }
+
+        let is_empty = mode.is_none() && !is_chown && size.is_none() && atime.is_none() && mtime.is_none();
+        let clears_set_id = is_chown
+            || (size.is_some() && !self.is_root())
+            || (is_empty && (self.owns(inode) || may_write.is_ok()));
+        let (uid, gid) = (uid.unwrap_or(inode.uid), gid.unwrap_or(inode.gid));
+        let mode = match mode {
+            Some(mode) if self.may_set_gid(gid) => mode,
+            Some(mode) => mode & !SET_GID,
+            None if clears_set_id => inode.mode & !self.set_id_bits_to_clear(inode),
+            None => inode.mode,
+        };
+        Ok(Permissions { mode: mode & MODE_BITS, uid, gid })
+    }
+
+    /// The bits that an inode loses when this caller writes it or changes its owner.
+    pub fn set_id_bits_to_clear(&self, inode: &Attributes) -> u16 {
+        match inode.kind {
+            Kind::Directory => 0,
+            _ if self.may_set_gid(inode.gid) => privileges(inode.mode),
+            _ => inode.mode & SET_ID_BITS,
+        }
+    }
+
+    fn owns(&self, inode: &Attributes) -> bool {
+        self.is_root() || self.uid == inode.uid
+    }
+
+    fn is_in_group(&self, gid: u32) -> bool {
+        self.gid == gid || self.groups.contains(&gid)
+    }
+
+    fn may_set_gid(&self, gid: u32) -> bool {
+        self.is_root() || self.is_in_group(gid)
+    }
+}
+
+/// The bits of a mode that lend privileges to a program. Set-gid lends none unless the group may run it.
+fn privileges(mode: u16) -> u16 {
+    mode & if mode & GROUP_EXECUTE != 0 { SET_ID_BITS } else { SET_UID }
+}
+
+fn permitted(condition: bool) -> Answer<()> {
+    if condition { Ok(()) } else { Err(Refusal::NotPermitted) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Refusal::{Denied, NotPermitted};
+    use super::*;
+    use crate::FileId;
+    use crate::namespace::Time;
+
+    const OWNER: u32 = 10;
+    const GROUP: u32 = 20;
+
+    fn inode(kind: Kind, mode: u16) -> Attributes {
+        let (id, time) = (FileId(2), Time::default());
+        let (atime, mtime, ctime) = (time, time, time);
+        Attributes {
+            id,
+            kind,
+            mode,
+            links: 1,
+            uid: OWNER,
+            gid: GROUP,
+            device: 0,
+            size: 0,
+            atime,
+            mtime,
+            ctime,
+        }
+    }
+
+    /// Root, the owner (who is not in the group), a member of the group, and a stranger.
+    fn each_caller<T>(judge: impl Fn(&Credentials) -> T) -> [T; 4] {
+        [(0, None), (OWNER, None), (11, Some(GROUP)), (12, None)]
+            .map(|(uid, group)| judge(&Credentials::new(uid, uid, group)))
+    }
+
+    fn mode_after(mode: u16, changes: Changes) -> [Answer<u16>; 4] {
+        each_caller(|caller| caller.may_change(&inode(Kind::File, mode), &changes, false).map(|new| new.mode))
+    }
+
+    #[test]
+    fn only_the_callers_own_class_of_bits_counts() {
+        let read =
+            |mode| each_caller(|caller| caller.may_access(&inode(Kind::File, mode), Access::READ).is_ok());
+        assert_eq!(read(0o400), [true, true, false, false]);
+        assert_eq!(read(0o040), [true, false, true, false]);
+        assert_eq!(read(0o004), [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_sticky_directory_keeps_names_for_their_owners() {
+        let directory = Attributes { uid: 11, ..inode(Kind::Directory, 0o1777) };
+        let verdicts = each_caller(|caller| caller.may_remove_name(&directory, &inode(Kind::File, 0o666)));
+        assert_eq!(verdicts, [Ok(()), Ok(()), Ok(()), Err(NotPermitted)]);
+    }
+
+    #[test]
+    fn only_the_owner_changes_a_mode_and_only_root_an_owner() {
+        let chmod = mode_after(0o666, Changes { mode: Some(0o6755), ..Changes::default() });
+        assert_eq!(chmod, [Ok(0o6755), Ok(0o4755), Err(NotPermitted), Err(NotPermitted)]);
+        for chown in
+            [Changes { uid: Some(11), ..Changes::default() }, Changes { gid: Some(11), ..Changes::default() }]
+        {
+            assert_eq!(
+                mode_after(0o6777, chown),
+                [Ok(0o777), Err(NotPermitted), Err(NotPermitted), Err(NotPermitted)]
+            );
+        }
+    }
+
+    #[test]
+    fn a_writer_may_touch_a_file_but_not_choose_its_times() {
+        let both = |time| Changes { atime: Some(time), mtime: Some(time), ..Changes::default() };
+        assert_eq!(mode_after(0o060, both(SetTime::Now)), [Ok(0o060), Ok(0o060), Ok(0o060), Err(Denied)]);
+        assert_eq!(mode_after(0o666, both(SetTime::At(Time::default())))[2], Err(NotPermitted));
+    }
+
+    #[test]
+    fn a_truncate_needs_the_mode_or_a_descriptor_and_clears_set_id_bits() {
+        let truncate = Changes { size: Some(0), ..Changes::default() };
+        assert_eq!(mode_after(0o6660, truncate), [Ok(0o6660), Ok(0o660), Ok(0o2660), Err(Denied)]);
+        assert!(Credentials::new(12, 12, []).may_change(&inode(Kind::File, 0), &truncate, true).is_ok());
+        assert_eq!(mode_after(0o4775, Changes::default()), [Ok(0o775), Ok(0o775), Ok(0o775), Ok(0o4775)]);
+    }
+
+    #[test]
+    fn a_new_file_is_its_makers_and_is_set_gid_only_for_a_member_of_its_group() {
+        let wanted = Permissions { mode: 0o2755, uid: 0, gid: 0 };
+        let made = each_caller(|caller| caller.may_make(&inode(Kind::Directory, 0o2777), Kind::File, wanted));
+        assert_eq!(made[2], Ok(Permissions { mode: 0o2755, uid: 11, gid: GROUP }));
+        assert_eq!(made[3], Ok(Permissions { mode: 0o755, uid: 12, gid: GROUP }));
+    }
+}
