@@ -26,7 +26,7 @@ Examples:
 pub const STORE_EXAMPLES: &str = "\
 Examples:
   stripeline store --dir /srv/store --listen oss07:7400
-  stripeline store --dir /srv/store-7401 --listen 0.0.0.0:7401 --advertise oss07:7401 --domain oss07";
+  stripeline store --dir /srv/store-7401 --listen 0.0.0.0:7401 --advertise oss07:7401 --domain rack3";
 
 #[derive(clap::Args)]
 pub struct Daemon {
@@ -53,7 +53,7 @@ pub struct Daemon {
 
 #[derive(clap::Args)]
 pub struct Store {
-    /// Its failure domain, such as a rack: servers that may fail together [default: one of its own]
+    /// Its failure domain, such as a rack: servers that may fail together [default: the host that it advertises]
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
     /// How long the scrubber rests between passes over the disk [default: 30s]

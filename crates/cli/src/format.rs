@@ -1,8 +1,12 @@
 //! `format`: creates the file system on daemons that are waiting for one.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use layout::Code;
+use protocol::cluster::GetStatus;
 use protocol::meta::Waiting;
+use protocol::status::Status;
 
 use crate::access::Access;
 use crate::{Usage, process};
@@ -28,7 +32,7 @@ impl Format {
         check_shape(self.servers as usize, self.code)?;
         let entrance = self.access.resolve()?;
         let mut last = None;
-        let formatted = process::block_on(async {
+        let (formatted, status) = process::block_on(async {
             let link = entrance.meta_link();
             let format = link.format(self.servers, self.code, |&waiting| match waiting {
                 _ if last.replace(waiting) == Some(waiting) => {}
@@ -40,10 +44,34 @@ impl Format {
                 }
                 _ => eprintln!("{waiting}"),
             });
-            Ok(format.await?)
+            Ok((format.await?, link.call(GetStatus).await))
         })?;
         println!("Formatted file system {} on {} storage servers.", formatted.cluster, self.servers);
+        match status {
+            Ok(status) => describe_code(&status),
+            Err(error) => eprintln!("cannot say which code it has: {error}; try `stripeline status`"),
+        }
         Ok(())
+    }
+}
+
+/// Says which code the file system has, and what that survives.
+fn describe_code(status: &Status) {
+    let Some(code) = status.code else { return };
+    let domains = status.servers.iter().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
+    let (k, m, servers) = (code.k(), code.m(), status.servers.len());
+    println!(
+        "Code {code} over {domains} failure domains: files can fill {}% of the disks.",
+        100 * k / code.n()
+    );
+    println!("A write that has returned survives the loss of any one domain.");
+    println!("Once it is on all its servers, normally within a second, it survives the loss of any {m}.");
+    println!("Writes go on while {} of the domains {} down.", m - 1, if m == 2 { "is" } else { "are" });
+    if domains < servers {
+        println!("Some servers share a host or a --domain, and so count as one domain.");
+    }
+    if domains == code.n() {
+        println!("No domain is spare: one that is lost cannot be rebuilt until a server takes its place.");
     }
 }
 

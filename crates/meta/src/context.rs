@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::MetaLink;
 use host::Host;
 use parking_lot::Mutex;
-use protocol::meta::{Answer, Ask, Directory, Greeting, Question, Voter};
+use protocol::meta::{Answer, Ask, Directory, Greeting, Process, Question, Voter};
 use protocol::wire;
 use tokio::time::timeout;
 use transport::{ClusterKey, Link, Message, Service};
@@ -21,7 +21,8 @@ pub(crate) struct Context {
     pub host: Host,
     pub key: ClusterKey,
     pub node: Voter,
-    pub domain: Option<String>,
+    pub domain: String,
+    pub process: Process,
     /// This node's own link to the service. Its directory says which cluster the node belongs to.
     pub link: MetaLink,
     /// The requests that this process has served, by kind.
@@ -69,11 +70,15 @@ impl Context {
 
     /// Asks one node, which need not lead.
     pub async fn ask(&self, link: &Link, question: Question) -> Result<Answer, NoAnswer> {
-        let ask = Ask { knows: self.directory().as_ref().map(Directory::edition), question };
-        match timeout(PATIENCE, link.call(Message::new(wire::encode(&ask)))).await {
-            Ok(Ok(reply)) => wire::decode(&reply.head).map_err(|_| NoAnswer::Silent),
-            Ok(Err(error)) if error.is_permanent() => Err(NoAnswer::Refused(error)),
-            _ => Err(NoAnswer::Silent),
-        }
+        ask(link, Ask { knows: self.directory().as_ref().map(Directory::edition), question }).await
+    }
+}
+
+/// Sends one request, and waits a short while for the answer.
+pub(crate) async fn ask(link: &Link, ask: Ask) -> Result<Answer, NoAnswer> {
+    match timeout(PATIENCE, link.call(Message::new(wire::encode(&ask)))).await {
+        Ok(Ok(reply)) => wire::decode(&reply.head).map_err(|_| NoAnswer::Silent),
+        Ok(Err(error)) if error.is_permanent() => Err(NoAnswer::Refused(error)),
+        _ => Err(NoAnswer::Silent),
     }
 }

@@ -68,6 +68,7 @@ impl Front {
         let reply = match question {
             Question::Locate => self.office().map(|_| (Verdict::Leading, Bytes::new())),
             Question::Greet(greeting) => self.greet(greeting),
+            Question::Identify => Some((Verdict::Answered, wire::encode(&self.context.process))),
             Question::Enlist if own.is_some() => self.enlist().await,
             Question::Enlist => None,
             Question::Format(format) => self.format(format).await,

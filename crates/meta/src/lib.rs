@@ -10,6 +10,7 @@
 //!                  `--> lobby <-- greeter                    (while the node belongs to no cluster)
 //! ```
 
+mod addresses;
 mod cluster;
 mod command;
 mod context;
@@ -23,6 +24,7 @@ mod office;
 mod service;
 mod voters;
 
+pub use addresses::check_vacant;
 pub use cluster::Tuning;
 pub use greeter::WrongCluster;
 pub use service::{Config, MetaService};

@@ -75,8 +75,7 @@ impl Lobby {
         if servers.len() < format.servers as usize {
             return Ok(Some(Waiting::Servers { seen: servers.len() as u32, wanted: format.servers }));
         }
-        let domains: BTreeSet<_> =
-            servers.iter().map(|it| it.domain.as_ref().unwrap_or(&it.from.address)).collect();
+        let domains: BTreeSet<_> = servers.iter().map(|it| &it.domain).collect();
         check(format.code, domains.len(), "failure domains")?;
         Ok((self.opened.elapsed() < OFTEN * 3 / 2).then_some(Waiting::Forming))
     }

@@ -10,7 +10,7 @@ use client::MetaLink;
 use consensus::{Replica, Tenure};
 use host::{Host, Task};
 use parking_lot::Mutex;
-use protocol::meta::{Volunteer, Voter};
+use protocol::meta::{Process, Volunteer, Voter};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use transport::{ClusterKey, Handler};
@@ -35,8 +35,10 @@ pub struct Config {
     pub dir: PathBuf,
     /// Who and where it is.
     pub node: Voter,
-    /// Its failure domain, if it shares one.
-    pub domain: Option<String>,
+    /// Its failure domain.
+    pub domain: String,
+    /// What it answers when asked who it is.
+    pub process: Process,
     /// The addresses that it was given.
     pub seeds: Vec<String>,
     /// The cluster key.
@@ -58,7 +60,7 @@ pub struct MetaService {
 impl MetaService {
     /// Starts it. It answers nobody until its handlers are served.
     pub fn start(host: &Host, config: Config) -> Self {
-        let Config { dir, node, domain, seeds, key, link, voter, cluster } = config;
+        let Config { dir, node, domain, process, seeds, key, link, voter, cluster } = config;
         let address = node.address.clone();
         let replica =
             consensus::Config { dir, address, key: key.clone(), apply: command::apply, tuning: voter };
@@ -70,6 +72,7 @@ impl MetaService {
                 key,
                 node,
                 domain,
+                process,
                 link,
                 requests: Mutex::default(),
                 requests_by_user: Mutex::default(),

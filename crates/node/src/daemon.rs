@@ -8,8 +8,8 @@ use futures::future::OptionFuture;
 use host::{Host, Task};
 use meta::MetaService;
 use protocol::ServerId;
-use protocol::meta::Voter;
-use tokio::sync::oneshot;
+use protocol::meta::{AddressError, Process, Voter};
+use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 use transport::{Handler, Service};
 use vault::Vault;
@@ -32,6 +32,8 @@ pub struct Daemon {
     door: Arc<Door>,
     /// Only a storage server has one.
     keeper: Option<Keeper>,
+    /// The last reason for which the metadata service refused a storage server's address.
+    refused: watch::Receiver<Option<AddressError>>,
 }
 
 impl Daemon {
@@ -39,23 +41,29 @@ impl Daemon {
     pub async fn metadata(host: &Host, config: Config) -> Result<Self, Error> {
         let home = Home::open(host, &config.dir, Role::Metadata).await?;
         let link = link(host, &config, &home);
-        Self::start(host, config, home, link, None).await
+        let domain = host_of(&config.advertise);
+        Self::start(host, config, home, link, domain, watch::channel(None).1).await
     }
 
-    /// Starts a storage server: a new one, if its directory is empty. Without a `domain` it is a domain by itself.
+    /// Starts a storage server: a new one, if its directory is empty. Without a `domain`, its failure domain is the
+    /// host that it advertises.
     pub async fn storage(host: &Host, config: Config, domain: Option<String>) -> Result<Self, Error> {
         let home = Home::open(host, &config.dir, Role::Storage).await?;
         let link = link(host, &config, &home);
+        let domain = domain.unwrap_or_else(|| host_of(&config.advertise));
+        let (refusals, refused) = watch::channel(None);
         let store = store::Config {
             dir: config.dir.join(RECORDS),
             server: home.identity().server,
             address: config.advertise.clone(),
             domain: domain.clone(),
+            process: home.process().id,
+            refusals,
             key: config.key.clone(),
             meta: link.clone(),
             tuning: config.tuning.store.clone(),
         };
-        let daemon = Self::start(host, config, home, link, domain).await?;
+        let daemon = Self::start(host, config, home, link, domain, refused).await?;
         // Only with the port its own may it register, for that displaces whoever had its address.
         match Keeper::start(host, store, daemon.door.clone()).await {
             Ok(keeper) => Ok(Self { keeper: Some(keeper), ..daemon }),
@@ -72,11 +80,14 @@ impl Daemon {
         config: Config,
         home: Home,
         link: MetaLink,
-        domain: Option<String>,
+        domain: String,
+        refused: watch::Receiver<Option<AddressError>>,
     ) -> Result<Self, Error> {
         let (id, role) = (home.identity().server, home.identity().role);
+        let previous = home.identity().address.as_ref().unwrap_or(&config.advertise);
+        meta::check_vacant(host, &config.key, id, &config.advertise, previous).await?;
         let server = (role == Role::Storage).then_some(id);
-        let meta = start_meta(host, &config, link.clone(), server, domain).await?;
+        let meta = start_meta(host, &config, link.clone(), server, domain, home.process()).await?;
         let door = Arc::new(Door::default());
         let store = server.map(|_| (Service::Store, door.clone() as Arc<dyn Handler>));
         let services = store.into_iter().chain(meta.handlers()).collect();
@@ -89,8 +100,8 @@ impl Daemon {
         };
         tracing::info!(%id, "{role} listening on {}", config.listen);
         let (stop_scribe, stop) = oneshot::channel();
-        let scribe = host.spawn(remember_voters(home, link, stop));
-        Ok(Self { id, port, meta, scribe, stop_scribe, door, keeper: None })
+        let scribe = host.spawn(remember_voters(home, config.advertise, link, stop));
+        Ok(Self { id, port, meta, scribe, stop_scribe, door, keeper: None, refused })
     }
 
     /// Which node it is.
@@ -106,7 +117,11 @@ impl Daemon {
 
     /// Resolves if the node cannot go on. A failing disk is no such case: it is tried again.
     pub async fn failed(&mut self) -> Error {
-        self.meta.failed().await.into()
+        tokio::select! {
+            biased;
+            error = self.meta.failed() => error.into(),
+            Some(error) = duplicated(&mut self.refused) => error.into(),
+        }
     }
 
     /// Stops cleanly, and releases the port and the directory.
@@ -118,6 +133,23 @@ impl Daemon {
         };
         tokio::join!(biased; stop_serving, OptionFuture::from(self.keeper.map(Keeper::stop)));
     }
+}
+
+/// Resolves when the metadata service finds another process with this node's directory. This one must then stop,
+/// or it would take over as soon as the other restarted. Any other refusal may pass, as when DNS catches up.
+async fn duplicated(refused: &mut watch::Receiver<Option<AddressError>>) -> Option<AddressError> {
+    loop {
+        refused.changed().await.ok()?;
+        match refused.borrow_and_update().clone()? {
+            error @ AddressError::Copy { .. } => return Some(error),
+            error => tracing::error!("this storage server was refused, and will try again: {error}"),
+        }
+    }
+}
+
+/// The `HOST` of `HOST:PORT`.
+fn host_of(address: &str) -> String {
+    address.rsplit_once(':').map_or(address, |(host, _port)| host).to_ascii_lowercase()
 }
 
 /// A link that starts from the addresses that were given, and the voters that were last seen.
@@ -134,7 +166,8 @@ async fn start_meta(
     config: &Config,
     link: MetaLink,
     server: Option<ServerId>,
-    domain: Option<String>,
+    domain: String,
+    process: Process,
 ) -> Result<MetaService, Error> {
     // The voter opens in the background, where a refusal would only be logged.
     let dir = config.dir.join(VOTER);
@@ -145,6 +178,7 @@ async fn start_meta(
         dir,
         node: Voter { address: config.advertise.clone(), server },
         domain,
+        process,
         seeds: config.meta.clone(),
         key: config.key.clone(),
         link,
@@ -155,11 +189,11 @@ async fn start_meta(
 }
 
 /// Keeps the directory on disk, so that after a restart the node can do without the addresses it was given.
-async fn remember_voters(mut home: Home, link: MetaLink, mut stop: oneshot::Receiver<()>) {
+async fn remember_voters(mut home: Home, address: String, link: MetaLink, mut stop: oneshot::Receiver<()>) {
     let mut directory = link.directory();
     loop {
         let latest = directory.borrow_and_update().clone();
-        let written = home.remember(latest).await;
+        let written = home.remember(&address, latest).await;
         if let Err(error) = &written {
             tracing::warn!(%error, "cannot write the node's identity");
         }

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use host::{Access, Disk, Host};
-use protocol::meta::Directory;
-use protocol::{ServerId, wire};
+use protocol::meta::{Directory, Process};
+use protocol::{ProcessId, ServerId, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, RECORDS};
@@ -46,6 +46,8 @@ pub(crate) struct Identity {
     pub server: ServerId,
     /// The cluster that it belongs to, and the voters when it last heard.
     pub directory: Option<Directory>,
+    /// The address that it last advertised. If a node of this name still answers there, this is a copy.
+    pub address: Option<String>,
 }
 
 /// What one copy holds.
@@ -61,6 +63,7 @@ pub(crate) struct Home {
     host: Host,
     disk: Arc<dyn Disk>,
     identity: Identity,
+    process: ProcessId,
 }
 
 impl Home {
@@ -81,7 +84,7 @@ impl Home {
             Some(Copy::Intact(identity)) => identity.clone(),
             Some(&Copy::Newer(found)) => return Err(Error::NewerFormat { dir, found }),
             _ if copies.is_empty() && !has_records(&host, &dir, role).map_err(trouble)? => {
-                Identity { role, server: ServerId(host.random()), directory: None }
+                Identity { role, server: ServerId(host.random()), directory: None, address: None }
             }
             _ => return Err(Error::Nameless(dir)),
         };
@@ -94,17 +97,23 @@ impl Home {
             write(&*disk, &identity)
                 .or_else(|error| if sound == 0 { Err(trouble(error)) } else { Ok(()) })?;
         }
-        Ok(Self { host, disk, identity })
+        Ok(Self { process: ProcessId(host.random()), host, disk, identity })
     }
 
     pub fn identity(&self) -> &Identity {
         &self.identity
     }
 
-    /// Stores where the voters are, if that has changed.
-    pub async fn remember(&mut self, directory: Option<Directory>) -> io::Result<()> {
-        if directory != self.identity.directory {
-            let (disk, identity) = (self.disk.clone(), Identity { directory, ..self.identity.clone() });
+    /// This node, and the process that holds its directory.
+    pub fn process(&self) -> Process {
+        Process { node: self.identity.server, id: self.process }
+    }
+
+    /// Stores where this node and the voters are, if that has changed.
+    pub async fn remember(&mut self, address: &str, directory: Option<Directory>) -> io::Result<()> {
+        let identity = Identity { directory, address: Some(address.to_owned()), ..self.identity.clone() };
+        if identity != self.identity {
+            let disk = self.disk.clone();
             self.identity = self.host.unblock(move || write(&*disk, &identity).map(|()| identity)).await?;
         }
         Ok(())

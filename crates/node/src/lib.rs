@@ -86,6 +86,9 @@ pub enum Error {
     /// The directory is another cluster's.
     #[error(transparent)]
     WrongCluster(#[from] meta::WrongCluster),
+    /// Another process has this node's address, or a copy of its directory.
+    #[error(transparent)]
+    Address(#[from] protocol::meta::AddressError),
     /// The directory cannot be read or written.
     #[error("cannot use {}: {error}", dir.display())]
     Disk {

@@ -5,14 +5,15 @@ use std::ops::AddAssign;
 use layout::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::meta::AddressError;
 use crate::quorum::Standing;
 use crate::status::Status;
-use crate::{At, Boot, FileId, Group, Seats, ServerId};
+use crate::{At, Boot, FileId, Group, ProcessId, Seats, ServerId};
 
 crate::calls! {
     /// Every request about servers and groups.
     pub enum Request {
-        Register => Vec<Group>,
+        Register => Result<Vec<Group>, AddressError>,
         Heartbeat => Option<Orders>,
         NewEpoch => Option<Group>,
         FetchGroups => Vec<Group>,
@@ -31,10 +32,12 @@ pub struct Register {
     pub server: ServerId,
     /// This run.
     pub boot: Boot,
+    /// The process that it runs in, which is the one that must answer at its address.
+    pub process: ProcessId,
     /// Where it listens.
     pub address: String,
-    /// Its failure domain, if it shares one.
-    pub domain: Option<String>,
+    /// Its failure domain.
+    pub domain: String,
     /// Its disk.
     pub space: Space,
 }
@@ -103,6 +106,8 @@ pub struct SeatReport {
     pub lacks_compaction: bool,
     /// Peers that have not yet collected news of something that they may lack.
     pub uninformed: Seats,
+    /// Peers that did not answer its last request.
+    pub silent: Seats,
 }
 
 impl SeatReport {

@@ -39,6 +39,10 @@ number! {
     Boot(u64), "{:016x}"
 }
 number! {
+    /// One run of a node's process, named at random. It tells apart two processes that run on copies of one directory.
+    ProcessId(u64), "{:016x}"
+}
+number! {
     /// Whoever draws versions for one open file, named at random.
     WriterId(u64), "{:x}"
 }

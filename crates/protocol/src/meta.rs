@@ -10,7 +10,7 @@ use bytes::Bytes;
 use layout::Code;
 use serde::{Deserialize, Serialize};
 
-use crate::{ServerId, cluster, namespace};
+use crate::{ProcessId, ServerId, cluster, namespace};
 
 /// A file system, named at random when it is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +87,8 @@ pub enum Question {
     Locate,
     /// The same, from a node that introduces itself.
     Greet(Greeting),
+    /// Which node and process it is. The reply is a [`Process`].
+    Identify,
     /// To get ready to vote. The reply is its voter id, if it can.
     Enlist,
     /// To form a cluster, or to say how far that has got. The reply is a [`FormatProgress`].
@@ -158,13 +160,52 @@ pub enum Verdict {
     Rejected(String),
 }
 
+/// A running metadata node or storage server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// The name of its directory.
+    pub node: ServerId,
+    /// This run.
+    pub id: ProcessId,
+}
+
+/// Why a node may not run at the address that it advertises.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AddressError {
+    /// Another process runs on a copy of its directory.
+    #[error(
+        "node {node} already runs at {address}, so one of the two directories is a copy of the other; run only \
+         the one that was in use last, and give a new node an empty directory"
+    )]
+    Copy {
+        /// The name that both have.
+        node: ServerId,
+        /// Where the other process listens.
+        address: String,
+    },
+    /// Another node answers at its address.
+    #[error("{address} is the address of node {node}, which is running; correct --listen or --advertise")]
+    Taken {
+        /// The other node.
+        node: ServerId,
+        /// The address that both advertise.
+        address: String,
+    },
+    /// Nothing answers at its address.
+    #[error("the metadata service cannot reach it at {address}; check --advertise and the firewall")]
+    Unreachable {
+        /// The address that it advertises.
+        address: String,
+    },
+}
+
 /// A node introduces itself: so that it can be counted if it is blank, and followed if it is not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     /// The node.
     pub from: Voter,
-    /// Its failure domain, if it shares one.
-    pub domain: Option<String>,
+    /// Its failure domain.
+    pub domain: String,
     /// Its cluster, if it has one.
     pub directory: Option<Directory>,
 }

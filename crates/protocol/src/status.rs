@@ -76,8 +76,8 @@ pub struct ServerStatus {
     pub id: ServerId,
     /// Where it listens.
     pub address: String,
-    /// Its failure domain, if it shares one.
-    pub domain: Option<String>,
+    /// Its failure domain.
+    pub domain: String,
     /// What it is doing.
     pub state: ServerState,
     /// The groups in which it has a seat.
@@ -114,6 +114,8 @@ pub enum ServerState {
     Healing,
     /// It does not answer, and still has seats.
     Down,
+    /// It sends heartbeats, but none of its peers can connect to it.
+    Unreachable,
     /// It does not answer, and other servers have its seats.
     Replaced,
     /// Its data is being moved off.

@@ -25,7 +25,9 @@ use std::time::Duration;
 
 use client::MetaLink;
 use host::{Host, Task};
-use protocol::ServerId;
+use protocol::meta::AddressError;
+use protocol::{ProcessId, ServerId};
+use tokio::sync::watch;
 use transport::{ClusterKey, Handler};
 pub use vault::Error;
 use vault::Vault;
@@ -42,8 +44,12 @@ pub struct Config {
     pub server: ServerId,
     /// Where others reach it.
     pub address: String,
-    /// Its failure domain, if it shares one.
-    pub domain: Option<String>,
+    /// Its failure domain.
+    pub domain: String,
+    /// The process that it runs in.
+    pub process: ProcessId,
+    /// Where it reports that the metadata service has refused its address. It then tries again.
+    pub refusals: watch::Sender<Option<AddressError>>,
     /// The cluster key.
     pub key: ClusterKey,
     /// The metadata service.

@@ -112,7 +112,7 @@ fn row(server: &ServerStatus) -> [String; 7] {
     [
         server.id.to_string(),
         server.address.clone(),
-        server.domain.clone().unwrap_or_else(|| "-".to_owned()),
+        server.domain.clone(),
         server.seats.to_string(),
         bytes(server.space.used),
         if server.wanted_bytes == 0 { "-".to_owned() } else { bytes(server.wanted_bytes) },

@@ -34,7 +34,7 @@ fn add_totals(metrics: &mut Metrics, status: &Status) {
 fn add_servers(metrics: &mut Metrics, servers: &[ServerStatus]) {
     let mut each = |name, help, value: fn(&ServerStatus) -> f64| {
         let labels = |server: &ServerStatus| {
-            let domain = server.domain.clone().unwrap_or_default();
+            let domain = server.domain.clone();
             vec![("server", server.id.to_string()), ("address", server.address.clone()), ("domain", domain)]
         };
         metrics.gauges(name, help, servers.iter().map(|server| (labels(server), value(server))));

@@ -95,8 +95,9 @@ impl Cluster {
         let mut flags = self.plan.daemon_flags.clone();
         flags.push(format!("--listen={}", self.network.listen(node)));
         flags.push(format!("--advertise={}", self.network.advertise(node)));
-        if let (Node::Store(index), Some(domains)) = (node, self.plan.domains) {
-            flags.push(format!("--domain=domain-{}", index % domains));
+        // The servers may all share one host, so each is told to act as a machine of its own.
+        if let Node::Store(index) = node {
+            flags.push(format!("--domain=domain-{}", self.plan.domains.map_or(index, |count| index % count)));
         }
         flags
     }

@@ -1,7 +1,8 @@
 //! The changes to servers and groups that go through Raft.
 //!
 //! The leader decides from reports that may be stale, so each command checks again what must never break:
-//! a group's members are distinct servers in distinct domains, and none of them is also its former.
+//! a group's members are distinct servers, none of them is also its former, and a change of member never
+//! makes the loss of one failure domain cost the group more than it did.
 
 use layout::{Code, GroupId, Seat};
 use protocol::cluster::{Objection, Register};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use vault::{Error, Tables};
 
 use super::cuts;
+use super::placement::most_in_one_domain;
 use super::tables::{self, CHARTER, Charter, Duty, REVISION, SERVERS, Server};
 
 /// A change to the cluster's tables.
@@ -81,7 +83,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
 
 fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {
     let groups = tables::all_groups(tables)?;
-    let server = admit(tables, request, &groups)?;
+    let server = admit(tables, request)?;
     tables.put(SERVERS, &server.id.0, &server);
 
     let mut ousted = tables::all_servers(tables)?;
@@ -107,22 +109,13 @@ fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]
     Ok(())
 }
 
-/// The server's new row. It keeps its old domain if the new one has another member of any of its groups.
-fn admit(tables: &Tables, request: Register, groups: &[Group]) -> Result<Server, Error> {
-    let Register { server: id, boot, address, domain, space } = request;
-    let mut server = Server { id, boot, address, domain, capacity: space.total, duty: Duty::Serve };
-    let Some(known) = tables.get(SERVERS, &id.0)? else { return Ok(server) };
-    if known.duty == Duty::Drain {
-        server.duty = Duty::Drain;
-    }
-    for group in groups {
-        if let Some(seat) = group.seat_of(id)
-            && !stands_apart(tables, group, seat, &server)?
-        {
-            return Ok(Server { domain: known.domain, ..server });
-        }
-    }
-    Ok(server)
+/// The server's new row. Its domain is the one that it reports, even if that puts two members of a group in one
+/// domain: the steward then moves one of them.
+fn admit(tables: &Tables, request: Register) -> Result<Server, Error> {
+    let Register { server: id, boot, address, domain, space, .. } = request;
+    let draining = tables.get(SERVERS, &id.0)?.is_some_and(|known| known.duty == Duty::Drain);
+    let duty = if draining { Duty::Drain } else { Duty::Serve };
+    Ok(Server { id, boot, address, domain, capacity: space.total, duty })
 }
 
 /// Leaves `server` as the only one at its address. Requests name no server, so one process that was listed
@@ -172,7 +165,7 @@ fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
         let Some(server) = serving(tables, id)? else { return Ok(()) };
         if group.seat_of(id).is_some()
             || group.has_former(id)
-            || !stands_apart(tables, &group, seat, &server)?
+            || !keeps_domains_apart(tables, &group, seat, &server)?
         {
             return Ok(());
         }
@@ -195,15 +188,16 @@ fn forget(tables: &mut Tables, ids: &[ServerId]) -> Result<(), Error> {
     Ok(())
 }
 
-/// Whether `server` is in another domain than the members of all the other seats.
-fn stands_apart(tables: &Tables, group: &Group, seat: Seat, server: &Server) -> Result<bool, Error> {
-    for other in group.code.seats().filter(|&other| other != seat) {
-        let partner = tables.get(SERVERS, &group.member(other).server.0)?;
-        if partner.is_some_and(|partner| partner.shares_domain(server)) {
-            return Ok(false);
-        }
+/// Whether `server` can take `seat` without raising the most members that the group has in any one domain.
+/// That number is 1, unless an administrator has corrected some domains since the group was formed.
+fn keeps_domains_apart(tables: &Tables, group: &Group, seat: Seat, server: &Server) -> Result<bool, Error> {
+    let mut domains = Vec::new();
+    for member in &group.members {
+        domains.push(tables.get(SERVERS, &member.server.0)?.map(|member| member.domain));
     }
-    Ok(true)
+    let before = most_in_one_domain(domains.iter().flatten());
+    domains[seat.index()] = Some(server.domain.clone());
+    Ok(most_in_one_domain(domains.iter().flatten()) <= before)
 }
 
 fn serving(tables: &Tables, id: ServerId) -> Result<Option<Server>, Error> {

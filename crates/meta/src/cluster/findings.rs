@@ -8,6 +8,7 @@ use protocol::ServerId;
 use protocol::status::{Rates, ServerState, ServerStatus, Status};
 use tokio::time::Instant;
 
+use super::misconfiguration::crowded_groups;
 use super::pulse::Pulse;
 use super::survey::{Survey, median};
 
@@ -118,8 +119,10 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
     }
     findings.extend(stranded(survey));
     findings.extend(uncut(survey));
-    let remarks: [Remark; 5] = [
+    findings.extend(crowded_groups(survey));
+    let remarks: &[Remark] = &[
         &|server| down(server, survey),
+        &|server| (server.state == ServerState::Unreachable).then(|| UNREACHABLE.to_owned()),
         &|server| survey.is_failing(server.id).then(|| FAILING.to_owned()),
         &|server| {
             let full = server.full && survey.is_up(server.id);
@@ -157,6 +160,8 @@ pub fn of_voters(status: &Status) -> Option<String> {
     }
 }
 
+const UNREACHABLE: &str =
+    "sends heartbeats, but no other server can reach it; check its address and firewall";
 const FAILING: &str =
     "is failing: it keeps restarting, falling behind or finding damage, so its data is moved off";
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use layout::{Code, GroupId};
 
 use super::survey::Survey;
-use super::tables::{Charter, Server};
+use super::tables::Charter;
 use super::{Command, Service, Tuning, layouts, placement};
 use crate::Deposed;
 
@@ -29,7 +29,7 @@ impl Service {
 
 /// The command that makes the first groups: as many as there are servers.
 pub fn command(survey: &Survey, code: Option<Code>) -> Result<Command, String> {
-    let domains = survey.serving().map(Server::failure_domain).collect::<BTreeSet<_>>().len();
+    let domains = survey.serving().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
     let code = code.map_or_else(|| Code::default_for(domains), Ok).map_err(|error| error.to_string())?;
     let Tuning { unit, chunk, .. } = survey.tuning;
     let charter = Charter { code, unit, chunk, groups: 1, newest: GroupId(0) };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cluster::{Heartbeat, Orders, Register, SeatReport};
-use protocol::meta::RequestId;
+use protocol::meta::{AddressError, Process, RequestId};
 use protocol::quorum::Standing;
 use protocol::{At, Group, Seats, ServerId};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -19,6 +19,7 @@ use super::survey::Survey;
 use super::tables::Duty;
 use super::{Command, Service, Tuning, graves};
 use crate::Deposed;
+use crate::addresses::check_registration;
 
 /// The longest that a heartbeat's reply is held.
 pub const HOLD: Duration = Duration::from_secs(1);
@@ -80,8 +81,15 @@ impl Attendance {
 }
 
 impl Service {
-    pub(super) async fn register(&self, id: RequestId, request: Register) -> Result<Vec<Group>, Deposed> {
+    pub(super) async fn register(
+        &self,
+        id: RequestId,
+        request: Register,
+    ) -> Result<Result<Vec<Group>, AddressError>, Deposed> {
         let Register { server, boot, space, .. } = request;
+        if let Err(error) = self.check_address(&request).await? {
+            return Ok(Err(error));
+        }
         tracing::info!(rare = "registration", %server, address = request.address, "a storage server registers");
         {
             let mut attendance = self.attendance.lock();
@@ -96,7 +104,18 @@ impl Service {
         self.propose(Some(id), Command::Register { request, settlers }).await?;
 
         let roster = self.roster()?;
-        Ok(roster.groups_of(server).chain(roster.former_groups_of(server)).cloned().collect())
+        Ok(Ok(roster.groups_of(server).chain(roster.former_groups_of(server)).cloned().collect()))
+    }
+
+    /// Checks that a server is the only one with its directory and its address, and notes a refusal for `status`.
+    async fn check_address(&self, request: &Register) -> Result<Result<(), AddressError>, Deposed> {
+        let (roster, address) = (self.roster()?, &request.address);
+        let previous = roster.servers.get(&request.server).map_or(address, |known| &known.address);
+        let process = Process { node: request.server, id: request.process };
+        let checked =
+            check_registration(self.leader.host(), self.leader.key(), process, address, previous).await;
+        self.chronicle.lock().refused.note(request, &checked);
+        Ok(checked)
     }
 
     pub(super) async fn heartbeat(&self, report: Heartbeat) -> Result<Option<Orders>, Deposed> {

@@ -24,6 +24,7 @@ mod founding;
 mod graves;
 mod heartbeats;
 mod layouts;
+mod misconfiguration;
 mod placement;
 mod pulse;
 mod retire;

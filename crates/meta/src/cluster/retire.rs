@@ -66,11 +66,11 @@ fn check_sources(survey: &Survey, group: &Group, leaver: ServerId) -> Result<(),
 /// Servers that are being drained count for nothing, or two drains could each rely on the same spare.
 fn check_spare(survey: &Survey, group: &Group, leaver: &Server) -> Result<(), Objection> {
     let staying = survey.serving().filter(|server| server.id != leaver.id);
-    let domains: BTreeSet<String> = staying.map(Server::failure_domain).collect();
+    let domains: BTreeSet<&String> = staying.map(|server| &server.domain).collect();
     let others = group.members.iter().filter_map(|member| survey.roster.servers.get(&member.server));
-    let kept: BTreeSet<String> = others
+    let kept: BTreeSet<&String> = others
         .filter(|other| other.id != leaver.id && other.duty == Duty::Serve)
-        .map(Server::failure_domain)
+        .map(|server| &server.domain)
         .collect();
     let width = group.code.n();
     if domains.union(&kept).count() < width {

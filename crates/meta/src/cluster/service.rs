@@ -104,7 +104,7 @@ impl Service {
             Candidate {
                 server: server.id,
                 address: server.address.clone(),
-                domain: server.failure_domain(),
+                domain: server.domain.clone(),
                 standing,
             }
         };

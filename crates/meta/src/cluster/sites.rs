@@ -29,7 +29,7 @@ impl Survey {
         let typical = self.typical_disk();
         let site = |server: &Server| Site {
             id: server.id,
-            domain: server.failure_domain(),
+            domain: server.domain.clone(),
             capacity: server.capacity,
             appetite: self.appetite(server, &typical),
         };

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::Service;
 use super::findings::{self, Laggards};
+use super::misconfiguration::{Refused, is_unreachable};
 use super::placement::Move;
 use super::pulse::{self, Pulse};
 use super::sites::NEARLY_FULL;
@@ -35,6 +36,7 @@ pub struct Chronicle {
     /// What the servers had healed when the cluster was last whole.
     healed_before: u64,
     laggards: Laggards,
+    pub refused: Refused,
 }
 
 impl Chronicle {
@@ -114,7 +116,11 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
         voters_whole: false,
         requests: BTreeMap::new(),
     };
+    if status.servers.iter().any(|server| server.state == ServerState::Unreachable) {
+        status.health = status.health.max(Health::Degraded);
+    }
     status.findings = findings::of(&status, survey, &chronicle.laggards);
+    status.findings.extend(chronicle.refused.findings());
     status
 }
 
@@ -146,6 +152,7 @@ fn state(survey: &Survey, server: &Server, votes: bool) -> ServerState {
         (_, Duty::Drain) if !roster.needs(id) && !votes => ServerState::Drained,
         (false, _) if roster.is_seated(id) => ServerState::Down,
         (false, _) => ServerState::Replaced,
+        _ if is_unreachable(survey, id) => ServerState::Unreachable,
         (true, Duty::Drain) => ServerState::Draining,
         _ if seats().any(|(group, seat)| survey.standing(group, seat) != Some(Standing::CaughtUp)) => {
             ServerState::Joining

@@ -49,7 +49,7 @@ pub struct Server {
     pub id: ServerId,
     pub boot: Boot,
     pub address: String,
-    pub domain: Option<String>,
+    pub domain: String,
     pub capacity: u64,
     pub duty: Duty,
 }
@@ -69,12 +69,7 @@ pub enum Duty {
 impl Server {
     /// Whether one fault could take both.
     pub fn shares_domain(&self, other: &Self) -> bool {
-        self.failure_domain() == other.failure_domain()
-    }
-
-    /// Its failure domain, which is its own unless it named one.
-    pub fn failure_domain(&self) -> String {
-        self.domain.clone().unwrap_or_else(|| self.id.to_string())
+        self.domain == other.domain
     }
 }
 

@@ -30,7 +30,14 @@ impl Tree {
         let servers: Vec<_> = (1..=3).map(ServerId).collect();
         for &server in &servers {
             let address = server.to_string();
-            let request = Register { server, boot: Boot(1), address, domain: None, space: Space::default() };
+            let request = Register {
+                server,
+                boot: Boot(1),
+                process: Default::default(),
+                address,
+                domain: server.to_string(),
+                space: Space::default(),
+            };
             cluster::apply(&mut vault.lock(), cluster::Command::Register { request, settlers: Vec::new() })
                 .unwrap();
         }

@@ -26,10 +26,17 @@ async fn register(server: &Arc<Server>) -> Result<()> {
     let config = &server.config;
     loop {
         let (address, domain) = (config.address.clone(), config.domain.clone());
-        let register =
-            Register { server: config.server, boot: server.boot, address, domain, space: server.space() };
+        let register = Register {
+            server: config.server,
+            boot: server.boot,
+            process: config.process,
+            address,
+            domain,
+            space: server.space(),
+        };
         match config.meta.with_deadline(None).call(register).await {
-            Ok(groups) => return server.vault.durable(server.take_seats(groups)?).await,
+            Ok(Ok(groups)) => return server.vault.durable(server.take_seats(groups)?).await,
+            Ok(Err(refusal)) => _ = config.refusals.send_replace(Some(refusal)),
             Err(error) => tracing::warn!("cannot register: {error}"),
         }
         sleep(RETRY).await;
@@ -117,6 +124,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         lacks_cut: book::lacks_cut(tables, member.tenure),
         leans_on_formers: inherited.iter().any(leans),
         lacks_compaction: inherited.iter().any(|entry| entry.header.compacted && entry.may_be_with_former()),
+        silent: term.silent,
         uninformed: peers.filter(|seat| term.collected[seat.index()] < term.owed[seat.index()]).collect(),
     })
 }

@@ -1,6 +1,6 @@
 //! A seating plan that is being worked on. Sites, domains and groups are indexes here.
 //!
-//! Every change keeps a group's members in distinct domains, so each step is itself a valid plan.
+//! No change puts more of a group's members in one domain than any domain had, so each step is itself a valid plan.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -10,7 +10,7 @@ use layout::Seat;
 use protocol::ServerId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Appetite, Move, Seating, Site, quota};
+use super::{Appetite, Move, Seating, Site, most_in_one_domain, quota};
 
 /// How many exchanges [`Draft::mingle`] considers for each seat.
 const EXCHANGES_PER_SEAT: usize = 40;
@@ -112,10 +112,54 @@ impl<'a> Draft<'a> {
         others.map(|other| usize::from(self.shared[site][self.holder(group, other)])).sum()
     }
 
-    /// The sites that could take a seat.
+    /// How many members of the other seats are in a site's domain.
+    pub fn neighbours(&self, group: usize, seat: Seat, site: usize) -> usize {
+        let others = self.seats(group).filter(|&other| other != seat);
+        others.filter(|&other| self.domains[self.holder(group, other)] == self.domains[site]).count()
+    }
+
+    /// The most members that a group has in one domain.
+    pub fn crowding(&self, group: usize) -> usize {
+        most_in_one_domain(self.groups[group].members.iter().map(|&site| self.domains[site]))
+    }
+
+    /// The sites that could take a seat, without making the group more crowded than it is.
     pub fn takers(&self, group: usize, seat: Seat) -> impl Iterator<Item = usize> {
-        let willing = |site| matches!(self.appetite(site), Appetite::Share | Appetite::Sated);
-        (0..self.sites.len()).filter(move |&site| willing(site) && self.can_take(group, seat, site))
+        let (Bench { members, formers, .. }, crowding) = (&self.groups[group], self.crowding(group));
+        (0..self.sites.len()).filter(move |site| {
+            matches!(self.appetite(*site), Appetite::Share | Appetite::Sated)
+                && !members.contains(site)
+                && !formers.contains(site)
+                && self.neighbours(group, seat, *site) < crowding
+        })
+    }
+
+    /// Moves members that share a domain to domains that have fewer of their group, until none can move.
+    pub fn separate(&mut self) -> Vec<Move> {
+        let mut moves = Vec::new();
+        for group in 0..self.groups.len() {
+            while let Some(step) = self.separating_step(group) {
+                moves.push(self.take(step));
+            }
+        }
+        moves
+    }
+
+    /// The busiest member of the group's most crowded domain gives its seat to the least busy site of the emptiest.
+    fn separating_step(&self, group: usize) -> Option<Step> {
+        let company = |seat| self.neighbours(group, seat, self.holder(group, seat));
+        let shared = self.seats(group).filter(|&seat| company(seat) > 0);
+        let seat = shared.max_by_key(|&seat| (company(seat), self.burden(self.holder(group, seat))))?;
+        let better =
+            self.takers(group, seat).filter(|&site| self.neighbours(group, seat, site) < company(seat));
+        let site = better.min_by_key(|&site| (self.neighbours(group, seat, site), self.burden(site)))?;
+        Some(Step { group, seat, site })
+    }
+
+    fn take(&mut self, Step { group, seat, site }: Step) -> Move {
+        self.assign(group, seat, site);
+        self.groups[group].moves += 1;
+        Move { group, seat, to: self.sites[site].id }
     }
 
     /// From now on only these of the existing seats may change hands.
@@ -168,11 +212,9 @@ impl<'a> Draft<'a> {
                 break;
             }
             let Some(chain) = self.chain_to(site, quotas) else { continue };
-            for Step { group, seat, site } in chain {
-                if self.can_take(group, seat, site) {
-                    self.assign(group, seat, site);
-                    self.groups[group].moves += 1;
-                    moves.push(Move { group, seat, to: self.sites[site].id });
+            for step in chain {
+                if self.can_take(step.group, step.seat, step.site) {
+                    moves.push(self.take(step));
                 }
             }
             short.push_back(site);
@@ -253,15 +295,15 @@ impl<'a> Draft<'a> {
         self.open_seats(group, site) & (1 << seat.0) != 0
     }
 
-    /// A bit for each seat of a group that a site could take: if its domain has a seat, only that one.
+    /// A bit for each seat of a group that a site could take: if its domain has seats, only those.
     fn open_seats(&self, group: usize, site: usize) -> u64 {
         let bench = &self.groups[group];
-        match bench.members.iter().position(|&member| self.domains[member] == self.domains[site]) {
-            _ if bench.formers.contains(&site) => 0,
-            Some(seat) if bench.members[seat] == site => 0,
-            Some(seat) => (1 << seat) & !bench.pinned,
-            None => !bench.pinned,
+        if bench.formers.contains(&site) || bench.members.contains(&site) {
+            return 0;
         }
+        let same_domain =
+            self.seats(group).filter(|&seat| self.domains[self.holder(group, seat)] == self.domains[site]);
+        same_domain.map(|seat| 1 << seat.0).reduce(|a, b| a | b).unwrap_or(u64::MAX) & !bench.pinned
     }
 
     fn add_member(&mut self, group: usize, site: usize) {

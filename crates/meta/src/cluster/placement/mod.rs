@@ -3,7 +3,8 @@
 //! Every chunk of a large file goes to each group equally often, so a checkpoint is as slow as the server
 //! that sits in the most groups. In order of importance:
 //!
-//! 1. The members of a group are in distinct failure domains.
+//! 1. The members of a group are in distinct failure domains. If corrected domains have made that impossible,
+//!    they are spread over the domains as evenly as they can be.
 //! 2. Each server holds exactly its quota of seats (see [`quota`]).
 //! 3. As few seats as possible change hands.
 //! 4. Any two servers share as few groups as possible, so that a rebuild reads from many.
@@ -14,6 +15,7 @@ mod quota;
 mod tests;
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use layout::Seat;
 use protocol::ServerId;
@@ -80,10 +82,20 @@ pub fn grow(sites: &[Site], groups: &[Seating], count: usize, width: usize) -> O
     Some(born.map(|group| draft.members(group)).collect())
 }
 
-/// The moves that bring every server to its quota. Those of one group must be made in order.
+/// How many members the loss of one domain can take from a group whose members are in these domains.
+pub fn most_in_one_domain<D: Ord>(domains: impl IntoIterator<Item = D>) -> usize {
+    let mut counts = BTreeMap::new();
+    domains.into_iter().for_each(|domain| *counts.entry(domain).or_insert(0) += 1);
+    counts.into_values().max().unwrap_or(0)
+}
+
+/// The moves that separate members in one domain, and then bring every server to its quota. Those of one group
+/// must be made in order.
 pub fn rebalance(sites: &[Site], groups: &[Seating]) -> Vec<Move> {
     let mut draft = Draft::new(sites, groups);
-    quota::of(&draft, 0, 0).map(|quotas| draft.level(&quotas)).unwrap_or_default()
+    let mut moves = draft.separate();
+    moves.extend(quota::of(&draft, 0, 0).map(|quotas| draft.level(&quotas)).unwrap_or_default());
+    moves
 }
 
 /// Replacements for the given seats, on as many different servers as possible, so that all of them
@@ -99,7 +111,13 @@ pub fn replace(sites: &[Site], groups: &[Seating], vacancies: &[(usize, Seat)]) 
     for &(group, seat) in vacancies {
         let taker = draft.takers(group, seat).min_by_key(|&site| {
             let busy = (sites[site].appetite != Appetite::Share, draft.load(site) >= most[site]);
-            (busy, draft.burden(site), draft.overlap(group, seat, site), Reverse(sites[site].id))
+            (
+                draft.neighbours(group, seat, site),
+                busy,
+                draft.burden(site),
+                draft.overlap(group, seat, site),
+                Reverse(sites[site].id),
+            )
         });
         if let Some(site) = taker {
             draft.assign(group, seat, site);

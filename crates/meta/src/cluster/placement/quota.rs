@@ -1,8 +1,8 @@
 //! How many seats each server should hold.
 //!
 //! Seats are handed out one at a time, each to the server that it would burden least, so equal servers
-//! differ by at most one. A domain gets at most one seat for each group. Ties go to the server that holds
-//! the seat already, so a balanced cluster is left alone.
+//! differ by at most one. A domain gets at most one seat for each group, unless it has more already and they
+//! cannot be moved out. Ties go to the server that holds the seat already, so a balanced cluster is left alone.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -31,15 +31,17 @@ pub fn of(draft: &Draft, more: usize, width: usize) -> Option<Vec<usize>> {
     let groups = draft.group_count() + more;
     let loads = draft.loads();
     let mut quotas = vec![0; loads.len()];
-    let mut in_domain = vec![0; loads.len()];
+    let mut room = vec![0; loads.len()];
+    loads.iter().enumerate().for_each(|(site, load)| room[draft.domain(site)] += load);
+    room.iter_mut().for_each(|held| *held = groups.max(*held));
     let mut claims: BinaryHeap<_> = (0..loads.len()).filter_map(|site| claim(draft, site, 1)).collect();
 
     let mut seats = loads.iter().sum::<usize>() + more * width;
     while seats > 0 {
         let Reverse(Claim { site, .. }) = claims.pop()?;
-        let taken = &mut in_domain[draft.domain(site)];
-        if *taken < groups {
-            *taken += 1;
+        let left = &mut room[draft.domain(site)];
+        if *left > 0 {
+            *left -= 1;
             quotas[site] += 1;
             seats -= 1;
             claims.extend(claim(draft, site, quotas[site] + 1));

@@ -222,3 +222,26 @@ proptest! {
         prop_assert_eq!(cluster.loads(), quotas);
     }
 }
+
+proptest! {
+    /// The groups were formed with every server in its own domain, and then the true domains are given.
+    #[test]
+    fn corrected_domains_are_separated_as_far_as_they_can_be(racks in 3..14_usize, size in 4..7_usize) {
+        let mut cluster = Cluster::of(racks * size, 10);
+        cluster.sites.iter_mut().for_each(|site| site.domain = format!("rack{}", site.id.0 as usize % racks));
+        for round in 0.. {
+            prop_assert!(round < 100, "rebalancing never ends");
+            let mut moves = rebalance(&cluster.sites, &cluster.groups);
+            if moves.is_empty() {
+                break;
+            }
+            let mut busy = BTreeSet::new();
+            moves.retain(|step| busy.insert(step.group));
+            moves.iter().for_each(|step| cluster.groups[step.group].members[step.seat.index()] = step.to);
+        }
+        for group in &cluster.groups {
+            let domains = group.members.iter().map(|id| &cluster.sites[id.0 as usize].domain);
+            prop_assert_eq!(most_in_one_domain(domains), 10_usize.div_ceil(racks));
+        }
+    }
+}

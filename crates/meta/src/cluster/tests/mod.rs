@@ -73,8 +73,14 @@ impl Cluster {
 
     fn start_at(&mut self, server: u64, address: &str) {
         let boot = Boot(self.roster().revision);
-        let request =
-            Register { server: ServerId(server), boot, address: address.into(), domain: None, space: DISK };
+        let request = Register {
+            server: ServerId(server),
+            boot,
+            process: Default::default(),
+            address: address.into(),
+            domain: address.into(),
+            space: DISK,
+        };
         self.apply(Command::Register { request, settlers: Vec::new() });
         self.running.insert(server);
     }
@@ -115,6 +121,7 @@ impl Cluster {
             leans_on_formers: false,
             lacks_compaction: self.awaiting_compaction.contains(&id),
             uninformed: Seats::default(),
+            silent: Seats::default(),
         };
         let (boot, space) = (roster.servers[&server].boot, self.disks.get(&id).copied().unwrap_or(DISK));
         Heartbeat {

@@ -1,0 +1,71 @@
+//! Catches a copied directory, a duplicate address and an unreachable address, by asking who answers there.
+//!
+//! There are two checks. A node that starts asks at its own address and at the one where its directory last ran.
+//! That needs no cluster, and comes before the node votes. But it misses an original that is stopped just then, and
+//! a node cannot tell whether others reach it. So the leader also asks, whenever a storage server registers.
+
+use host::Host;
+use protocol::ServerId;
+use protocol::meta::{AddressError, Ask, Process, Question, Verdict};
+use protocol::wire;
+use transport::{ClusterKey, Link, Service};
+
+use crate::context;
+
+/// The process that answers at `address`, if any does.
+async fn identify(host: &Host, key: &ClusterKey, address: &str) -> Option<Process> {
+    let link = Link::new(host, address, Service::Meta, key.clone().into());
+    let answer = context::ask(&link, Ask { knows: None, question: Question::Identify }).await.ok()?;
+    wire::decode(&answer.reply).ok().filter(|_| answer.verdict == Verdict::Answered)
+}
+
+/// The check of a node that is about to listen. `previous` is the address at which its directory last ran.
+pub async fn check_vacant(
+    host: &Host,
+    key: &ClusterKey,
+    node: ServerId,
+    address: &str,
+    previous: &str,
+) -> Result<(), AddressError> {
+    if let Some(other) = identify(host, key, address).await {
+        return Err(conflict(node, other, address));
+    }
+    if previous != address
+        && let Some(other) = identify(host, key, previous).await.filter(|other| other.node == node)
+    {
+        return Err(conflict(node, other, previous));
+    }
+    Ok(())
+}
+
+/// The leader's check of a process that registers. `previous` is the address at which its node last registered.
+pub(crate) async fn check_registration(
+    host: &Host,
+    key: &ClusterKey,
+    process: Process,
+    address: &str,
+    previous: &str,
+) -> Result<(), AddressError> {
+    match identify(host, key, address).await {
+        Some(found) if found == process => {}
+        Some(other) => return Err(conflict(process.node, other, address)),
+        None => return Err(AddressError::Unreachable { address: address.into() }),
+    }
+    // The same process may answer at both, if they are two names for one machine.
+    let is_copy = |other: &Process| other.node == process.node && other.id != process.id;
+    if previous != address
+        && let Some(other) = identify(host, key, previous).await.filter(is_copy)
+    {
+        return Err(conflict(process.node, other, previous));
+    }
+    Ok(())
+}
+
+fn conflict(node: ServerId, other: Process, address: &str) -> AddressError {
+    let address = address.to_owned();
+    if other.node == node {
+        AddressError::Copy { node, address }
+    } else {
+        AddressError::Taken { node: other.node, address }
+    }
+}
