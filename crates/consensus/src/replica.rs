@@ -1,7 +1,10 @@
 //! A node's place in the replicated service, whether or not it has a voter at the moment.
 //!
-//! One task owns the vault. It opens it again, after a pause, when the disk fails, and wipes it when it is
-//! corrupt or the voter is dismissed. The voter's id goes with it. A vacant replica holds nothing open.
+//! One task owns the vault. It opens it again, after a pause, when the disk fails, and wipes it when the voter
+//! is dismissed. The voter's id goes with it. A vacant replica holds nothing open.
+//!
+//! A vault that is damaged beyond repair stays as it is, and its voter stays silent, because the operator may yet
+//! put a file back. Only when a leader asks for a new voter here are its files set aside. They are never deleted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,6 +46,8 @@ struct Shared {
     seat: watch::Sender<Option<Arc<Seat>>>,
     tenure: watch::Sender<Option<Tenure>>,
     pulse: Pulse,
+    /// Why the voter failed, until its vault is open again.
+    fault: watch::Sender<Option<String>>,
 }
 
 /// What the keeper of the vault has been asked to do.
@@ -66,6 +71,7 @@ impl Replica {
             seat: watch::Sender::new(None),
             tenure: watch::Sender::new(None),
             pulse: Pulse::default(),
+            fault: watch::Sender::new(None),
         });
         let keeper = host.spawn(shared.clone().keep());
         Self { shared, keeper: tokio::sync::Mutex::new(Some(keeper)) }
@@ -105,6 +111,11 @@ impl Replica {
             }
             drop(tenures.changed().await);
         }
+    }
+
+    /// Why this node's voter cannot run, for as long as it cannot.
+    pub fn fault(&self) -> watch::Receiver<Option<String>> {
+        self.shared.fault.subscribe()
     }
 
     /// Whether its disk has kept up of late.
@@ -182,21 +193,40 @@ impl Shared {
             let Err(failure) = self.open_and_run().await else { continue };
             self.pulse.stumble();
             tracing::error!(dir = %self.config.dir.display(), "the voter failed, and will start again: {failure}");
-            if matches!(failure, Failure::Vault(vault::Error::Corrupt(_))) {
-                tracing::debug!(rare = "corrupt voter wiped");
-                drop(Vault::wipe(&self.host, &self.config.dir).await);
-            }
+            self.fault.send_replace(Some(failure.to_string()));
+            let is_damaged = matches!(failure, Failure::Vault(vault::Error::Corrupt(_)));
             pause = if began.elapsed() > BACK_OFF.1 { BACK_OFF.0 } else { BACK_OFF.1.min(pause * 2) };
-            drop(timeout(pause, self.wished(|wish| wish == Wish::Stop)).await);
+            let ends_pause = |wish| wish == Wish::Stop || is_damaged && wish == Wish::Enlist;
+            if timeout(pause, self.wished(ends_pause)).await == Ok(Wish::Enlist) {
+                self.set_aside().await;
+            }
+        }
+    }
+
+    /// Makes room for a new voter, and keeps the files of the damaged one.
+    async fn set_aside(&self) {
+        let dir = &self.config.dir;
+        match Vault::set_aside(&self.host, dir).await {
+            Ok(prefix) => tracing::warn!(
+                rare = "damaged voter set aside",
+                "the leader wants a new voter here; the damaged one's files are kept as {}*",
+                dir.join(prefix).display()
+            ),
+            Err(error) => {
+                tracing::error!(dir = %dir.display(), "cannot set the damaged voter aside: {error}");
+                sleep(BACK_OFF.0).await;
+            }
         }
     }
 
     async fn open_and_run(&self) -> Result<(), Failure> {
         if *self.wish.borrow() != Wish::Enlist && self.is_unused().await {
+            self.fault.send_replace(None);
             self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
             return Ok(());
         }
         let vault = Vault::open(&self.host, &self.config.dir, self.config.tuning.vault.clone()).await?;
+        self.fault.send_replace(None);
         let outcome = self.occupy(&vault).await;
         drop(vault.close().await);
         if outcome? != Wish::Stop {
@@ -234,6 +264,10 @@ impl Shared {
             never = self.pulse.watch(vault, &self.tenure) => match never {},
             Err(failure) = seat.run(&self.tenure) => Err(failure),
         };
+        // A request for a voter that this one has answered is no request to replace it.
+        if *self.wish.borrow() == Wish::Enlist {
+            self.ask_for(Wish::Resume);
+        }
         self.seat.send_replace(None);
         seat.shut_down().await;
         if outcome.is_err() {

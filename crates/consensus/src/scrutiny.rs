@@ -48,7 +48,7 @@ fn is_credible_beside(letter: &Letter, own: Option<Vote>, applied: Option<LogId>
     is_coherent && is_anothers && is_reachable(&vote) && positions.iter().all(is_possible)
 }
 
-/// Calls a voter's own rows corrupt, and so has it wiped, if no history could have led to them.
+/// Calls a voter's own rows corrupt, and so keeps it from running, if no history could have led to them.
 pub(crate) fn check_own(tables: &Tables) -> Result<(), vault::Error> {
     let (applied, purged) = (tables.get(APPLIED, &())?, tables.get(PURGED, &())?);
     let term = tables.get(VOTE, &())?.map(|vote| vote.leader_id.term);

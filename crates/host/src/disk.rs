@@ -33,7 +33,7 @@ pub struct Space {
 pub trait Disk: Send + Sync {
     /// Opens a file, making it if need be.
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>>;
-    /// The names of the files, sorted.
+    /// The names of the files and symbolic links, sorted.
     fn list(&self) -> io::Result<Vec<String>>;
     /// Renames a file in one step, replacing any other.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

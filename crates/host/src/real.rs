@@ -128,8 +128,16 @@ struct Directory {
 impl Disk for Directory {
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.path.join(name);
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        let mut options = File::options();
+        options.read(true).write(true).mode(0o600);
+        let file = match options.open(&path) {
+            // Creating the target would hide that its disk is not mounted.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && path.is_symlink() => {
+                Err(io::Error::new(error.kind(), "it is a symbolic link whose target is missing"))
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => options.create(true).open(&path),
+            opened => opened,
+        }?;
         // A file system that refuses direct I/O is used through the cache.
         let direct = access == Access::Direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         Ok(Arc::new(OpenFile { file: Arc::new(file), direct, ring: self.ring.clone() }))
@@ -139,7 +147,8 @@ impl Disk for Directory {
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            if entry.file_type()?.is_file() {
+            // A symbolic link counts, even a dangling one, or its file would seem to be lost.
+            if !entry.file_type()?.is_dir() {
                 names.push(entry.file_name().to_string_lossy().into_owned());
             }
         }

@@ -212,7 +212,9 @@ pub(crate) async fn await_emptiness(cluster: &Cluster) -> Result<(), Failure> {
 /// Opens a copy of the disk on another machine, so that the server itself is not disturbed.
 async fn check_empty(cluster: &Cluster, daemon: &Daemon) -> Result<(), String> {
     let (records, options) = (Path::new(DIR).join("records"), cluster.plan.tuning().store.vault);
-    let is_log = |path: &str| Path::new(path).starts_with(&records) && path.ends_with(".log");
+    let is_log = |path: &str| {
+        Path::new(path).starts_with(&records) && path.ends_with(".log") && !path.contains("damaged-")
+    };
     let log_bytes: u64 =
         daemon.node.files().iter().filter(|(path, _)| is_log(path)).map(|(_, bytes)| bytes).sum();
     if log_bytes > options.segment_bytes + options.batch_bytes {

@@ -105,11 +105,11 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens the records, and starts to register. If they are corrupt it erases them, and rejoins blank.
+    /// Opens the records, and starts to register. If they are corrupt it sets them aside, and rejoins blank.
     pub async fn open(host: &Host, config: Config) -> Result<Self, Error> {
         let server = Arc::new(match load(host, &config).await {
             Err(Error::Corrupt(damage)) => {
-                erase(host, &config, &damage).await?;
+                set_aside(host, &config, &damage).await?;
                 load(host, &config).await?
             }
             loaded => loaded?,
@@ -132,13 +132,13 @@ impl Store {
         self.server.vault.failed().await
     }
 
-    /// Stops, and releases the directory. Records that were found corrupt are erased, for opening them
+    /// Stops, and releases the directory. Records that were found corrupt are set aside, because opening them
     /// again might not meet the damage.
     pub async fn close(self) {
         let server = self.server.clone();
         drop(self);
         let closed = match server.vault.close().await {
-            Err(Error::Corrupt(damage)) => erase(&server.host, &server.config, &damage).await,
+            Err(Error::Corrupt(damage)) => set_aside(&server.host, &server.config, &damage).await,
             closed => closed,
         };
         if let Err(error) = closed {
@@ -157,9 +157,10 @@ async fn load(host: &Host, config: &Config) -> Result<Server, Error> {
     server
 }
 
-async fn erase(host: &Host, config: &Config, damage: &str) -> Result<(), Error> {
-    tracing::error!(rare = "corrupt index", damage, "erasing the records, to be rebuilt by peers");
-    Vault::wipe(host, &config.dir).await
+async fn set_aside(host: &Host, config: &Config, damage: &str) -> Result<(), Error> {
+    let prefix = Vault::set_aside(host, &config.dir).await?;
+    tracing::error!(rare = "corrupt index", damage, prefix, "set the records aside, to be rebuilt by peers");
+    Ok(())
 }
 
 impl Drop for Store {

@@ -1,4 +1,4 @@
-//! What can go wrong. Only damage to stored bytes is ever called corruption, for owners wipe on it.
+//! What can go wrong. Only damage to stored bytes is ever called corruption.
 
 use std::io;
 use std::path::PathBuf;

@@ -51,6 +51,24 @@ pub(crate) fn wipe(directory: &Directory) -> Result<()> {
     lift_void(directory)
 }
 
+/// Renames the vault's files, and returns the prefix that their names now have.
+pub(crate) fn set_aside(directory: &Directory) -> Result<String> {
+    let names = directory.list()?;
+    let mut ours: Vec<_> = names.iter().filter(|name| is_ours(name)).collect();
+    // Without its format the rest cannot be opened, so a crash leaves no vault with half of its files.
+    ours.sort_by_key(|name| !name.starts_with(FORMAT));
+    let prefix = |number: u32| format!("damaged-{number}.");
+    let is_used = |number| names.iter().any(|name| name.starts_with(&prefix(number)));
+    let last = (2..).take_while(|&number| is_used(number)).last().unwrap_or(1);
+    let collides = ours.iter().any(|name| names.contains(&(prefix(last) + name)));
+    let prefix = prefix(last + u32::from(collides));
+    for name in ours {
+        directory.rename(name, &format!("{prefix}{name}"))?;
+        directory.sync()?;
+    }
+    Ok(prefix)
+}
+
 fn is_ours(name: &str) -> bool {
     [FORMAT, BALLAST, index::FILE, index::DRAFT].contains(&name) || SegmentId::from_name(name).is_some()
 }

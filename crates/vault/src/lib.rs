@@ -92,6 +92,13 @@ impl Vault {
         host.unblock(move || format::wipe(&*Directory::open(&machine, &path)?)).await
     }
 
+    /// Makes room for a new vault in `path` by renaming the files of the one that is there, which must not be
+    /// open. Returns the prefix of their new names.
+    pub async fn set_aside(host: &Host, path: &Path) -> Result<String, Error> {
+        let (machine, path) = (host.clone(), path.to_owned());
+        host.unblock(move || format::set_aside(&*Directory::open(&machine, &path)?)).await
+    }
+
     /// Locks the tables. All changes made under one guard are atomic across a crash.
     pub fn lock(&self) -> Tables<'_> {
         Tables::new(&self.shared)
