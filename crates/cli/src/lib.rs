@@ -11,6 +11,7 @@ mod demo;
 mod format;
 mod key;
 mod local;
+mod log_limit;
 mod manuals;
 mod mount;
 mod output;

@@ -10,6 +10,10 @@ use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::log_limit::LogLimit;
 
 /// Holds a filter for the logs, such as `debug` or `info,stripeline_store=trace`.
 const LOG_VARIABLE: &str = "STRIPELINE_LOG";
@@ -84,7 +88,8 @@ pub fn log_to_stderr(usual: &str) {
     let filter = EnvFilter::try_from_env(LOG_VARIABLE).unwrap_or_else(|_| EnvFilter::new(usual));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     // Reporting that stderr has failed, on stderr, would be a panic.
-    let _ = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).try_init();
+    let logger = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
+    let _ = logger.finish().with(LogLimit).try_init();
 }
 
 /// Some kernels back the whole heap with huge pages, which doubles a daemon's memory. To refuse those is also to
