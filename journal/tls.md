@@ -1,5 +1,7 @@
 # TLS
 
+*TLS has since been replaced: see [encryption.md](encryption.md). This is the record of the earlier design.*
+
 **The problem.** The handshake proves the key, but what follows is in the clear, and whoever can change packets can
 take the connection over. Some sites need better. Most have a private fabric, and should pay nothing.
 

@@ -14,19 +14,15 @@ use crate::process;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  stripeline keygen /etc/stripeline/key
-  stripeline keygen --tls /etc/stripeline/key")]
+  stripeline keygen /etc/stripeline/key")]
 pub struct Keygen {
     /// Where to put it. Copy this file to every node
     file: PathBuf,
-    /// Encrypt every connection of the cluster. This adds a line, `tls`, to the file
-    #[arg(long)]
-    tls: bool,
 }
 
 impl Keygen {
     pub fn run(self) -> Result<()> {
-        let key = process::block_on(async { Ok(ClusterKey::generate(&Host::real()).with_tls(self.tls)) })?;
+        let key = process::block_on(async { Ok(ClusterKey::generate(&Host::real())) })?;
         let name = self.file.display();
         let written =
             File::options().write(true).create_new(true).mode(0o600).open(&self.file).and_then(|mut file| {

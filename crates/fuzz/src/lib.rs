@@ -2,7 +2,7 @@
 //!
 //! A target is a function of some bytes, which it reads as a [`Tape`] of choices, and it panics if the product
 //! does, or spins, or harms what it should not. Most run whole nodes on simulated machines, so an input
-//! replays exactly, but for TLS's keys. The tests feed the targets from fixed seeds, and `run` feeds them from libFuzzer.
+//! replays exactly. The tests feed the targets from fixed seeds, and `run` feeds them from libFuzzer.
 
 mod config;
 mod decoders;
@@ -25,11 +25,10 @@ pub use tape::Tape;
 pub type Target = fn(&mut Tape);
 
 /// Every target, by name.
-pub const TARGETS: [(&str, Target); 14] = [
+pub const TARGETS: [(&str, Target); 13] = [
     ("decoders", decoders::decode),
     ("config", config::parse),
-    ("stream", |tape| stream::tamper(tape, false)),
-    ("tls", |tape| stream::tamper(tape, true)),
+    ("stream", stream::tamper),
     ("http", http::browse),
     ("ioctls", ioctls::ask),
     ("guest", requests::as_guest),

@@ -1,5 +1,5 @@
 //! Bytes on a connection. A relay between a real caller and a real port edits both directions, during the
-//! handshake and after it, and adds frames whose checksums are right, or TLS records.
+//! handshake and after it. No edit may get through, and the port must outlive them all.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +14,7 @@ use crate::{Tape, simulate};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// The lengths of the parts of a handshake and of a frame, so that edits often fall between them.
-const STRIDES: [u64; 10] = [62, 59, 30, 32, 20, 24, 1, 8, 10, 40_000];
-/// The same for TLS: our preamble, a record's header, the way into each hello, and beyond the handshake.
-const TLS_STRIDES: [u64; 10] = [10, 10, 10, 5, 1, 2, 43, 127, 400, 17_000];
+const STRIDES: [u64; 10] = [78, 59, 62, 16, 32, 52, 1, 14, 10, 40_000];
 
 enum Edit {
     Pass(u64),
@@ -33,8 +31,8 @@ impl Handler for Echo {
     }
 }
 
-pub(crate) fn tamper(tape: &mut Tape, tls: bool) {
-    let (up, down, key) = (edits(tape, tls), edits(tape, tls), key().with_tls(tls));
+pub(crate) fn tamper(tape: &mut Tape) {
+    let (up, down, key) = (edits(tape), edits(tape), key());
     simulate(async |world| {
         let [server, relay, caller] = ["server", "relay", "caller"].map(|name| world.node(name).boot());
         let _port =
@@ -51,46 +49,32 @@ pub(crate) fn tamper(tape: &mut Tape, tls: bool) {
                 timeout(PATIENCE, futures::future::join_all([0; 3].map(|_| link.call(message.clone())))).await
             }
         };
-        let bulk = tape.pick(&[0, 100, 40_000]);
+        let bulk = tape.pick(&[0, 100, 40_000, 70_000]);
         let replies = call("relay:1", bulk).await.into_iter().flatten().flatten();
         let is_echo = |reply: Message| reply.head == "ping" && reply.into_bulk() == vec![7; bulk];
-        assert!(!tls || replies.into_iter().all(is_echo), "TLS let an edit through");
+        assert!(replies.into_iter().all(is_echo), "an edit got through");
         let replies = call("server:1", 1).await.expect("the port still answers");
         assert!(replies.iter().all(Result::is_ok), "{replies:?}");
     });
 }
 
-fn edits(tape: &mut Tape, tls: bool) -> Vec<Edit> {
-    let strides = if tls { &TLS_STRIDES } else { &STRIDES };
+fn edits(tape: &mut Tape) -> Vec<Edit> {
     let edit = |tape: &mut Tape| match tape.below(10) {
-        0..4 => Edit::Pass(tape.pick(strides)),
+        0..4 => Edit::Pass(tape.pick(&STRIDES)),
         4 => Edit::Pass(tape.byte().into()),
-        5 => Edit::Lose(tape.pick(strides)),
+        5 => Edit::Lose(tape.pick(&STRIDES)),
         6 => Edit::Flip(tape.byte()),
         7 => Edit::Add(tape.forge().unwrap_or_default()),
-        _ if tls => Edit::Add(records(tape)),
         _ => Edit::Add(frame(tape)),
     };
     (0..tape.below(12)).map(|_| edit(tape)).collect()
 }
 
-/// A frame for any call and of any length, though only so much of it is sent.
+/// A frame for any call and of any length, with zeros for its tags. Only so much of it is sent.
 fn frame(tape: &mut Tape) -> Vec<u8> {
     let (call, head, bulk): (u64, u32, u32) = tape.forge().unwrap_or_default();
-    let body = |length: u32| vec![0; length.min(1 << 17) as usize];
-    let prefix = [&call.to_le_bytes()[..], &head.to_le_bytes(), &bulk.to_le_bytes()].concat();
-    let checksum = crc_fast::crc32_iscsi(&[prefix.clone(), body(head)].concat());
-    [prefix, checksum.to_le_bytes().into(), body(head), body(bulk)].concat()
-}
-
-/// A TLS record of any type and length, once or in a flood. It begins as a handshake message does.
-fn records(tape: &mut Tape) -> Vec<u8> {
-    let length: u16 = tape.pick(&[0, 1, 2, 40, 1 << 14, u16::MAX]);
-    let mut body =
-        [&[tape.pick(&[1, 2, 4, 8, 11, 24])], &tape.edge().to_be_bytes()[5..], &tape.bytes(36)].concat();
-    body.resize(length.into(), 0);
-    let record = [&[20 + tape.below(5) as u8, 3, 3][..], &length.to_be_bytes(), &body].concat();
-    record.repeat(tape.pick(&[1, 1, 1, 2, 40]))
+    let rest = vec![0; 32 + head.saturating_add(bulk).min(1 << 17) as usize];
+    [&call.to_le_bytes()[..], &head.to_le_bytes(), &bulk.to_le_bytes(), &rest].concat()
 }
 
 async fn edit(

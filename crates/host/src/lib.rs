@@ -56,6 +56,10 @@ pub struct Stream {
 pub trait Listener: Send {
     /// Waits for the next connection.
     fn accept(&mut self) -> BoxFuture<'_, io::Result<Stream>>;
+    /// How many connections may be open at once, leaving the process enough descriptors for its other work.
+    fn capacity(&self) -> usize {
+        usize::MAX
+    }
 }
 
 /// A cheap handle on the machine.

@@ -15,6 +15,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
@@ -107,6 +108,11 @@ impl Listener for TcpListener {
         TcpListener::accept(self)
             .map(|accepted| accepted.and_then(|(socket, peer)| stream(socket, peer)))
             .boxed()
+    }
+
+    fn capacity(&self) -> usize {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        files - files / 4
     }
 }
 

@@ -15,9 +15,9 @@ pub enum Error {
     /// The two ends do not hold the same key.
     #[error("{address} has a different cluster key; give every node the same key file")]
     WrongKey { address: String },
-    /// Only one of the two ends uses TLS.
-    #[error("{address} has TLS {}, unlike this node; give every node the same key file", if *.theirs { "on" } else { "off" })]
-    Tls { address: String, theirs: bool },
+    /// The caller is a guest, and its user has all the connections that the server allows.
+    #[error("{address} allows this user no more connections; run fewer processes with the preload library")]
+    TooManyConnections { address: String },
     /// The two ends speak different versions.
     #[error("{address} speaks wire version {theirs} and this program {ours}; run the same release on both")]
     Version { address: String, ours: u16, theirs: u16 },
@@ -35,7 +35,7 @@ pub enum Error {
 impl Error {
     /// Whether trying again is pointless until a person changes something.
     pub fn is_permanent(&self) -> bool {
-        !matches!(self, Self::Unreachable { .. } | Self::Lost { .. })
+        !matches!(self, Self::Unreachable { .. } | Self::Lost { .. } | Self::TooManyConnections { .. })
     }
 
     /// The node that was called.
@@ -44,7 +44,7 @@ impl Error {
             Self::Unreachable { address, .. }
             | Self::Lost { address, .. }
             | Self::WrongKey { address }
-            | Self::Tls { address, .. }
+            | Self::TooManyConnections { address }
             | Self::Version { address, .. }
             | Self::NoService { address, .. }
             | Self::Stranger { address }

@@ -1,20 +1,24 @@
-//! A message on the wire: a prefix, the head, and the bulk.
+//! A message on the wire: a prefix with its tag, the body, and the body's tags. All of it is encrypted.
 //!
-//! The prefix is the call's id (u64), the head's length, the bulk's length, and a CRC-32C of those three
-//! and the head (u32 each), little-endian. The bulk is not summed here, for fragments carry checksums
-//! from end to end. Lengths are checked against the limits before anything is allocated.
+//! The prefix is the call's id (u64), the head's length and the bulk's length (u32 each), little-endian. It has a tag
+//! of its own, so its lengths are authenticated, and checked against the limits, before anything is allocated.
+//!
+//! The body is the head and then the bulk. It is encrypted in segments, so that a sender needs only a small buffer.
+//! Their tags all come at the end, so that a receiver can decrypt the body where it lands, with no gaps to close.
 
 use std::io;
 
-use bytes::{Buf, BufMut};
-use crc_fast::{CrcAlgorithm, Digest};
+use bytes::{Buf, BufMut, Bytes};
 
 use crate::Message;
+use crate::cipher::{Cipher, TAG};
 
 /// The longest head.
 pub const MAX_HEAD: usize = 4 << 20;
 /// The longest bulk.
 pub const MAX_BULK: usize = 40 << 20;
+/// The length of each segment of a body but the last.
+pub(crate) const SEGMENT: usize = 64 << 10;
 
 /// Pairs a reply with its request, on one link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,54 +38,78 @@ pub(crate) struct Prefix {
     pub(crate) call: CallId,
     pub(crate) head: usize,
     pub(crate) bulk: usize,
-    checksum: u32,
 }
 
 impl Prefix {
-    pub(crate) const LEN: usize = 20;
+    const FIELDS: usize = 16;
+    pub(crate) const LEN: usize = Self::FIELDS + TAG;
 
     pub(crate) fn of(call: CallId, message: &Message) -> Self {
-        let prefix = Self { call, head: message.head.len(), bulk: message.bulk_len(), checksum: 0 };
-        Self { checksum: prefix.sum(&message.head), ..prefix }
+        Self { call, head: message.head.len(), bulk: message.bulk_len() }
     }
 
-    pub(crate) fn encode(&self) -> [u8; Self::LEN] {
+    pub(crate) fn encrypt(&self, cipher: &mut Cipher) -> [u8; Self::LEN] {
         let mut bytes = [0; Self::LEN];
-        let mut rest = &mut bytes[..];
+        let (fields, tag) = bytes.split_at_mut(Self::FIELDS);
+        let mut rest = &mut *fields;
         rest.put_u64_le(self.call.0);
         rest.put_u32_le(self.head as u32);
         rest.put_u32_le(self.bulk as u32);
-        rest.put_u32_le(self.checksum);
+        tag.copy_from_slice(&cipher.encrypt_in_place(fields));
         bytes
     }
 
-    pub(crate) fn decode(bytes: &[u8; Self::LEN]) -> io::Result<Self> {
-        let mut rest = &bytes[..];
+    pub(crate) fn decrypt(mut bytes: [u8; Self::LEN], cipher: &mut Cipher) -> io::Result<Self> {
+        let (fields, tag) = bytes.split_at_mut(Self::FIELDS);
+        cipher.decrypt(fields, tag)?;
+        let mut rest = &*fields;
         let call = CallId(rest.get_u64_le());
         let (head, bulk) = (rest.get_u32_le() as usize, rest.get_u32_le() as usize);
         if head > MAX_HEAD || bulk > MAX_BULK {
             return Err(malformed("a frame is over the size limit"));
         }
-        Ok(Self { call, head, bulk, checksum: rest.get_u32_le() })
+        Ok(Self { call, head, bulk })
     }
 
-    /// The length of what follows the prefix.
+    /// The length of the head and the bulk.
     pub(crate) fn body(&self) -> usize {
         self.head + self.bulk
     }
 
-    pub(crate) fn verify(&self, head: &[u8]) -> io::Result<()> {
-        if self.sum(head) == self.checksum { Ok(()) } else { Err(malformed("a frame fails its checksum")) }
+    /// The length of what follows the prefix.
+    pub(crate) fn body_and_tags(&self) -> usize {
+        self.body() + self.body().div_ceil(SEGMENT) * TAG
     }
 
-    fn sum(&self, head: &[u8]) -> u32 {
-        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        digest.update(&self.encode()[..Self::LEN - 4]);
-        digest.update(head);
-        digest.finalize() as u32
+    /// Turns what followed this prefix into the message.
+    pub(crate) fn decrypt_body(&self, mut bytes: Vec<u8>, cipher: &mut Cipher) -> io::Result<Message> {
+        assert_eq!(bytes.len(), self.body_and_tags(), "every segment has its tag");
+        let (body, tags) = bytes.split_at_mut(self.body());
+        for (segment, tag) in body.chunks_mut(SEGMENT).zip(tags.chunks(TAG)) {
+            cipher.decrypt(segment, tag)?;
+        }
+        bytes.truncate(self.body());
+        let mut head = Bytes::from(bytes);
+        let bulk = if self.bulk == 0 { Vec::new() } else { vec![head.split_off(self.head)] };
+        Ok(Message { head, bulk })
     }
 }
 
 pub(crate) fn malformed(what: &'static str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_genuine_prefix_is_refused_if_a_length_is_over_the_limit() {
+        let is_accepted = |head, bulk| {
+            let bytes = Prefix { call: CallId(1), head, bulk }.encrypt(&mut Cipher::new([1; 32]));
+            Prefix::decrypt(bytes, &mut Cipher::new([1; 32])).is_ok()
+        };
+        assert!(is_accepted(MAX_HEAD, MAX_BULK));
+        assert!(!is_accepted(MAX_HEAD + 1, 0) && !is_accepted(0, MAX_BULK + 1));
+    }
 }

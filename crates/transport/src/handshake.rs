@@ -1,34 +1,39 @@
-//! Both ends prove that they hold the same secret, in one round trip, without showing it.
+//! Both ends prove that they hold the same secret, and agree on keys for this connection alone, in one round trip.
 //!
 //! ```text
-//! caller  hello    magic, version u16, service u8, guest u8, claim length u16, nonce, claim
-//! server  answer   magic, version u16, offered u8, nonce, proof
-//! caller  proof    then requests, without waiting
+//! caller  hello    magic, version u16, service u8, guest u8, claim length u16, claim, Noise message 1
+//! server  answer   magic, version u16, Noise message 2, which carries the verdict
+//! caller  confirm  the tag of an empty segment; then requests, without waiting
 //! ```
 //!
-//! A proof covers the hello, the server's nonce and the prover's role, so it cannot be replayed or
-//! reflected. Magic and version come first in every version, so that a mismatch can always be named.
+//! The exchange is the pattern NNpsk0 of the Noise Protocol Framework (<https://noiseprotocol.org>): an X25519
+//! exchange of one-time keys, mixed with a pre-shared key, which is derived from the caller's credential. All that
+//! precedes message 1 is the Noise prologue, so none of it can be changed. Someone who relays a handshake learns no
+//! key, and can only pass on frames that they cannot read. A hello can be replayed, but not the confirmation.
 //!
-//! With TLS the two ends first exchange another magic and their versions in the clear, and all the above
-//! follows inside the session. The proofs then cover the session too, so they cannot be relayed into another.
+//! Magic and version come first in every version, so that a mismatch can always be named.
 
 use std::io;
 
 use bytes::{BufMut, Bytes};
 use host::{Host, Stream};
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver};
+use snow::{HandshakeState, types};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::key::random_bytes;
-use crate::tls::{self, Acceptor, Binding};
+use crate::cipher::{Cipher, Ciphers, TAG};
+use crate::key::fill_random;
 use crate::{ClusterKey, Credential, Error, MAX_CLAIM, Service};
 
 const MAGIC: [u8; 8] = *b"STRPLINE";
-const TLS_MAGIC: [u8; 8] = *b"STRPLTLS";
 /// Covers the frames and everything that they carry.
 const VERSION: u16 = 6;
-const NONCE: usize = 16;
-const CALLER: &str = "handshake: caller";
-const SERVER: &str = "handshake: server";
+const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
+/// A public key and a tag.
+const NOISE_HELLO: usize = 32 + TAG;
+/// A public key, the verdict and a tag.
+const NOISE_ANSWER: usize = 32 + 1 + TAG;
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]
@@ -39,61 +44,38 @@ pub(crate) enum Refusal {
     Stranger,
     #[error("it speaks wire version {0}, not {VERSION}")]
     Version(u16),
-    #[error("it has TLS {}, unlike this node", if *.0 { "on" } else { "off" })]
-    Tls(bool),
     #[error("it asked for a service that is not offered to it")]
     NoService,
     #[error("it has a different cluster key")]
     WrongKey,
+    #[error("its user has too many connections")]
+    TooManyConnections,
 }
 
 impl Refusal {
+    fn for_verdict(verdict: u8) -> Self {
+        if verdict == Verdict::TooManyConnections as u8 { Self::TooManyConnections } else { Self::NoService }
+    }
+
     pub(crate) fn into_error(self, address: &str, service: Service) -> Error {
         let address = address.to_owned();
         match self {
             Self::Io(error) => Error::Unreachable { address, reason: error.to_string() },
             Self::Stranger => Error::Stranger { address },
             Self::Version(theirs) => Error::Version { address, ours: VERSION, theirs },
-            Self::Tls(theirs) => Error::Tls { address, theirs },
             Self::NoService => Error::NoService { address, service },
             Self::WrongKey => Error::WrongKey { address },
+            Self::TooManyConnections => Error::TooManyConnections { address },
         }
     }
 }
 
-struct Hello {
-    service: u8,
-    nonce: [u8; NONCE],
-    claim: Option<Bytes>,
-}
-
-impl Hello {
-    fn encode(&self) -> Vec<u8> {
-        let claim = self.claim.as_deref().unwrap_or_default();
-        let mut bytes = preamble(MAGIC);
-        bytes.put_u8(self.service);
-        bytes.put_u8(self.claim.is_some().into());
-        bytes.put_u16_le(u16::try_from(claim.len()).unwrap_or(u16::MAX));
-        bytes.put_slice(&self.nonce);
-        bytes.put_slice(claim);
-        bytes
-    }
-
-    /// Reads what follows the preamble.
-    async fn read(stream: &mut Stream) -> Result<Self, Refusal> {
-        let [service, guest, low, high, nonce @ ..] = read::<{ 4 + NONCE }>(stream).await?;
-        let length = usize::from(u16::from_le_bytes([low, high]));
-        if length > MAX_CLAIM {
-            return Err(Refusal::Stranger);
-        }
-        let mut claim = vec![0; length];
-        stream.reader.read_exact(&mut claim).await?;
-        Ok(Self { service, nonce, claim: (guest != 0).then(|| claim.into()) })
-    }
-
-    fn transcript(&self, server_nonce: &[u8; NONCE], binding: Option<Binding>) -> Vec<u8> {
-        [&self.encode()[..], server_nonce, binding.as_slice().as_flattened()].concat()
-    }
+/// What a server tells a caller whose key is right.
+#[derive(Clone, Copy)]
+pub(crate) enum Verdict {
+    NoService = 0,
+    Accepted = 1,
+    TooManyConnections = 2,
 }
 
 /// The caller's side.
@@ -102,65 +84,143 @@ pub(crate) async fn introduce(
     stream: &mut Stream,
     service: Service,
     credential: &Credential,
-) -> Result<(), Refusal> {
-    let mut binding = None;
-    if credential.uses_tls() {
-        stream.writer.write_all(&preamble(TLS_MAGIC)).await?;
-        read_preamble(stream, TLS_MAGIC).await?;
-        binding = Some(tls::connect(stream).await?);
+) -> Result<Ciphers, Refusal> {
+    let prologue = prologue(service as u8, credential.claim());
+    let mut noise = start_noise(host, credential, &prologue, |builder| builder.build_initiator());
+    let hello: [u8; NOISE_HELLO] = write_noise(&mut noise, &[])?;
+    stream.writer.write_all(&[&prologue[..], &hello].concat()).await?;
+
+    read_preamble(stream).await?;
+    let (answer, mut verdict) = (read::<NOISE_ANSWER>(stream).await?, [0]);
+    noise.read_message(&answer, &mut verdict).map_err(|_| Refusal::WrongKey)?;
+    if verdict != [Verdict::Accepted as u8] {
+        return Err(Refusal::for_verdict(verdict[0]));
     }
-    let hello =
-        Hello { service: service as u8, nonce: random_bytes(host), claim: credential.claim().cloned() };
-    stream.writer.write_all(&hello.encode()).await?;
-    read_preamble(stream, MAGIC).await?;
-    let [offered, nonce @ ..] = read::<{ 1 + NONCE }>(stream).await?;
-    let proof = read::<32>(stream).await?;
-    let transcript = hello.transcript(&nonce, binding);
-    // Sent even to a server that fails, so that its log names the mistake too.
-    let sent = stream.writer.write_all(credential.prove(CALLER, &transcript).as_bytes()).await;
-    if credential.prove(SERVER, &transcript) != proof {
-        return Err(Refusal::WrongKey);
-    }
-    if offered == 0 { Err(Refusal::NoService) } else { Ok(sent?) }
+
+    let (to_server, to_caller) = noise.dangerously_get_raw_split();
+    let mut sending = Cipher::new(to_server);
+    stream.writer.write_all(&sending.encrypt_in_place(&mut [])).await?;
+    Ok(Ciphers { sending, receiving: Cipher::new(to_caller) })
 }
 
-/// The server's side. Returns the position in `services` of the one that was chosen, and a guest's claim.
-pub(crate) async fn greet(
+/// The server's side: a hello that was made with the right secret, though perhaps long ago and by someone else.
+pub(crate) struct Hello {
+    pub(crate) service: u8,
+    pub(crate) claim: Option<Bytes>,
+    noise: Box<HandshakeState>,
+}
+
+impl Hello {
+    /// Reads and checks a hello. One that is false costs no public-key arithmetic.
+    pub(crate) async fn read(host: &Host, stream: &mut Stream, key: &ClusterKey) -> Result<Self, Refusal> {
+        expect_preamble(stream).await?;
+        let [service, guest, low, high] = read(stream).await?;
+        let length = usize::from(u16::from_le_bytes([low, high]));
+        if guest > 1 || length > MAX_CLAIM * usize::from(guest) {
+            return Err(Refusal::Stranger);
+        }
+        let mut claim = vec![0; length];
+        stream.reader.read_exact(&mut claim).await?;
+        let claim = (guest == 1).then(|| Bytes::from(claim));
+        let message = read::<NOISE_HELLO>(stream).await?;
+
+        let credential = claim.clone().map_or_else(|| key.clone().into(), |claim| key.credential_for(claim));
+        let prologue = prologue(service, claim.as_ref());
+        let mut noise = start_noise(host, &credential, &prologue, |builder| builder.build_responder());
+        if noise.read_message(&message, &mut []).is_err() {
+            // An answer that cannot be decrypted tells the caller that the keys differ.
+            stream.writer.write_all(&[&preamble()[..], &[1; NOISE_ANSWER]].concat()).await?;
+            return Err(Refusal::WrongKey);
+        }
+        Ok(Self { service, claim, noise })
+    }
+
+    /// Tells the caller why it is not served, and returns that.
+    pub(crate) async fn refuse(mut self, stream: &mut Stream, verdict: Verdict) -> Refusal {
+        self.answer(stream, verdict).await.map_or_else(Refusal::Io, |()| Refusal::for_verdict(verdict as u8))
+    }
+
+    /// Accepts the caller, and waits for its proof that the hello was no replay.
+    pub(crate) async fn accept(mut self, stream: &mut Stream) -> Result<Ciphers, Refusal> {
+        self.answer(stream, Verdict::Accepted).await?;
+        let (to_server, to_caller) = self.noise.dangerously_get_raw_split();
+        let mut receiving = Cipher::new(to_server);
+        receiving.decrypt(&mut [], &read::<TAG>(stream).await?).map_err(|_| Refusal::WrongKey)?;
+        Ok(Ciphers { sending: Cipher::new(to_caller), receiving })
+    }
+
+    async fn answer(&mut self, stream: &mut Stream, verdict: Verdict) -> io::Result<()> {
+        let answer: [u8; NOISE_ANSWER] = write_noise(&mut self.noise, &[verdict as u8])?;
+        stream.writer.write_all(&[&preamble()[..], &answer].concat()).await
+    }
+}
+
+/// The hello, up to its Noise message.
+fn prologue(service: u8, claim: Option<&Bytes>) -> Vec<u8> {
+    let mut bytes = preamble();
+    bytes.put_u8(service);
+    bytes.put_u8(claim.is_some().into());
+    let claim = claim.map_or(&[][..], |claim| claim);
+    bytes.put_u16_le(u16::try_from(claim.len()).unwrap_or(u16::MAX));
+    bytes.put_slice(claim);
+    bytes
+}
+
+/// Boxed, so that a connection's task does not carry its room for ever.
+fn start_noise(
     host: &Host,
-    stream: &mut Stream,
-    key: &ClusterKey,
-    tls: Option<&Acceptor>,
-    services: impl IntoIterator<Item = Service>,
-) -> Result<(usize, Option<Bytes>), Refusal> {
-    let mut binding = None;
-    if let Some(tls) = tls {
-        expect_preamble(stream, TLS_MAGIC).await?;
-        stream.writer.write_all(&preamble(TLS_MAGIC)).await?;
-        binding = Some(tls.accept(stream).await?);
-    }
-    expect_preamble(stream, MAGIC).await?;
-    let hello = Hello::read(stream).await?;
-    let chosen = services.into_iter().position(|service| {
-        service as u8 == hello.service && (hello.claim.is_none() || service == Service::Store)
-    });
-    let credential =
-        hello.claim.clone().map_or_else(|| key.clone().into(), |claim| key.credential_for(claim));
-    let nonce = random_bytes(host);
-    let transcript = hello.transcript(&nonce, binding);
-    let proof = credential.prove(SERVER, &transcript);
-    let answer = [&preamble(MAGIC)[..], &[chosen.is_some().into()], &nonce, proof.as_bytes()].concat();
-    stream.writer.write_all(&answer).await?;
-    if credential.prove(CALLER, &transcript) != read::<32>(stream).await? {
-        return Err(Refusal::WrongKey);
-    }
-    Ok((chosen.ok_or(Refusal::NoService)?, hello.claim))
+    credential: &Credential,
+    prologue: &[u8],
+    build: fn(snow::Builder<'_>) -> Result<HandshakeState, snow::Error>,
+) -> Box<HandshakeState> {
+    let shared_key = credential.pre_shared_key();
+    let start = || {
+        let builder =
+            snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(HostRandom(host.clone())));
+        build(builder.psk(0, &shared_key)?.prologue(prologue)?)
+    };
+    Box::new(start().expect("the protocol's algorithms are compiled in"))
 }
 
-/// Reads a caller's preamble. One that differs from ours is told ours, so that it can say how.
-async fn expect_preamble(stream: &mut Stream, magic: [u8; 8]) -> Result<(), Refusal> {
-    let outcome = read_preamble(stream, magic).await;
-    if let Err(Refusal::Version(_) | Refusal::Tls(_)) = outcome {
-        stream.writer.write_all(&preamble(magic)).await?;
+fn write_noise<const N: usize>(noise: &mut HandshakeState, payload: &[u8]) -> io::Result<[u8; N]> {
+    let mut message = [0; N];
+    noise.write_message(payload, &mut message).map_err(io::Error::other)?;
+    Ok(message)
+}
+
+/// The library's algorithms with the host's randomness: the kernel's on a real machine, and the seed's in the simulator.
+struct HostRandom(Host);
+
+impl CryptoResolver for HostRandom {
+    fn resolve_rng(&self) -> Option<Box<dyn types::Random>> {
+        Some(Box::new(Self(self.0.clone())))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn types::Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn types::Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn types::Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}
+
+impl types::Random for HostRandom {
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), snow::Error> {
+        fill_random(&self.0, bytes);
+        Ok(())
+    }
+}
+
+/// Reads a caller's preamble. One of another version is told ours, so that it can say how they differ.
+async fn expect_preamble(stream: &mut Stream) -> Result<(), Refusal> {
+    let outcome = read_preamble(stream).await;
+    if let Err(Refusal::Version(_)) = outcome {
+        stream.writer.write_all(&preamble()).await?;
         // Closing with the hello unread would reset the connection, and could lose the answer.
         let mut rest = (&mut stream.reader).take(2 * MAX_CLAIM as u64);
         drop(tokio::io::copy(&mut rest, &mut tokio::io::sink()).await);
@@ -168,16 +228,15 @@ async fn expect_preamble(stream: &mut Stream, magic: [u8; 8]) -> Result<(), Refu
     outcome
 }
 
-fn preamble(magic: [u8; 8]) -> Vec<u8> {
-    [&magic[..], &VERSION.to_le_bytes()].concat()
+fn preamble() -> Vec<u8> {
+    [&MAGIC[..], &VERSION.to_le_bytes()].concat()
 }
 
-async fn read_preamble(stream: &mut Stream, expected: [u8; 8]) -> Result<(), Refusal> {
+async fn read_preamble(stream: &mut Stream) -> Result<(), Refusal> {
     let [magic @ .., low, high] = read::<10>(stream).await?;
     match (magic, u16::from_le_bytes([low, high])) {
-        (_, VERSION) if magic == expected => Ok(()),
-        (MAGIC | TLS_MAGIC, VERSION) => Err(Refusal::Tls(magic == TLS_MAGIC)),
-        (MAGIC | TLS_MAGIC, theirs) => Err(Refusal::Version(theirs)),
+        (MAGIC, VERSION) => Ok(()),
+        (MAGIC, theirs) => Err(Refusal::Version(theirs)),
         _ => Err(Refusal::Stranger),
     }
 }

@@ -9,10 +9,10 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::Message;
+use crate::cipher::Cipher;
 use crate::frame::{CallId, Prefix};
 
 const READ_AHEAD: usize = 32 << 10;
@@ -22,9 +22,11 @@ const SMALL: usize = READ_AHEAD / 2;
 
 pub(crate) struct Inbox {
     reader: Box<dyn AsyncRead + Send + Unpin>,
+    cipher: Cipher,
     ahead: Vec<u8>,
     /// How much of `ahead` has been used.
     taken: usize,
+    offered: Option<Prefix>,
     arriving: Option<Body>,
     /// Whether the last frame was small, which is the guess for the next.
     expects_small: bool,
@@ -36,47 +38,58 @@ struct Body {
 }
 
 impl Inbox {
-    pub(crate) fn new(reader: Box<dyn AsyncRead + Send + Unpin>) -> Self {
-        Self { reader, ahead: Vec::new(), taken: 0, arriving: None, expects_small: true }
+    pub(crate) fn new(reader: Box<dyn AsyncRead + Send + Unpin>, cipher: Cipher) -> Self {
+        Self {
+            reader,
+            cipher,
+            ahead: Vec::new(),
+            taken: 0,
+            offered: None,
+            arriving: None,
+            expects_small: true,
+        }
     }
 
     /// The next frame's prefix, if it is here and waits to be accepted.
-    pub(crate) fn offered(&self) -> io::Result<Option<Prefix>> {
-        let bytes = self.ahead[self.taken..].first_chunk().filter(|_| self.arriving.is_none());
-        bytes.map(Prefix::decode).transpose()
+    pub(crate) fn offered(&mut self) -> io::Result<Option<Prefix>> {
+        if self.offered.is_none()
+            && self.arriving.is_none()
+            && let Some(&bytes) = self.ahead[self.taken..].first_chunk()
+        {
+            self.offered = Some(Prefix::decrypt(bytes, &mut self.cipher)?);
+            self.taken += Prefix::LEN;
+        }
+        Ok(self.offered)
     }
 
     /// Makes room for the frame that was offered.
     pub(crate) fn accept(&mut self, prefix: Prefix) {
-        self.taken += Prefix::LEN;
-        self.expects_small = prefix.body() <= SMALL;
+        self.offered = None;
+        self.expects_small = prefix.body_and_tags() <= SMALL;
         let spare = if self.expects_small { 0 } else { SPARE };
-        self.arriving = Some(Body { prefix, bytes: Vec::with_capacity(prefix.body() + spare) });
+        self.arriving = Some(Body { prefix, bytes: Vec::with_capacity(prefix.body_and_tags() + spare) });
     }
 
     /// The frame that was accepted, once it is whole.
     pub(crate) fn take(&mut self) -> io::Result<Option<(CallId, Message)>> {
         if let Some(Body { prefix, bytes }) = &mut self.arriving {
             let ahead = &self.ahead[self.taken..];
-            let wanted = ahead.len().min(prefix.body() - bytes.len());
+            let wanted = ahead.len().min(prefix.body_and_tags() - bytes.len());
             bytes.extend_from_slice(&ahead[..wanted]);
             self.taken += wanted;
         }
-        let whole = self.arriving.take_if(|body| body.bytes.len() == body.prefix.body());
+        let whole = self.arriving.take_if(|body| body.bytes.len() == body.prefix.body_and_tags());
         let Some(Body { prefix, bytes }) = whole else { return Ok(None) };
-        let mut head = Bytes::from(bytes);
-        let bulk = if prefix.bulk == 0 { Vec::new() } else { vec![head.split_off(prefix.head)] };
-        prefix.verify(&head)?;
-        Ok(Some((prefix.call, Message { head, bulk })))
+        Ok(Some((prefix.call, prefix.decrypt_body(bytes, &mut self.cipher)?)))
     }
 
-    /// Reads once. Call it only when nothing is offered and nothing can be taken.
-    pub(crate) fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+    /// Reads once, and says how much. Call it only when nothing is offered and nothing can be taken.
+    pub(crate) fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
         self.ahead.drain(..std::mem::take(&mut self.taken));
         let read = match &mut self.arriving {
             Some(Body { prefix, bytes }) if !self.expects_small => {
                 let read = pin!(self.reader.read_buf(bytes)).poll(context);
-                self.ahead.extend(bytes.drain(prefix.body().min(bytes.len())..));
+                self.ahead.extend(bytes.drain(prefix.body_and_tags().min(bytes.len())..));
                 read
             }
             _ => {
@@ -90,7 +103,7 @@ impl Inbox {
         }
         Poll::Ready(match ready!(read)? {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed it")),
-            _ => Ok(()),
+            read => Ok(read),
         })
     }
 }

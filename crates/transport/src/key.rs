@@ -1,6 +1,4 @@
 //! The cluster key, and the credentials that come from it. Neither ever prints its secret.
-//!
-//! The key also says whether connections use TLS, so that whoever is given a key or a credential agrees.
 
 use std::fmt;
 
@@ -10,55 +8,39 @@ use serde::{Deserialize, Serialize};
 
 /// The longest claim that a guest may present.
 pub const MAX_CLAIM: usize = 4096;
-/// Follows the digits in a key file, to turn TLS on.
-const TLS_WORD: &str = "tls";
 
 /// The secret that every daemon and mount of one cluster holds.
 #[derive(Clone)]
 pub struct ClusterKey {
     secret: [u8; 32],
-    tls: bool,
 }
 
 /// The text is not a key.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("a cluster key is 64 hexadecimal digits, and then perhaps `tls`; make one with `stripeline keygen`")]
+#[error("a cluster key is 64 hexadecimal digits; make one with `stripeline keygen`")]
 pub struct BadKey;
 
 impl ClusterKey {
     /// A new key.
     pub fn generate(host: &Host) -> Self {
-        Self::from_bytes(random_bytes(host))
+        let mut secret = [0; 32];
+        fill_random(host, &mut secret);
+        Self { secret }
     }
 
     /// The key with these bytes.
     pub fn from_bytes(secret: [u8; 32]) -> Self {
-        Self { secret, tls: false }
-    }
-
-    /// The same key, for a cluster that does or does not use TLS.
-    pub fn with_tls(self, tls: bool) -> Self {
-        Self { tls, ..self }
-    }
-
-    pub(crate) fn uses_tls(&self) -> bool {
-        self.tls
+        Self { secret }
     }
 
     /// Reads a key file's text.
     pub fn from_hex(text: &str) -> Result<Self, BadKey> {
-        let (digits, tls) = match text.split_whitespace().collect::<Vec<_>>()[..] {
-            [digits] => (digits, false),
-            [digits, TLS_WORD] => (digits, true),
-            _ => return Err(BadKey),
-        };
-        Ok(Self { secret: blake3::Hash::from_hex(digits).map_err(|_| BadKey)?.into(), tls })
+        Ok(Self::from_bytes(blake3::Hash::from_hex(text.trim()).map_err(|_| BadKey)?.into()))
     }
 
     /// A key file's text.
     pub fn to_hex(&self) -> String {
-        let digits = blake3::Hash::from(self.secret).to_hex();
-        if self.tls { format!("{digits}\n{TLS_WORD}") } else { digits.to_string() }
+        blake3::Hash::from(self.secret).to_hex().to_string()
     }
 
     /// Signs `bytes`. A signature for one context says nothing about another.
@@ -79,7 +61,7 @@ impl ClusterKey {
 
     /// The credential that a guest with this claim must hold.
     pub(crate) fn credential_for(&self, claim: Bytes) -> Credential {
-        Credential { secret: self.mac("delegate", &claim), claim: Some(claim), tls: self.tls }
+        Credential { secret: self.mac("delegate", &claim), claim: Some(claim) }
     }
 }
 
@@ -94,7 +76,6 @@ impl fmt::Debug for ClusterKey {
 pub struct Credential {
     secret: [u8; 32],
     claim: Option<Bytes>,
-    tls: bool,
 }
 
 impl Credential {
@@ -105,22 +86,18 @@ impl Credential {
 
     /// The cluster key, unless this is a guest's credential.
     pub fn key(&self) -> Option<ClusterKey> {
-        self.claim.is_none().then_some(ClusterKey { secret: self.secret, tls: self.tls })
+        self.claim.is_none().then_some(ClusterKey { secret: self.secret })
     }
 
-    pub(crate) fn uses_tls(&self) -> bool {
-        self.tls
-    }
-
-    /// The result compares in constant time.
-    pub(crate) fn prove(&self, role: &str, transcript: &[u8]) -> blake3::Hash {
-        mac(&self.secret, role, transcript)
+    /// What the handshake proves that both ends know.
+    pub(crate) fn pre_shared_key(&self) -> [u8; 32] {
+        mac(&self.secret, "handshake", &[]).into()
     }
 }
 
 impl From<ClusterKey> for Credential {
     fn from(key: ClusterKey) -> Self {
-        Self { secret: key.secret, claim: None, tls: key.tls }
+        Self { secret: key.secret, claim: None }
     }
 }
 
@@ -140,10 +117,8 @@ fn mac(secret: &[u8; 32], context: &str, bytes: &[u8]) -> blake3::Hash {
     blake3::Hasher::new_keyed(secret).update(&length).update(context.as_bytes()).update(bytes).finalize()
 }
 
-pub(crate) fn random_bytes<const N: usize>(host: &Host) -> [u8; N] {
-    let mut bytes = [0; N];
+pub(crate) fn fill_random(host: &Host, bytes: &mut [u8]) {
     for word in bytes.chunks_mut(8) {
         word.copy_from_slice(&host.random().to_le_bytes()[..word.len()]);
     }
-    bytes
 }

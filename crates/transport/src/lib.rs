@@ -1,9 +1,10 @@
-//! Framed, authenticated, multiplexed calls between nodes. It knows nothing of what they say.
+//! Framed, encrypted, multiplexed calls between nodes. It knows nothing of what they say.
 //!
 //! One port serves several [`Service`]s, and a [`Link`] is one connection to one of them, so Raft,
 //! metadata and data never queue behind one another. Each end of a connection is one task, however many
-//! calls are in flight, and an idle connection has no timer, no traffic and, without TLS, no buffers.
+//! calls are in flight, and an idle connection has no timer, no traffic and no buffers.
 
+mod cipher;
 mod error;
 mod frame;
 mod handshake;
@@ -13,7 +14,6 @@ mod link;
 mod outbox;
 mod server;
 mod silence;
-mod tls;
 
 use std::fmt;
 
@@ -49,9 +49,9 @@ impl fmt::Display for Service {
 /// A request or a reply.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Message {
-    /// What it says: at most [`MAX_HEAD`] bytes, checksummed on the way.
+    /// What it says: at most [`MAX_HEAD`] bytes.
     pub head: Bytes,
-    /// Bytes that carry their own checksums: at most [`MAX_BULK`] in all. They arrive as one part, or none.
+    /// File data, kept apart from the head so that it is not copied: at most [`MAX_BULK`] in all. They arrive as one part, or none.
     pub bulk: Vec<Bytes>,
 }
 

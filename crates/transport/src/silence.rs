@@ -15,6 +15,8 @@ use tokio::time::{Sleep, sleep};
 pub(crate) const TICK: Duration = Duration::from_secs(1);
 /// How many ticks of silence end a connection, or an attempt at one.
 pub(crate) const PATIENCE: u32 = 10;
+/// Less than one packet of a usual network, so that any link that delivers packets makes progress.
+const LEAST_PROGRESS: usize = 1024;
 
 pub(crate) fn no_answer() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, format!("no answer for {:?}", TICK * PATIENCE))
@@ -51,15 +53,30 @@ fn until_tick(wall_nanos: u64) -> Duration {
 
 /// For how many ticks something that is awaited has not moved.
 #[derive(Default)]
-pub(crate) struct Silence(u32);
+pub(crate) struct Silence {
+    ticks: u32,
+    bytes: usize,
+}
 
 impl Silence {
     pub(crate) fn reset(&mut self) {
-        self.0 = 0;
+        *self = Self::default();
+    }
+
+    /// Counts bytes that have moved. A few at a time do not end the silence, or dripping them would keep it short.
+    pub(crate) fn note_progress(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        if self.bytes >= LEAST_PROGRESS {
+            self.reset();
+        }
     }
 
     pub(crate) fn tick(&mut self, awaited: bool) -> u32 {
-        self.0 = if awaited { self.0 + 1 } else { 0 };
-        self.0
+        if awaited {
+            self.ticks += 1;
+        } else {
+            self.reset();
+        }
+        self.ticks
     }
 }

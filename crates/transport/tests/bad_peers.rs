@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep};
 
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
-/// The caller's hello and proof.
-const HANDSHAKE: usize = 30 + 32;
+/// The caller's hello and confirmation.
+const HANDSHAKE: usize = 62 + 16;
 
 /// Counts its requests, and the most bytes that it has held at once.
 #[derive(Default)]
@@ -58,6 +58,7 @@ impl Handler for Meter {
                     reply.bulk.push(caller.reserve(MIB).await.attach(Bytes::from_owner(self.hold(MIB))))
                 }
                 b"write" => drop((self.hold(request.bulk_len()), sleep(SECOND).await)),
+                b"list" => reply.head = Bytes::from_owner(self.hold(MIB)),
                 b"wait" => sleep(SECOND * 600).await,
                 _ => {}
             }
@@ -160,6 +161,50 @@ fn replies_that_are_not_read_are_bounded_and_then_freed() {
     });
 }
 
+fn guest_link(world: &World, user: u32) -> Link {
+    let credential = ClusterKey::from_bytes([1; 32]).delegate(user, b"a mount");
+    Link::new(&world.node(&format!("user{user}")).boot(), "server:1", Service::Store, credential)
+}
+
+/// Many connections of one user, on which the server's replies no longer arrive.
+async fn deaf_links(world: &World, user: u32) -> Vec<Link> {
+    let host = world.node(&format!("user{user}")).boot();
+    let credential = ClusterKey::from_bytes([1; 32]).delegate(user, b"a mount");
+    let links =
+        Vec::from_iter((0..100).map(|_| Link::new(&host, "server:1", Service::Store, credential.clone())));
+    try_join_all(links.iter().map(|link| link.call(Message::default()))).await.expect("they connect");
+    world.cut(&world.node("server"), &world.node(&format!("user{user}")));
+    links
+}
+
+#[test]
+fn users_who_do_not_read_their_replies_hold_only_their_own_shares() {
+    simulate(async |world, meter| {
+        let links = join_all((1..=3).map(|user| deaf_links(&world, user))).await.concat();
+        let _calls = Vec::from_iter(links.iter().map(|link| link.call(Message::new("read"))));
+        sleep(SECOND).await;
+        assert_eq!(meter.held.load(Relaxed), 3 * 16 * MIB);
+        let began = Instant::now();
+        for other in [guest_link(&world, 4), link(&world, "mount")] {
+            try_join_all((0..20).map(|_| other.call(Message::new("read")))).await.unwrap();
+        }
+        assert!(began.elapsed() < SECOND * 2);
+    });
+}
+
+#[test]
+fn unread_replies_that_nobody_reserved_room_for_are_bounded_by_user() {
+    simulate(async |world, meter| {
+        let links = deaf_links(&world, 1).await;
+        let _calls =
+            Vec::from_iter(links.iter().flat_map(|link| [0; 3].map(|_| link.call(Message::new("list")))));
+        sleep(SECOND).await;
+        assert!(meter.requests.load(Relaxed) > 200);
+        assert!(meter.peak.load(Relaxed) < 100 * MIB, "{} MiB", meter.peak.load(Relaxed) / MIB);
+        guest_link(&world, 2).call(Message::new("list")).await.unwrap();
+    });
+}
+
 #[test]
 fn a_slow_handler_or_link_is_not_taken_for_a_dead_server() {
     simulate(async |world, _| {
@@ -211,7 +256,7 @@ fn calls_work_within_a_second_of_the_power_coming_back() {
 fn a_flipped_bit_in_any_byte_of_a_frame_closes_only_that_connection() {
     simulate(async |world, meter| {
         let bystander = link(&world, "bystander");
-        for target in HANDSHAKE..HANDSHAKE + 20 + 4 {
+        for target in HANDSHAKE..HANDSHAKE + 32 + 4 + 16 {
             let bit = 1 << world.dice().range(0..8);
             let flip = move |offset, piece: &mut [u8]| {
                 piece.get_mut(target.wrapping_sub(offset)).into_iter().for_each(|byte| *byte ^= bit);

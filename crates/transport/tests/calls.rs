@@ -39,13 +39,9 @@ async fn serve_at(address: &str, key: ClusterKey) -> Task {
     serve(&Host::real(), address, key, services).await.expect("the port is free")
 }
 
-async fn server_with(key: ClusterKey) -> (Task, String) {
-    let (_, address) = free_port().await;
-    (serve_at(&address, key).await, address)
-}
-
 async fn server() -> (Task, String) {
-    server_with(key()).await
+    let (_, address) = free_port().await;
+    (serve_at(&address, key()).await, address)
 }
 
 async fn call(address: &str, service: Service, credential: impl Into<Credential>) -> Result<Message, Error> {
@@ -54,13 +50,8 @@ async fn call(address: &str, service: Service, credential: impl Into<Credential>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn concurrent_calls_of_every_size_get_their_own_replies() {
-    echo_every_size(key()).await;
-    echo_every_size(key().with_tls(true)).await;
-}
-
-async fn echo_every_size(key: ClusterKey) {
-    let (_server, address) = server_with(key.clone()).await;
-    let link = Link::new(&Host::real(), &address, Service::Store, key.into());
+    let (_server, address) = server().await;
+    let link = Link::new(&Host::real(), &address, Service::Store, key().into());
     let noise: Bytes = (0..MAX_BULK as u32).map(|at| (at.wrapping_mul(2_654_435_761) >> 24) as u8).collect();
     let sizes = (0..2000).map(|n| n * n % 70_001).chain([0, 1, MAX_BULK, 0, 1 << 20, 5]);
     let calls = sizes.enumerate().map(|(n, size)| {
@@ -77,15 +68,6 @@ async fn a_wrong_key_is_named() {
     let (_server, address) = server().await;
     let outcome = call(&address, Service::Store, ClusterKey::from_bytes([8; 32])).await;
     assert_eq!(outcome, Err(Error::WrongKey { address }));
-}
-
-#[tokio::test]
-async fn tls_at_one_end_only_is_named() {
-    for theirs in [false, true] {
-        let (_server, address) = server_with(key().with_tls(theirs)).await;
-        let outcome = call(&address, Service::Store, key().with_tls(!theirs)).await;
-        assert_eq!(outcome, Err(Error::Tls { address, theirs }));
-    }
 }
 
 #[tokio::test]
@@ -132,11 +114,16 @@ async fn a_server_tells_its_version_to_a_caller_of_another() {
 #[tokio::test]
 async fn a_caller_with_a_false_proof_is_not_served() {
     let (_server, address) = server().await;
+    let (listener, relay) = free_port().await;
+    let _call = Link::new(&Host::real(), &relay, Service::Store, key().into()).call(Message::default());
+    let mut hello = [0; 62];
+    listener.accept().await.unwrap().0.read_exact(&mut hello).await.unwrap();
+
     let mut socket = TcpStream::connect(address).await.unwrap();
-    socket.write_all(&[&b"STRPLINE\x06\0\x01\0\0\0"[..], &[0; 16]].concat()).await.unwrap();
+    socket.write_all(&hello).await.unwrap();
     let mut answer = [0; 59];
     socket.read_exact(&mut answer).await.unwrap();
-    let reflected = &answer[27..];
+    let reflected = &answer[59 - 16..];
     socket.write_all(reflected).await.unwrap();
     assert_eq!(socket.read(&mut answer).await.unwrap(), 0);
 }
@@ -166,8 +153,7 @@ fn a_key_survives_its_text_form() {
     let text = format!("{}\n", key().to_hex());
     assert_eq!(ClusterKey::from_hex(&text).unwrap().mac("a", b"b"), key().mac("a", b"b"));
     assert!(ClusterKey::from_hex("0123").is_err());
-    assert_eq!(ClusterKey::from_hex(&format!("{text}tls\n")).unwrap().to_hex(), format!("{text}tls"));
-    assert!(ClusterKey::from_hex(&format!("{text}tsl\n")).is_err());
+    assert!(ClusterKey::from_hex(&format!("{text}more\n")).is_err());
     assert_ne!(key().mac("a", b"b"), key().mac("ab", b""));
 }
 

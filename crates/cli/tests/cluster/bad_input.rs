@@ -170,9 +170,9 @@ async fn assert_hangs_up(mut stream: TcpStream) {
 
 /// A bare socket that has proved the key, by relaying a real link's handshake.
 async fn authenticated(cluster: &Cluster, address: &str) -> TcpStream {
-    const HELLO: usize = 30;
+    const HELLO: usize = 62;
     const ANSWER: usize = 59;
-    const PROOF: usize = 32;
+    const PROOF: usize = 16;
     async fn relay<const N: usize>(from: &mut TcpStream, to: &mut TcpStream) {
         let mut bytes = [0; N];
         timeout(harness::PATIENCE, from.read_exact(&mut bytes)).await.unwrap().unwrap();

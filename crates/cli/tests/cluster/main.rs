@@ -9,6 +9,7 @@ mod bad_input;
 mod checkpoint;
 mod coherence;
 mod fixture;
+mod hostile_peers;
 mod lifecycle;
 mod mounted;
 mod spread;

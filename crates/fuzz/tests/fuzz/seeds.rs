@@ -17,7 +17,7 @@ fn decoders_take_any_bytes() {
 
 #[test]
 fn both_ends_of_a_connection_outlive_a_tampered_stream() {
-    survives("stream", 500);
+    survives("stream", 800);
 }
 
 #[test]
@@ -53,11 +53,6 @@ fn a_node_with_damaged_files_harms_nothing() {
 #[test]
 fn any_config_file_is_read_or_named_in_an_error() {
     survives("config", 2000);
-}
-
-#[test]
-fn tls_lets_no_edit_through_and_both_ends_outlive_it() {
-    survives("tls", 300);
 }
 
 #[test]

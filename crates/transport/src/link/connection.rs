@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::{Answer, Queue, fail, lost};
 use crate::Error;
+use crate::cipher::Ciphers;
 use crate::frame::CallId;
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
@@ -30,11 +31,11 @@ pub(super) struct Connection<'a> {
 }
 
 impl<'a> Connection<'a> {
-    pub(super) fn new(host: &Host, stream: Stream, queue: &'a Mutex<Queue>) -> Self {
+    pub(super) fn new(host: &Host, stream: Stream, ciphers: Ciphers, queue: &'a Mutex<Queue>) -> Self {
         Self {
             queue,
-            inbox: Inbox::new(stream.reader),
-            outbox: Outbox::new(stream.writer),
+            inbox: Inbox::new(stream.reader, ciphers.receiving),
+            outbox: Outbox::new(stream.writer, ciphers.sending),
             sent: BTreeMap::new(),
             ticker: Ticker::new(host),
             unheard: Silence::default(),

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::Connection;
 use super::{Queue, fail};
+use crate::cipher::Ciphers;
 use crate::handshake::{self, Refusal};
 use crate::silence::{PATIENCE, TICK, no_answer};
 use crate::{Credential, Service};
@@ -33,10 +34,10 @@ impl Dialer {
         loop {
             poll_fn(|context| queue.lock().poll_wanted(context)).await;
             let error = match self.dial().await {
-                Ok(stream) => {
+                Ok((stream, ciphers)) => {
                     queue.lock().back_off = None;
                     back_off = LEAST_BACK_OFF;
-                    Connection::new(&self.host, stream, &queue).run(&self.address).await
+                    Connection::new(&self.host, stream, ciphers, &queue).run(&self.address).await
                 }
                 Err(refusal) => {
                     let error = refusal.into_error(&self.address, self.service);
@@ -51,11 +52,11 @@ impl Dialer {
         }
     }
 
-    async fn dial(&self) -> Result<Stream, Refusal> {
+    async fn dial(&self) -> Result<(Stream, Ciphers), Refusal> {
         let mut stream = self.connect().await?;
         let introduction = handshake::introduce(&self.host, &mut stream, self.service, &self.credential);
-        timeout(TICK * PATIENCE, introduction).await.map_err(|_| no_answer())??;
-        Ok(stream)
+        let ciphers = timeout(TICK * PATIENCE, introduction).await.map_err(|_| no_answer())??;
+        Ok((stream, ciphers))
     }
 
     /// Starts a new attempt every tick, and keeps the earlier ones. The kernel's own retries back off, which

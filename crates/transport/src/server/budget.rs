@@ -1,48 +1,72 @@
 //! Bounds on the memory that callers can make a daemon hold.
 //!
-//! Each service has one budget for requests and one for replies, so none waits for another. Budgets are
+//! Each account has one budget for requests and one for replies, so none waits for another. Budgets are
 //! first come, first served, and a charge is taken whole before any of its memory is: whoever holds one
 //! needs no more from that budget to finish, so they cannot deadlock.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Bytes that are shared out, in order of asking.
+/// Bytes, or connections, that are shared out in order of asking.
 #[derive(Clone)]
 pub(crate) struct Budget {
     free: Arc<Semaphore>,
     total: usize,
+    /// The budget that this one is a share of, which is charged too.
+    parent: Option<Arc<Semaphore>>,
 }
 
 /// Part of a budget, given back when it is dropped.
-pub(crate) type Charge = OwnedSemaphorePermit;
+pub(crate) struct Charge {
+    _own: OwnedSemaphorePermit,
+    _of_parent: Option<OwnedSemaphorePermit>,
+}
 
 impl Budget {
     pub(crate) fn new(total: usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(total)), total }
+        Self { free: Arc::new(Semaphore::new(total)), total, parent: None }
+    }
+
+    /// A budget that can take at most `total` of this one.
+    pub(crate) fn share(&self, total: usize) -> Self {
+        assert!(self.parent.is_none() && total <= self.total, "a share fits in a budget that is no share");
+        Self { parent: Some(self.free.clone()), ..Self::new(total) }
     }
 
     /// Something larger than the whole budget waits until it has the budget to itself.
     pub(crate) async fn charge(self, bytes: usize) -> Charge {
-        self.free.acquire_many_owned(bytes.min(self.total) as u32).await.expect("budgets are never closed")
+        let amount = bytes.min(self.total) as u32;
+        let acquire = async |free: Arc<Semaphore>| {
+            free.acquire_many_owned(amount).await.expect("budgets are never closed")
+        };
+        Charge {
+            _own: acquire(self.free).await,
+            _of_parent: OptionFuture::from(self.parent.map(acquire)).await,
+        }
     }
 
     pub(crate) fn try_charge(&self, bytes: usize) -> Option<Charge> {
-        self.free.clone().try_acquire_many_owned(bytes.min(self.total) as u32).ok()
+        let acquire =
+            |free: &Arc<Semaphore>| free.clone().try_acquire_many_owned(bytes.min(self.total) as u32);
+        Some(Charge {
+            _own: acquire(&self.free).ok()?,
+            _of_parent: self.parent.as_ref().map(acquire).transpose().ok()?,
+        })
     }
 
-    /// True while anyone waits, for the first in line takes whatever is free.
+    /// True while anyone waits, because the first in line takes whatever is free.
     pub(crate) fn is_spent(&self) -> bool {
-        self.free.available_permits() == 0
+        self.parent.iter().chain([&self.free]).any(|free| free.available_permits() == 0)
     }
 }
 
 /// Room for a large reply: see [`crate::Caller::reserve`].
 pub struct Reservation {
     pub(crate) _of_connection: Charge,
-    pub(crate) _of_service: Charge,
+    pub(crate) _of_account: Charge,
 }
 
 impl Reservation {

@@ -1,4 +1,4 @@
-//! Admits one connection's requests: small ones on its own allowance, and the rest from its service's budget.
+//! Admits one connection's requests: small ones on its own allowance, and the rest from its account's budget.
 
 use std::task::{Context, Poll, ready};
 
@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use super::budget::{Budget, Charge};
 use crate::frame::{CallId, Prefix};
 
-/// What a connection may hold without the service's budget, so that small requests pass however busy it is.
+/// What a connection may hold without its account's budget, so that small requests pass however busy it is.
 const ALLOWANCE: usize = 32 << 10;
 /// What a connection may hold in all, unless it is a single request.
 const REQUESTS_PER_CONNECTION: usize = 16 << 20;

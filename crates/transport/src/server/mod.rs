@@ -1,13 +1,14 @@
 //! A daemon's port: accepts connections, has them prove the key, and starts a session for each.
 //!
 //! Until it has authenticated, a connection holds one handshake's worth of memory for ten seconds at most.
-//! When too many are at that stage the oldest gives way, so strangers who linger lock nobody out.
+//! [`handshakes`] bounds how many are at that stage, and [`accounts`] what each user holds afterwards.
 
+mod accounts;
 mod budget;
+mod handshakes;
 mod ledger;
 mod session;
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,17 +21,20 @@ use host::{Host, Listener, Stream, Task};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::handshake::{self, Refusal};
+use crate::cipher::Ciphers;
+use crate::handshake::{Hello, Refusal, Verdict};
 use crate::key::user_of;
 use crate::silence::{PATIENCE, TICK};
-use crate::tls::Acceptor;
 use crate::{ClusterKey, Message, Service};
-use budget::Budget;
+use accounts::{Account, Users};
 pub use budget::Reservation;
-use session::Session;
+use budget::{Budget, Charge};
+use handshakes::{Entry, Handshakes};
+use session::{Session, TOO_SLOW};
 
-const MAX_STRANGERS: usize = 1024;
-const MAX_CONNECTIONS: usize = 16_384;
+const MAX_HANDSHAKES: usize = 1024;
+/// Fewer, if the process may not open so many files.
+const MAX_CONNECTIONS: usize = 65_536;
 const REPLIES_PER_CONNECTION: usize = 4 << 20;
 /// After a failure to accept, such as running out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
@@ -61,7 +65,7 @@ pub struct Caller {
     /// A guest's claim, which a holder of the key has vouched for. `None` if it holds the key itself.
     pub claim: Option<Bytes>,
     own_replies: Budget,
-    all_replies: Budget,
+    account: Arc<Account>,
 }
 
 impl Caller {
@@ -75,28 +79,16 @@ impl Caller {
     pub async fn reserve(&self, bytes: usize) -> Reservation {
         Reservation {
             _of_connection: self.own_replies.clone().charge(bytes).await,
-            _of_service: self.all_replies.clone().charge(bytes).await,
+            _of_account: self.account.replies.clone().charge(bytes).await,
         }
     }
 }
 
-/// A service, and the budgets that all its connections share.
-#[derive(Clone)]
-pub(crate) struct Offer {
+/// A service, and the account of all its callers that hold the key.
+struct Offer {
     service: Service,
-    pub(crate) handler: Arc<dyn Handler>,
-    pub(crate) requests: Budget,
-    pub(crate) replies: Budget,
-}
-
-impl Offer {
-    fn new((service, handler): (Service, Arc<dyn Handler>)) -> Self {
-        let (requests, replies) = match service {
-            Service::Store => (64 << 20, 32 << 20),
-            Service::Meta | Service::Raft => (16 << 20, 8 << 20),
-        };
-        Self { service, handler, requests: Budget::new(requests), replies: Budget::new(replies) }
-    }
+    handler: Arc<dyn Handler>,
+    key_holders: Arc<Account>,
 }
 
 /// Serves at `listen` until the task is dropped, which closes every connection.
@@ -107,32 +99,52 @@ pub async fn serve(
     services: Vec<(Service, Arc<dyn Handler>)>,
 ) -> io::Result<Task> {
     let listener = host.listen(listen).await?;
-    let tls = key.uses_tls().then(Acceptor::new).transpose()?;
-    let port = Port { host: host.clone(), key, tls, offers: services.into_iter().map(Offer::new).collect() };
+    let max_connections = listener.capacity().min(MAX_CONNECTIONS);
+    let offer = |(service, handler)| Offer {
+        service,
+        handler,
+        key_holders: Arc::new(Account::for_key_holders(service, max_connections)),
+    };
+    let port = Port {
+        host: host.clone(),
+        key,
+        offers: services.into_iter().map(offer).collect(),
+        max_connections,
+        handshakes: Handshakes::new(MAX_HANDSHAKES.min(max_connections / 16)),
+        users: Users::new(max_connections),
+    };
     Ok(host.spawn(Arc::new(port).accept(listener)))
 }
 
 struct Port {
     host: Host,
     key: ClusterKey,
-    tls: Option<Acceptor>,
     offers: Vec<Offer>,
+    max_connections: usize,
+    handshakes: Arc<Handshakes>,
+    users: Users,
+}
+
+/// A caller that has a place at a service.
+struct Admitted {
+    handler: Arc<dyn Handler>,
+    caller: Caller,
+    _connection: Charge,
 }
 
 impl Port {
     async fn accept(self: Arc<Self>, mut listener: Box<dyn Listener>) {
         let mut connections = FuturesUnordered::new();
-        let mut strangers = VecDeque::new();
         loop {
             let accepted = tokio::select! {
                 biased;
                 Some(()) = connections.next() => continue,
-                accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => accepted,
+                accepted = listener.accept(), if connections.len() < self.max_connections => accepted,
             };
             match accepted {
                 Ok(stream) => {
-                    let evicted = line_up(&mut strangers);
-                    connections.push(self.host.spawn(self.clone().attend(stream, evicted)));
+                    let (entry, evicted) = self.handshakes.add(&stream.peer);
+                    connections.push(self.host.spawn(self.clone().attend(stream, entry, evicted)));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -142,43 +154,65 @@ impl Port {
         }
     }
 
-    async fn attend(self: Arc<Self>, mut stream: Stream, evicted: oneshot::Receiver<()>) {
-        let services = self.offers.iter().map(|offer| offer.service);
-        let greeting = handshake::greet(&self.host, &mut stream, &self.key, self.tls.as_ref(), services);
+    async fn attend(self: Arc<Self>, mut stream: Stream, entry: Entry, evicted: oneshot::Receiver<()>) {
         let greeted = tokio::select! {
             biased;
-            greeted = timeout(TICK * PATIENCE, greeting) => greeted,
+            greeted = timeout(TICK * PATIENCE, self.greet(&mut stream, entry)) => greeted,
             _ = evicted => return,
         };
         match greeted {
-            Ok(Ok((chosen, claim))) => converse(&self.host, stream, self.offers[chosen].clone(), claim).await,
+            Ok(Ok((admitted, ciphers))) => converse(&self.host, stream, ciphers, admitted).await,
             Ok(Err(Refusal::Io(_))) | Err(_) => {
                 tracing::trace!(peer = stream.peer, "left before proving the key")
             }
+            // `admit` has logged this one, with the user.
+            Ok(Err(Refusal::TooManyConnections)) => {}
             Ok(Err(refusal)) => tracing::warn!(peer = stream.peer, "refused a connection: {refusal}"),
         }
     }
-}
 
-/// Adds a stranger to the line. The result resolves if it is pushed out.
-fn line_up(strangers: &mut VecDeque<oneshot::Sender<()>>) -> oneshot::Receiver<()> {
-    strangers.retain(|place| !place.is_closed());
-    if strangers.len() == MAX_STRANGERS {
-        strangers.pop_front();
+    async fn greet(&self, stream: &mut Stream, mut entry: Entry) -> Result<(Admitted, Ciphers), Refusal> {
+        let hello = Hello::read(&self.host, stream, &self.key).await?;
+        entry.identify(hello.claim.as_deref().map(user_of));
+        match self.admit(&hello, &stream.peer) {
+            Ok(admitted) => Ok((admitted, hello.accept(stream).await?)),
+            Err(verdict) => Err(hello.refuse(stream, verdict).await),
+        }
     }
-    let (place, evicted) = oneshot::channel();
-    strangers.push_back(place);
-    evicted
+
+    fn admit(&self, hello: &Hello, peer: &str) -> Result<Admitted, Verdict> {
+        let user = hello.claim.as_deref().map(user_of);
+        let is_wanted = |offer: &&Offer| {
+            offer.service as u8 == hello.service && (user.is_none() || offer.service == Service::Store)
+        };
+        let offer = self.offers.iter().find(is_wanted).ok_or(Verdict::NoService)?;
+        let account = user.map_or_else(|| offer.key_holders.clone(), |user| self.users.account(user));
+        let Some(connection) = account.connections.try_charge(1) else {
+            tracing::warn!(
+                peer,
+                user,
+                "refused a connection: the user, or all users together, have too many"
+            );
+            user.inspect(|&user| offer.handler.over_limit(user, Limit::Connections));
+            return Err(Verdict::TooManyConnections);
+        };
+        let own_replies = Budget::new(REPLIES_PER_CONNECTION);
+        let caller = Caller { peer: peer.to_owned(), claim: hello.claim.clone(), own_replies, account };
+        Ok(Admitted { handler: offer.handler.clone(), caller, _connection: connection })
+    }
 }
 
-async fn converse(host: &Host, stream: Stream, offer: Offer, claim: Option<Bytes>) {
-    let peer = stream.peer.clone();
-    let own_replies = Budget::new(REPLIES_PER_CONNECTION);
-    let caller = Caller { peer: peer.clone(), claim, own_replies, all_replies: offer.replies.clone() };
-    let error = Session::new(host, stream, offer, caller).run().await;
+async fn converse(host: &Host, stream: Stream, ciphers: Ciphers, admitted: Admitted) {
+    let Admitted { handler, caller, _connection } = admitted;
+    let (peer, user) = (stream.peer.clone(), caller.user());
+    let error = Session::new(host, stream, ciphers, handler.clone(), caller).run().await;
     match error.kind() {
+        TOO_SLOW => {
+            tracing::warn!(peer, user, "dropped a connection: {error}");
+            user.inspect(|&user| handler.over_limit(user, Limit::SlowPeer));
+        }
         io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => {
-            tracing::warn!(peer, "dropped a connection: {error}")
+            tracing::warn!(peer, user, "dropped a connection: {error}")
         }
         _ => tracing::trace!(peer, "a connection ended: {error}"),
     }

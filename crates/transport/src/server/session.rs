@@ -2,8 +2,8 @@
 //!
 //! A request is charged from before its body is allocated until its handler ends. While it cannot be
 //! admitted the socket is not read, and TCP pushes back on the caller. Handlers are always polled, whatever
-//! the caller does, for they may hold what others need. A caller that stops in the middle of a frame, or
-//! stops reading, is dropped: sooner, if others wait for the budget that it holds.
+//! the caller does, for they may hold what others need. A caller that stops or crawls in the middle of a
+//! frame, or in reading, is dropped: sooner, if others wait for the budget that it holds.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -16,25 +16,29 @@ use futures::future::{self, BoxFuture, Join, Ready};
 use futures::stream::FuturesUnordered;
 use host::{Host, Stream};
 
-use super::Offer;
+use super::accounts::Unsent;
 use super::budget::Budget;
 use super::ledger::{Ledger, Ticket};
+use crate::cipher::Ciphers;
 use crate::frame::{CallId, malformed};
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 use crate::silence::{PATIENCE, Silence, Ticker};
-use crate::{Caller, Message};
+use crate::{Caller, Handler, Message};
 
 /// With this much unsent, no more requests are admitted. It is above what handlers can reserve, so that
 /// reads alone do not hold up writes.
 const MAX_UNSENT: usize = 5 << 20;
+/// The kind of error with which a session ends if its caller is too slow. No socket fails with it.
+pub(super) const TOO_SLOW: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 
 pub(crate) struct Session {
-    offer: Offer,
+    handler: Arc<dyn Handler>,
     caller: Arc<Caller>,
     inbox: Inbox,
     outbox: Outbox,
     ledger: Ledger,
+    unsent: Unsent,
     /// For the request whose body is arriving.
     admitted: Option<Ticket>,
     running: FuturesUnordered<Join<BoxFuture<'static, Message>, Ready<Ticket>>>,
@@ -45,13 +49,20 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(host: &Host, stream: Stream, offer: Offer, caller: Caller) -> Self {
+    pub(crate) fn new(
+        host: &Host,
+        stream: Stream,
+        ciphers: Ciphers,
+        handler: Arc<dyn Handler>,
+        caller: Caller,
+    ) -> Self {
         Self {
-            ledger: Ledger::new(offer.requests.clone()),
-            offer,
+            ledger: Ledger::new(caller.account.requests.clone()),
+            unsent: Unsent::new(caller.account.clone()),
+            handler,
             caller: Arc::new(caller),
-            inbox: Inbox::new(stream.reader),
-            outbox: Outbox::new(stream.writer),
+            inbox: Inbox::new(stream.reader, ciphers.receiving),
+            outbox: Outbox::new(stream.writer, ciphers.sending),
             admitted: None,
             running: FuturesUnordered::new(),
             ticker: Ticker::new(host),
@@ -96,7 +107,8 @@ impl Session {
             }
             let Some((_, request)) = self.inbox.take()? else { return Ok(()) };
             let ticket = self.admitted.take().expect("only an admitted request is let in");
-            let reply = self.offer.handler.clone().handle(&self.caller, request);
+            self.unheard.reset();
+            let reply = self.handler.clone().handle(&self.caller, request);
             self.running.push(future::join(reply, future::ready(ticket)));
         }
     }
@@ -109,26 +121,34 @@ impl Session {
             }
             self.outbox.push(ticket.call, reply);
             self.ledger.release(ticket);
+            self.unsent.set(self.outbox.len());
+            if self.unsent.is_over_limit() {
+                return Err(io::Error::new(TOO_SLOW, "the caller's user has too many unread replies"));
+            }
             any = true;
         }
         Ok(any)
     }
 
     fn write(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
-        let wrote = self.outbox.poll_write(context)?.is_ready();
-        if wrote {
+        let Poll::Ready(written) = self.outbox.poll_write(context)? else { return Ok(false) };
+        self.unsent.set(self.outbox.len());
+        self.unspoken.reset();
+        if self.outbox.is_empty() {
             self.unread.reset();
-            self.unspoken.reset();
+        } else {
+            self.unread.note_progress(written);
         }
-        Ok(wrote)
+        Ok(true)
     }
 
     fn read(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
-        let read = self.inbox.offered()?.is_none() && self.inbox.poll_read(context)?.is_ready();
-        if read {
-            self.unheard.reset();
+        if self.inbox.offered()?.is_some() {
+            return Ok(false);
         }
-        Ok(read)
+        let Poll::Ready(read) = self.inbox.poll_read(context)? else { return Ok(false) };
+        self.unheard.note_progress(read);
+        Ok(true)
     }
 
     fn is_receiving(&self) -> bool {
@@ -137,14 +157,12 @@ impl Session {
 
     fn tick(&mut self) -> io::Result<()> {
         let patience = |budget: &Budget| if budget.is_spent() { PATIENCE / 2 } else { PATIENCE };
-        if self.unheard.tick(self.admitted.is_some()) > patience(&self.offer.requests) {
-            return Err(io::Error::new(
-                io::ErrorKind::TimedOut,
-                "the caller stopped in the middle of a request",
-            ));
+        let account = &self.caller.account;
+        if self.unheard.tick(self.admitted.is_some()) > patience(&account.requests) {
+            return Err(io::Error::new(TOO_SLOW, "the caller stalled in the middle of a request"));
         }
-        if self.unread.tick(!self.outbox.is_empty()) > patience(&self.offer.replies) {
-            return Err(io::Error::new(io::ErrorKind::TimedOut, "the caller stopped reading its replies"));
+        if self.unread.tick(!self.outbox.is_empty()) > patience(&account.replies) {
+            return Err(io::Error::new(TOO_SLOW, "the caller stopped reading its replies"));
         }
         let caller_waits = !self.running.is_empty() || self.is_receiving();
         if self.unspoken.tick(caller_waits && self.outbox.is_empty()) > 1 {

@@ -5,7 +5,7 @@ mod guests;
 mod mpi;
 mod package;
 mod preload;
-mod tls;
+mod wiretap;
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;

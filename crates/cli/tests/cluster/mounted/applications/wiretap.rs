@@ -1,4 +1,4 @@
-//! What someone who listens on the network sees, with and without TLS.
+//! What someone who listens on the network sees.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use super::super::succeed;
 use super::Site;
-use crate::fixture::{BINARY, assert_refused, command, key};
+use crate::fixture::BINARY;
 
 const NAME: &str = "a-name-to-keep-secret";
 const THROUGH_MOUNT: &str = "written by a mount. ";
@@ -68,9 +68,8 @@ fn overhear(mut from: TcpStream, mut to: TcpStream, heard: Heard) {
 }
 
 /// Writes a file through a mount and another around it, reads them back, and says which secrets were seen.
-fn overheard(tls: bool) -> [bool; 3] {
+fn overheard() -> [bool; 3] {
     let (cluster, heard) = (Cluster::scratch(BINARY, Plan::servers(5).mounts(2)).unwrap(), Heard::default());
-    fs::write(cluster.key_file(), key(&cluster).with_tls(tls).to_hex()).unwrap();
     let wiretap = Wiretap::before(&cluster, &heard);
     let site = Site { cluster: cluster.on_network(wiretap).unwrap(), workshop: TempDir::new().unwrap() };
     site.cluster.up().unwrap();
@@ -85,16 +84,12 @@ fn overheard(tls: bool) -> [bool; 3] {
         assert!(fs::read_to_string(site.mount(1).join(name)).unwrap() == text.repeat(REPEATS));
     }
 
-    fs::write(site.cluster.key_file(), key(&site.cluster).with_tls(!tls).to_hex()).unwrap();
-    assert_refused(&mut command(&site.cluster, "status"), 1, if tls { "has TLS on" } else { "has TLS off" });
-
     let heard = heard.lock().unwrap();
     assert!(heard.len() > 4 * REPEATS * BY_GUEST.len(), "the data passed the wiretap");
     [NAME, THROUGH_MOUNT, BY_GUEST].map(|secret| String::from_utf8_lossy(&heard).contains(secret))
 }
 
 #[test]
-fn names_and_bytes_are_seen_on_the_wire_only_without_tls() {
-    assert_eq!(overheard(false), [true; 3]);
-    assert_eq!(overheard(true), [false; 3]);
+fn neither_names_nor_bytes_are_seen_on_the_wire() {
+    assert_eq!(overheard(), [false; 3]);
 }

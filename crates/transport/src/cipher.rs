@@ -1,0 +1,104 @@
+//! Encrypts and authenticates one direction of a connection, with AES-256-GCM.
+//!
+//! The nonce is the number of the segment, which is never sent. So a segment that is changed, dropped, repeated or
+//! moved fails its tag. Each direction of each connection has its own key, from the handshake.
+
+use std::io;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+
+use crate::frame::malformed;
+
+/// The length of an authentication tag.
+pub(crate) const TAG: usize = 16;
+/// Both ends move to the next key after this many bytes. One AES-GCM key should protect less than about 360 GiB
+/// (RFC 8446, section 5.5), and a connection can last for months.
+const BYTES_PER_KEY: u64 = 16 << 30;
+
+/// The two directions of a connection.
+pub(crate) struct Ciphers {
+    pub(crate) sending: Cipher,
+    pub(crate) receiving: Cipher,
+}
+
+pub(crate) struct Cipher {
+    secret: [u8; 32],
+    key: LessSafeKey,
+    segments: u64,
+    bytes_under_key: u64,
+}
+
+impl Cipher {
+    pub(crate) fn new(secret: [u8; 32]) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM, &secret).expect("the key has the right length");
+        Self { secret, key: LessSafeKey::new(key), segments: 0, bytes_under_key: 0 }
+    }
+
+    /// Encrypts the next segment where it lies, and returns its tag.
+    pub(crate) fn encrypt_in_place(&mut self, segment: &mut [u8]) -> [u8; TAG] {
+        let nonce = self.next_nonce(segment.len());
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), segment);
+        tag.expect("a segment is short enough").as_ref().try_into().expect("a tag has 16 bytes")
+    }
+
+    /// Encrypts the next segment onto the end of `output`, in one pass, and returns its tag.
+    pub(crate) fn encrypt_onto(&mut self, segment: &[u8], output: &mut Vec<u8>) -> [u8; TAG] {
+        let nonce = self.next_nonce(segment.len());
+        let sealed = self.key.seal_out_of_place_append(nonce, Aad::empty(), segment, &[], output);
+        sealed.expect("a segment is short enough");
+        let tag = *output.last_chunk().expect("the tag was appended");
+        output.truncate(output.len() - TAG);
+        tag
+    }
+
+    /// Decrypts the next segment where it lies. After a failure the connection must be closed.
+    pub(crate) fn decrypt(&mut self, segment: &mut [u8], tag: &[u8]) -> io::Result<()> {
+        let nonce = self.next_nonce(segment.len());
+        let opened = self.key.open_in_place_separate_tag(nonce, Aad::empty(), tag, segment);
+        opened.map(drop).map_err(|_| malformed("a frame was damaged or forged on the way"))
+    }
+
+    fn next_nonce(&mut self, length: usize) -> Nonce {
+        if self.bytes_under_key >= BYTES_PER_KEY {
+            *self = Self::new(blake3::derive_key("stripeline: next connection key", &self.secret));
+        }
+        let mut nonce = [0; 12];
+        nonce[4..].copy_from_slice(&self.segments.to_be_bytes());
+        self.segments += 1;
+        self.bytes_under_key += (length + TAG) as u64;
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_segment_is_accepted_only_in_its_place() {
+        let mut sender = Cipher::new([1; 32]);
+        let (mut first, mut second) = (*b"first", Vec::new());
+        let tags = [sender.encrypt_in_place(&mut first), sender.encrypt_onto(b"second", &mut second)];
+        assert!(Cipher::new([1; 32]).decrypt(&mut second.clone(), &tags[1]).is_err(), "one was skipped");
+
+        let mut receiver = Cipher::new([1; 32]);
+        receiver.decrypt(&mut first.clone(), &tags[0]).unwrap();
+        receiver.decrypt(&mut second, &tags[1]).unwrap();
+        assert_eq!(second, b"second");
+        assert!(receiver.decrypt(&mut first, &tags[0]).is_err(), "one was repeated");
+    }
+
+    #[test]
+    fn both_ends_move_to_a_new_key_together() {
+        let nearly_spent = || Cipher { bytes_under_key: BYTES_PER_KEY - 30, ..Cipher::new([1; 32]) };
+        let (mut sender, mut receiver) = (nearly_spent(), nearly_spent());
+        let mut tags = std::collections::BTreeSet::new();
+        for _ in 0..5 {
+            let mut segment = *b"same";
+            let tag = sender.encrypt_in_place(&mut segment);
+            receiver.decrypt(&mut segment, &tag).unwrap();
+            assert!(tags.insert(tag), "a key and nonce came twice");
+        }
+        assert_ne!(sender.secret, [1; 32]);
+    }
+}
