@@ -1,6 +1,7 @@
 //! Getting blocks of one fragment: from its own member if possible, else by decoding from k others.
 //!
 //! Fragments never change and carry their own checksums, so any copy from any epoch will do.
+//! If fewer than k copies are wholly sound, the damaged ones are used too, block by block.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -39,7 +40,7 @@ pub(crate) struct Gathering<'a> {
     pub(crate) at_hand: &'a [Blocks],
     /// Members that have just answered. If a fragment's own member has not, it is asked last.
     pub(crate) heard: Seats,
-    /// Members that are known not to have their fragment.
+    /// Members that are known not to have a sound fragment. They are asked last, because one may have a damaged copy.
     pub(crate) lacking: Seats,
     /// How many times to wait for a slow member, if the record seems to have been reclaimed.
     pub(crate) patience: u32,
@@ -78,6 +79,7 @@ impl Gathering<'_> {
         // The seats being fetched that are not yet overdue.
         let mut expected = Seats::default();
         let (mut lacking, mut waits) = (self.lacking, 0);
+        let mut damaged = Vec::new();
         while !have.contains_key(&seat) && have.len() < code.k() && waits < LAST_WAITS {
             while !expected.contains(seat) && have.len() + expected.len() < code.k() {
                 let Some((source, peer)) = sources.pop_front() else { break };
@@ -93,8 +95,16 @@ impl Gathering<'_> {
                 Ok(Some((source, sealed))) => {
                     expected.remove(source);
                     match sealed {
-                        Some(sealed) => drop(have.insert(source, sealed)),
+                        Some(sealed)
+                            if self.header.stripe.verify(source, blocks.clone(), &sealed).is_ok() =>
+                        {
+                            have.insert(source, sealed);
+                        }
+                        Some(sealed) => damaged.push((source, sealed)),
                         None => lacking.insert(source),
+                    }
+                    if let Some(salvaged) = self.salvage(seat, blocks, &have, &damaged) {
+                        have.insert(seat, salvaged);
                     }
                 }
                 Ok(None) => break,
@@ -107,6 +117,24 @@ impl Gathering<'_> {
             let sources: Vec<_> = have.into_iter().collect();
             (sources.len() >= code.k()).then(|| self.header.stripe.rebuild(seat, blocks.clone(), &sources))
         })
+    }
+
+    /// The blocks, if the damaged copies make up for the sound ones that are missing.
+    fn salvage(
+        &self,
+        seat: Seat,
+        blocks: &Range<u32>,
+        sound: &BTreeMap<Seat, Bytes>,
+        damaged: &[(Seat, Bytes)],
+    ) -> Option<Bytes> {
+        let stripe = &self.header.stripe;
+        if damaged.is_empty() || sound.len() >= stripe.code.k() || sound.contains_key(&seat) {
+            return None;
+        }
+        let copies: Vec<_> = sound.clone().into_iter().chain(damaged.iter().cloned()).collect();
+        let salvaged = stripe.salvage(seat, blocks.clone(), &copies)?;
+        tracing::debug!(rare = "salvaged from damaged copies", %seat, header = ?self.header);
+        Some(salvaged)
     }
 
     /// A complete record is missing from fewer than m members until they begin to reclaim it. If only slow
@@ -150,9 +178,12 @@ impl Gathering<'_> {
             )
         }));
         sources.sort_by_key(|&(doubtful, other, _)| (doubtful, other != seat));
-        sources.into_iter().map(|(_, other, peer)| (other, peer)).collect()
+        let last_resorts = code.seats().filter(|&other| self.lacking.contains(other));
+        let sources = sources.into_iter().map(|(_, other, peer)| (other, peer));
+        sources.chain(last_resorts.map(|other| (other, self.roster.peer(other)))).collect()
     }
 
+    /// The bytes are not verified.
     fn fetch(
         &self,
         seat: Seat,
@@ -160,13 +191,9 @@ impl Gathering<'_> {
         blocks: Range<u32>,
     ) -> BoxFuture<'static, (Seat, Option<Bytes>)> {
         let (group, header, priority) = (self.roster.group.id, self.header.clone(), self.priority);
-        let stripe = header.stripe.clone();
-        let fetch = Fetch { group, header, seat, blocks: blocks.clone(), priority };
-        let reply = peer.gauged(fetch, Bytes::new(), Urgency::Ordinary);
-        let sealed = reply.map(|reply| reply.ok().map(|((), sealed)| sealed));
-        sealed
-            .map(move |sealed| (seat, sealed.filter(|sealed| stripe.verify(seat, blocks, sealed).is_ok())))
-            .boxed()
+        let reply =
+            peer.gauged(Fetch { group, header, seat, blocks, priority }, Bytes::new(), Urgency::Ordinary);
+        reply.map(move |reply| (seat, reply.ok().map(|((), sealed)| sealed))).boxed()
     }
 }
 

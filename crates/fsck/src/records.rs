@@ -125,15 +125,23 @@ fn holders(answers: &[(Seat, Found)], header: &Header) -> usize {
 }
 
 async fn condition(members: &Members, group: &Group, source: &Source) -> Condition {
-    let fetches = group.code.seats().map(|seat| fragment(members, group, &source.header, seat));
-    judge(&source.header.stripe, join_all(fetches).await.into_iter().flatten().collect())
+    let stripe = &source.header.stripe;
+    let fetches = group.code.seats().map(|seat| copies(members, group, &source.header, seat));
+    let copies = join_all(fetches).await.concat();
+    let sound =
+        copies.iter().filter(|(seat, sealed)| stripe.verify(*seat, stripe.all_blocks(*seat), sealed).is_ok());
+    let can_salvage = |seat| stripe.salvage(seat, stripe.all_blocks(seat), &copies).is_some();
+    match judge(stripe, sound.cloned().collect()) {
+        Condition::Lost if group.code.seats().all(can_salvage) => Condition::Weakened,
+        condition => condition,
+    }
 }
 
-/// A seat's whole fragment, if its member or a former has it sound.
-async fn fragment(members: &Members, group: &Group, header: &Header, seat: Seat) -> Option<(Seat, Bytes)> {
+/// The copies of a seat's fragment that its member and its formers have, up to the first that is wholly sound.
+async fn copies(members: &Members, group: &Group, header: &Header, seat: Seat) -> Vec<(Seat, Bytes)> {
     let blocks = header.stripe.all_blocks(seat);
     if blocks.is_empty() {
-        return Some((seat, Bytes::new()));
+        return vec![(seat, Bytes::new())];
     }
     let fetch = Fetch {
         group: group.id,
@@ -142,15 +150,16 @@ async fn fragment(members: &Members, group: &Group, header: &Header, seat: Seat)
         blocks: blocks.clone(),
         priority: Priority::Background,
     };
-    let member = group.member(seat);
+    let (member, mut copies) = (group.member(seat), Vec::new());
     for address in [&member.address].into_iter().chain(member.formers.iter().map(|former| &former.address)) {
-        if let Some(((), sealed)) = members.ask(group, address, fetch.clone()).await
-            && header.stripe.verify(seat, blocks.clone(), &sealed).is_ok()
-        {
-            return Some((seat, sealed));
+        let Some(((), sealed)) = members.ask(group, address, fetch.clone()).await else { continue };
+        let is_sound = header.stripe.verify(seat, blocks.clone(), &sealed).is_ok();
+        copies.push((seat, sealed));
+        if is_sound {
+            break;
         }
     }
-    None
+    copies
 }
 
 /// Any k sound fragments determine all the others.

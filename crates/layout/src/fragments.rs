@@ -86,6 +86,49 @@ impl Stripe {
         draft.sealed.freeze()
     }
 
+    /// Overwrites with zeros each of these blocks that fails its checksum, and returns how many are sound.
+    /// The zeros fail the checksum too, but cannot leak whatever else the disk had put there.
+    pub fn blank_damaged_blocks(&self, seat: Seat, blocks: Range<u32>, sealed: &mut [u8]) -> usize {
+        let seal = Seal { salt: self.salt, seat };
+        let mut sound = 0;
+        for (block, bytes) in blocks.zip(sealed.chunks_mut(SEALED_BLOCK)) {
+            match seal.verify(block, bytes) {
+                Ok(()) => sound += 1,
+                Err(_) => bytes.fill(0),
+            }
+        }
+        sound
+    }
+
+    /// Like [`Self::rebuild`], from unverified copies that may each be damaged in some blocks. A seat may have
+    /// several copies, and `seat` itself may be among them.
+    ///
+    /// Each block is taken from a sound copy of it, or else decoded from k seats that are sound in that block.
+    /// So at 8+2 all ten fragments may be damaged, provided that no block is damaged in more than two of them.
+    pub fn salvage(&self, seat: Seat, blocks: Range<u32>, copies: &[(Seat, Bytes)]) -> Option<Bytes> {
+        let sound_block = |source: Seat, block: u32| {
+            let (before, place) = (
+                self.sealed_range(source, blocks.start..block).len(),
+                self.sealed_range(source, block..block + 1),
+            );
+            if place.is_empty() {
+                return Some(Bytes::new());
+            }
+            let part = before..before + place.len();
+            let own = copies.iter().filter(|(owner, sealed)| *owner == source && sealed.len() >= part.end);
+            own.map(|(_, sealed)| sealed.slice(part.clone()))
+                .find(|sealed| self.verify(source, block..block + 1, sealed).is_ok())
+        };
+        let decode = |block: u32| {
+            let sound = self.code.seats().filter_map(|source| Some((source, sound_block(source, block)?)));
+            let sources: Vec<_> = sound.take(self.code.k()).collect();
+            (sources.len() == self.code.k()).then(|| self.rebuild(seat, block..block + 1, &sources))
+        };
+        let each = (blocks.start..blocks.end.min(self.all_blocks(seat).end))
+            .map(|block| sound_block(seat, block).or_else(|| decode(block)));
+        Some(each.collect::<Option<Vec<_>>>()?.concat().into())
+    }
+
     /// An empty draft for each column, with just the room that it will need.
     fn drafts(&self, allocate: impl FnOnce(usize) -> BytesMut) -> Vec<Draft> {
         let mut drafts: Vec<Draft> = (0..self.code.n()).map(|at| self.draft(at, BytesMut::new())).collect();

@@ -146,3 +146,23 @@ fn a_stripe_outside_its_chunk_is_refused() {
     assert_eq!(with(Chunk { start: u64::MAX - 1, ..sound.chunk }), Err(Error::Stripe));
     assert!(matches!(with(Chunk { unit: 0, ..sound.chunk }), Err(Error::Unit { .. })));
 }
+
+#[test]
+fn fragments_that_are_all_damaged_are_salvaged_unless_too_many_share_a_block() {
+    let (code, chunk) = (Code::new(4, 2).unwrap(), Chunk { start: 0, unit: 16_384, rotation: 1 });
+    let stripe = Stripe { code, chunk, range: 100..120_000, salt: 7 };
+    let fragments = stripe.encode(&(100..120_000).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+    let damaged = |bad_block: fn(usize) -> usize| -> Vec<_> {
+        let damage = |seat: Seat| {
+            let mut sealed = fragments[seat.index()].to_vec();
+            sealed[bad_block(seat.index()) * SEALED_BLOCK] ^= 1;
+            (seat, sealed.into())
+        };
+        code.seats().map(damage).collect()
+    };
+    for seat in code.seats() {
+        let salvaged = stripe.salvage(seat, stripe.all_blocks(seat), &damaged(|seat| seat / 2));
+        assert_eq!(salvaged.as_ref(), Some(&fragments[seat.index()]));
+        assert_eq!(stripe.salvage(seat, stripe.all_blocks(seat), &damaged(|seat| seat / 3)), None);
+    }
+}

@@ -92,6 +92,8 @@ pub struct SeatReport {
     pub wanted: u64,
     /// The size of those fragments.
     pub wanted_bytes: u64,
+    /// Fragments with a bad block, which it keeps until they are healed.
+    pub damaged: u64,
     /// Unmarked records that it inherited, or that their writer seems to have abandoned.
     pub undecided: u64,
     /// Whether one of those is beyond decoding, though all the members together cannot rule it out.
@@ -144,8 +146,10 @@ pub struct Traffic {
     pub healed: u64,
     /// Their bytes.
     pub healed_bytes: u64,
-    /// Fragments found to fail their checksums.
+    /// Fragments found damaged: a block failed its checksum, or could not be read.
     pub rotten: u64,
+    /// Those of them that the disk could not read.
+    pub unreadable: u64,
     /// Chunks compacted.
     pub compactions: u64,
 }
@@ -162,6 +166,7 @@ impl AddAssign for Traffic {
         add(&mut self.healed, more.healed);
         add(&mut self.healed_bytes, more.healed_bytes);
         add(&mut self.rotten, more.rotten);
+        add(&mut self.unreadable, more.unreadable);
         add(&mut self.compactions, more.compactions);
     }
 }

@@ -157,9 +157,10 @@ impl Evidence {
         }
     }
 
-    /// Whether a seat has its fragment, or is waiting, and so may have a former's.
+    /// Whether a seat has its fragment; or is waiting, and so may have a former's; or counts as blank, which is how
+    /// a member reports a damaged fragment whose other blocks it still serves.
     pub fn may_supply(&self, seat: Seat) -> bool {
-        self.holders.contains(seat) || self.inherited_waiting.contains(seat)
+        [self.holders, self.inherited_waiting, self.inherited_blank].iter().any(|seats| seats.contains(seat))
     }
 
     /// Whether no member can have taken a record beneath this compacted one. So all must know it. One that is waiting

@@ -46,8 +46,10 @@ rules! {
     AcceptOldEpoch,
     /// A member drops a record that higher ones cover, though they are not marked.
     ReclaimEarly,
-    /// A member keeps a fragment that has failed its checksum.
+    /// A member does not heal a fragment that it has found damaged.
     KeepRot,
+    /// A member frees a fragment as soon as it finds one bad block in it.
+    FreeDamaged,
     /// A member frees no fragment's space.
     LeakFragments,
     /// A file is deleted with its last name, though it is open.

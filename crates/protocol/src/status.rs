@@ -96,6 +96,8 @@ pub struct ServerStatus {
     pub freeing: bool,
     /// The bytes of fragments that it lacks.
     pub wanted_bytes: u64,
+    /// Its fragments with a bad block that await healing.
+    pub damaged_fragments: u64,
     /// What it has done in the last few seconds.
     pub rates: Rates,
     /// What it has done since it started.

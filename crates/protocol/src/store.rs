@@ -187,6 +187,7 @@ impl Found {
 }
 
 /// Asks for blocks of a fragment, which come as the bulk. Fragments never change, so no epoch is needed.
+/// A block that is damaged on the server comes as zeros, which fail their checksum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
     /// The record's group.

@@ -96,6 +96,19 @@ pub(crate) async fn inspect_file(
     eventually(check).await.map_err(|why| Failure::Unhealed(format!("file {file}: {why}")))
 }
 
+/// The fragment that a member has of the first record in a piece of a file.
+pub(crate) async fn first_fragment(
+    cluster: &Cluster,
+    group: &Group,
+    seat: Seat,
+    file: FileId,
+    piece: &Piece,
+) -> bytes::Bytes {
+    let member = Member::new(cluster, group, seat);
+    let held = member.inspect_piece(file, piece).await.expect("the member is healed");
+    member.verify(&held[0]).await.expect("the fragment is sound")
+}
+
 struct Member<'a> {
     group: &'a Group,
     seat: Seat,
@@ -149,7 +162,7 @@ impl<'a> Member<'a> {
         Ok(held)
     }
 
-    async fn verify(&self, header: &Header) -> Result<(), String> {
+    async fn verify(&self, header: &Header) -> Result<bytes::Bytes, String> {
         let (seat, blocks) = (self.seat, header.stripe.all_blocks(self.seat));
         let fetch = Fetch {
             group: self.group.id,
@@ -162,7 +175,8 @@ impl<'a> Member<'a> {
         header
             .stripe
             .verify(seat, blocks, &sealed)
-            .map_err(|_| format!("its fragment of {header:?} is damaged"))
+            .map_err(|_| format!("its fragment of {header:?} is damaged"))?;
+        Ok(sealed)
     }
 
     async fn call<C: Call<Request = Request>>(&self, call: C) -> Result<(C::Reply, bytes::Bytes), String> {

@@ -15,6 +15,7 @@ mod cluster;
 mod crowds;
 #[cfg(test)]
 mod demands;
+mod disks;
 mod excuses;
 mod faults;
 #[cfg(test)]

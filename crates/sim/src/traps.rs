@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::Workload;
-use crate::{Failure, Plan, Report, simulate};
+use crate::{Failure, Plan, Report, disks, simulate};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -27,6 +27,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::FillUnderCompaction => stage(seed, Tracing::Off, compacting_at_once, fill_in_late),
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
+        Sabotage::FreeDamaged => {
+            stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)
+        }
         _ => simulate(seed, Tracing::Off, Plan::draw),
     }
 }

@@ -1,13 +1,27 @@
-//! Reading fragments from the disk. Nothing leaves here that fails its checksum.
+//! Reading fragments from the disk. No byte leaves here from a block that fails its checksum.
+//!
+//! A block is bad if it fails its checksum or the disk cannot read it. Whoever meets one has its fragment marked as
+//! damaged, which starts healing. Until the healed copy is stored, the fragment's other blocks are still served.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use protocol::{GroupId, Header, Sabotage, sabotaged};
+use futures::FutureExt;
+use protocol::{Header, Sabotage, sabotaged};
 use vault::Blob;
 
 use crate::book::{self, Tenure};
 use crate::server::Server;
+
+/// Why blocks of a fragment could not be had.
+enum ReadError {
+    /// The disk gave these bytes, and some fail their checksums.
+    Checksum(Bytes),
+    /// The disk gave an error.
+    Unreadable(vault::Error),
+    /// The trouble is the server's, and says nothing about the fragment.
+    Unavailable,
+}
 
 impl Server {
     /// Blocks of this server's fragment of a record, whether it is a member of the group or a former.
@@ -21,7 +35,7 @@ impl Server {
         self.read_blocks(tenure, header, fragment, blocks).await
     }
 
-    /// A fragment that cannot be read, or has rotted, is given up and left to healing.
+    /// The blocks, if all of them are sound.
     pub(crate) async fn read_blocks(
         &self,
         tenure: Tenure,
@@ -29,23 +43,124 @@ impl Server {
         fragment: Blob,
         blocks: Range<u32>,
     ) -> Option<Bytes> {
+        self.read_and_report(tenure, header, fragment, blocks).await.ok()
+    }
+
+    /// The blocks, with zeros in place of the bad ones. `None` if all are bad.
+    pub(crate) async fn read_sound_part(
+        &self,
+        tenure: Tenure,
+        header: &Header,
+        fragment: Blob,
+        blocks: Range<u32>,
+    ) -> Option<Bytes> {
+        let mut sealed = match self.read_and_report(tenure, header, fragment, blocks.clone()).await {
+            Ok(sealed) => return Some(sealed),
+            Err(ReadError::Checksum(sealed)) => sealed.to_vec(),
+            Err(ReadError::Unreadable(_)) => self.read_singly(tenure, header, fragment, blocks.clone()).await,
+            Err(ReadError::Unavailable) => return None,
+        };
+        (header.stripe.blank_damaged_blocks(tenure.seat, blocks, &mut sealed) > 0).then(|| sealed.into())
+    }
+
+    /// One bad sector fails a whole read, so this reads each block by itself. Bisecting would take fewer reads, but
+    /// more of them would touch the bad sector, and a drive may spend seconds on each of those.
+    async fn read_singly(
+        &self,
+        tenure: Tenure,
+        header: &Header,
+        fragment: Blob,
+        blocks: Range<u32>,
+    ) -> Vec<u8> {
+        let (stripe, mut sealed) = (&header.stripe, Vec::new());
+        for block in blocks.start..blocks.end.min(stripe.all_blocks(tenure.seat).end) {
+            let end = sealed.len() + stripe.sealed_range(tenure.seat, block..block + 1).len();
+            sealed.extend(
+                self.read_verified(tenure, header, fragment, block..block + 1).await.unwrap_or_default(),
+            );
+            sealed.resize(end, 0);
+        }
+        sealed
+    }
+
+    async fn read_and_report(
+        &self,
+        tenure: Tenure,
+        header: &Header,
+        fragment: Blob,
+        blocks: Range<u32>,
+    ) -> Result<Bytes, ReadError> {
+        let read = self.read_verified(tenure, header, fragment, blocks).await;
+        match &read {
+            Ok(_) | Err(ReadError::Unavailable) => {}
+            Err(_) if sabotaged(Sabotage::KeepRot) => {}
+            Err(ReadError::Checksum(_)) => self.report_damage(tenure, header, fragment, None),
+            Err(ReadError::Unreadable(error)) => self.report_damage(tenure, header, fragment, Some(error)),
+        }
+        read
+    }
+
+    async fn read_verified(
+        &self,
+        tenure: Tenure,
+        header: &Header,
+        fragment: Blob,
+        blocks: Range<u32>,
+    ) -> Result<Bytes, ReadError> {
         let turn = self.disk_reads.acquire().await;
         let read =
             self.vault.read_blob(fragment, header.stripe.sealed_range(tenure.seat, blocks.clone())).await;
         drop(turn);
         match read {
-            Ok(sealed) if header.stripe.verify(tenure.seat, blocks, &sealed).is_ok() => return Some(sealed),
-            Ok(_) if sabotaged(Sabotage::KeepRot) => {}
-            Ok(_) | Err(vault::Error::Gone) => self.give_up_fragment(tenure.group, header, fragment),
-            Err(error) => tracing::warn!(%error, "cannot read a fragment"),
+            Ok(sealed) if header.stripe.verify(tenure.seat, blocks, &sealed).is_ok() => Ok(sealed),
+            Ok(sealed) => Err(ReadError::Checksum(sealed)),
+            Err(error) if is_about_the_bytes(&error) && self.vault.failed().now_or_never().is_none() => {
+                Err(ReadError::Unreadable(error))
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot read a fragment");
+                Err(ReadError::Unavailable)
+            }
         }
-        None
     }
 
-    fn give_up_fragment(&self, group: GroupId, header: &Header, fragment: Blob) {
-        if self.in_group(group, |_, book| book.lose(header, fragment)).is_ok_and(|lost| lost.value) {
-            tracing::warn!(rare = "rotten fragment", %group, ?header, "a fragment failed its checksum");
-            self.traffic.lock().rotten += 1;
+    /// Marks the fragment for healing, unless that has been done, or it was freed while it was being read.
+    fn report_damage(
+        &self,
+        tenure: Tenure,
+        header: &Header,
+        fragment: Blob,
+        unreadable: Option<&vault::Error>,
+    ) {
+        let (group, file) = (tenure.group, header.file);
+        match self.in_group(group, |_, book| book.lose(header, fragment)).map(|lost| lost.value) {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(refusal) => {
+                return tracing::warn!(%group, %file, %refusal, "a fragment is damaged, in a group where this server has no seat now");
+            }
         }
+        match unreadable {
+            Some(error) => {
+                tracing::warn!(rare = "unreadable fragment", %group, %file, chunk = header.chunk(), %error, "cannot read a fragment; it will be healed")
+            }
+            None => {
+                tracing::warn!(rare = "rotten fragment", %group, %file, chunk = header.chunk(), "a fragment failed its checksum; it will be healed")
+            }
+        }
+        let mut traffic = self.traffic.lock();
+        traffic.rotten += 1;
+        traffic.unreadable += u64::from(unreadable.is_some());
+    }
+}
+
+/// File systems report a bad sector under many codes (EIO, ENODATA, EBADMSG, EUCLEAN), so this names the errors that
+/// are not one: the process has run out of descriptors or memory.
+fn is_about_the_bytes(error: &vault::Error) -> bool {
+    match error {
+        vault::Error::Io(error) => {
+            !matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+        }
+        error => matches!(error, vault::Error::Gone),
     }
 }

@@ -172,12 +172,14 @@ impl Server {
         let tenure = tenure.ok_or(Refusal::Missing)?;
         // This also shows that the header is one that was checked.
         let entry = book::entry(&self.vault.lock(), tenure, &fetch.header).ok().flatten();
-        let fragment = entry.and_then(|entry| entry.fragment).ok_or(Refusal::Missing)?;
+        let fragment = entry.and_then(|entry| entry.blob()).ok_or(Refusal::Missing)?;
         let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
         self.pace.admit(fetch.priority, bytes).await;
         let room = caller.reserve(bytes).await;
-        let sealed =
-            self.read_blocks(tenure, &fetch.header, fragment, fetch.blocks).await.ok_or(Refusal::Missing)?;
+        let sealed = self
+            .read_sound_part(tenure, &fetch.header, fragment, fetch.blocks)
+            .await
+            .ok_or(Refusal::Missing)?;
         if fetch.priority == Priority::Client {
             self.count_read(caller, bytes, began);
         }

@@ -35,6 +35,11 @@ pub fn latency(micros: u64) -> String {
 /// What is remarkable about a server.
 pub fn remarks(server: &ServerStatus) -> String {
     let state = server.state.to_string();
-    let remarks = [(server.state != ServerState::Up, &*state), (server.slow, "SLOW"), (server.full, "FULL")];
+    let remarks = [
+        (server.state != ServerState::Up, &*state),
+        (server.slow, "SLOW"),
+        (server.full, "FULL"),
+        (server.damaged_fragments > 0, "DAMAGED"),
+    ];
     remarks.iter().filter(|(applies, _)| *applies).map(|&(_, remark)| remark).collect::<Vec<_>>().join(", ")
 }

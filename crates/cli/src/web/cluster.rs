@@ -49,6 +49,12 @@ fn add_servers(metrics: &mut Metrics, servers: &[ServerStatus]) {
     each("server_seats", "The groups that it is in", |server| server.seats as f64);
     each("server_full_ratio", "How full its disk is", |server| server.space.percent_full() as f64 / 100.0);
     each("server_wanted_bytes", "Bytes that it lacks", |server| server.wanted_bytes as f64);
+    each("server_damaged_fragments", "Damaged fragments that await healing", |server| {
+        server.damaged_fragments as f64
+    });
+    each("server_unreadable_fragments", "Fragments that its disk could not read in this run", |server| {
+        server.traffic.unreadable as f64
+    });
     each("server_rotten_fragments", "Damaged fragments found in this run", |server| {
         server.traffic.rotten as f64
     });

@@ -4,7 +4,9 @@
 //! operator, every byte is read back through every mount, and the application has seen no error.
 //! `docs/AUDIT.md` maps the promises to these tests.
 
+mod bad_drive;
 mod mounted {
+    mod bad_sectors;
     mod clients;
     mod disks;
     mod endurance;

@@ -105,6 +105,12 @@ pub fn traffic(trial: &Trial, status: &Value, node: Node, counter: &str) -> u64 
     server(trial, status, node)["traffic"][counter].as_u64().unwrap_or(0)
 }
 
+/// Whether `status` has a finding that names a node and contains `text`.
+pub fn has_finding(trial: &Trial, status: &Value, node: Node, text: &str) -> bool {
+    let mut findings = status["findings"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    findings.any(|finding| finding.contains(&trial.cluster.address(node)) && finding.contains(text))
+}
+
 /// Waits until other servers have all of this one's seats, and are filled.
 pub fn await_rebuilt(trial: &Trial, node: Node) -> Result<()> {
     await_status(trial, &format!("{node} to be replaced"), |status| {

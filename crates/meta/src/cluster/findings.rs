@@ -124,6 +124,7 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
         &|server| down(server, survey),
         &|server| (server.state == ServerState::Unreachable).then(|| UNREACHABLE.to_owned()),
         &|server| survey.is_failing(server.id).then(|| FAILING.to_owned()),
+        &damage,
         &|server| {
             let full = server.full && survey.is_up(server.id);
             full.then(|| format!("is {}% full; delete files or add servers", server.space.percent_full()))
@@ -193,6 +194,18 @@ fn down(server: &ServerStatus, survey: &Survey) -> Option<String> {
     };
     (server.state == ServerState::Down)
         .then(|| format!("has not answered for {} s; {outlook}", silence.as_secs()))
+}
+
+/// This stays after the fragments have healed, until the server restarts, because a disk with bad sectors grows more.
+fn damage(server: &ServerStatus) -> Option<String> {
+    let (found, unreadable, waiting) =
+        (server.traffic.rotten, server.traffic.unreadable, server.damaged_fragments);
+    (found > 0 || waiting > 0).then(|| {
+        format!(
+            "has found {found} damaged fragments since it started ({unreadable} unreadable), and {waiting} await healing; \
+             check its disk"
+        )
+    })
 }
 
 fn catching_up(status: &Status) -> Option<String> {

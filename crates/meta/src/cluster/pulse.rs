@@ -99,6 +99,11 @@ impl Pulse {
         self.report.seats.iter().fold(0, |sum, seat| sum.saturating_add(seat.wanted_bytes))
     }
 
+    /// How many of its fragments have a bad block, and await healing.
+    pub fn damaged_fragments(&self) -> u64 {
+        self.report.seats.iter().fold(0, |sum, seat| sum.saturating_add(seat.damaged))
+    }
+
     /// Whether it has lately shown that it cannot keep what it is sent.
     pub fn is_suspect(&self) -> bool {
         self.distrusted_until.is_some_and(|until| self.heard < until)

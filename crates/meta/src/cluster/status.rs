@@ -140,6 +140,7 @@ fn server_status(survey: &Survey, server: &Server, votes: bool, slow: bool) -> S
         slow,
         freeing: live.is_some_and(|pulse| pulse.report.freeing),
         wanted_bytes: live.map_or(0, Pulse::debt),
+        damaged_fragments: live.map_or(0, Pulse::damaged_fragments),
         rates: live.map(|pulse| pulse.rates).unwrap_or_default(),
         traffic: last.map(|pulse| pulse.report.traffic).unwrap_or_default(),
     }

@@ -79,7 +79,7 @@ impl Book<'_, '_> {
         self.sweep_under(header)?;
         let mut entry = Entry { lack: Lack::Inherited, ..known.clone().unwrap_or_else(|| bare(header)) };
         if entry.fragment.is_none() {
-            entry.fragment = Some(self.tables.append_blob(fragment)?);
+            entry = entry.with_fragment(self.tables.append_blob(fragment)?);
         }
         if !entry.is_marked() {
             self.effects.arrival = Some(if known.is_none() { if_unknown } else { Arrival::Supplied });
@@ -91,8 +91,8 @@ impl Book<'_, '_> {
     pub(crate) fn entrust(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
         let Some(known) = self.entry(header)?.filter(Entry::may_be_with_former) else { return Ok(()) };
         tracing::debug!(rare = "entrusted with a fragment", ?header);
-        let fragment = Some(self.tables.append_blob(fragment)?);
-        self.replace(Some(&known), Some(&Entry { fragment, lack: Lack::Entrusted, ..known.clone() }))
+        let entry = known.with_fragment(self.tables.append_blob(fragment)?);
+        self.replace(Some(&known), Some(&Entry { lack: Lack::Entrusted, ..entry }))
     }
 
     /// Drops the unmarked records that a compaction overlaps. Those that it was made from were marked on every member.
@@ -110,7 +110,7 @@ impl Book<'_, '_> {
     pub(crate) fn restore(&mut self, header: &Header, fragment: Bytes) -> Result<bool> {
         let wanted = self.entry(header)?.filter(|entry| entry.is_marked() && entry.fragment.is_none());
         let Some(known) = wanted else { return Ok(false) };
-        let entry = Entry { fragment: Some(self.tables.append_blob(fragment)?), ..known.clone() };
+        let entry = known.with_fragment(self.tables.append_blob(fragment)?);
         self.replace(Some(&known), Some(&entry)).map(|()| true)
     }
 
@@ -149,7 +149,7 @@ impl Book<'_, '_> {
         }
         let mut entry = known.clone().unwrap_or_else(|| bare(header));
         if entry.fragment.is_none() && header.stripe.sealed_len(self.tenure.seat) == 0 {
-            entry.fragment = Some(self.tables.append_blob(Bytes::new())?);
+            entry = entry.with_fragment(self.tables.append_blob(Bytes::new())?);
         }
         // In another epoch, a seat that acknowledged it may have another disk.
         let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
@@ -166,14 +166,15 @@ impl Book<'_, '_> {
         self.replace(unmarked.as_ref(), None)
     }
 
-    /// Gives up a fragment that failed its checksum, unless it was freed while it was being read. The member
-    /// may have acknowledged it, so for this record it counts as blank.
+    /// Stops counting on a fragment that has a bad block, unless it was freed while it was being read. Its bytes stay
+    /// as [`Entry::damaged`]. The member may have acknowledged it, so for this record it counts as blank.
     pub(crate) fn lose(&mut self, header: &Header, fragment: Blob) -> Result<bool> {
         let Some(known) = self.entry(header)?.filter(|entry| entry.fragment == Some(fragment)) else {
             return Ok(false);
         };
-        self.replace(Some(&known), Some(&Entry { fragment: None, lack: Lack::Rotted, ..known.clone() }))
-            .map(|()| true)
+        let damaged = Some(fragment).filter(|_| !sabotaged(Sabotage::FreeDamaged));
+        let entry = Entry { fragment: None, damaged, lack: Lack::Rotted, ..known.clone() };
+        self.replace(Some(&known), Some(&entry)).map(|()| true)
     }
 
     /// Drops a record if marks and cuts cover all of it.
@@ -279,7 +280,7 @@ impl Book<'_, '_> {
             None => self.tables.delete(RECORDS, &key),
         }
         if let Some(fragment) =
-            old.and_then(|old| old.fragment).filter(|_| new.is_none_or(|new| new.fragment.is_none()))
+            old.and_then(Entry::blob).filter(|&blob| new.and_then(Entry::blob) != Some(blob))
             && !sabotaged(Sabotage::LeakFragments)
         {
             self.tables.free_blob(fragment);
@@ -297,6 +298,11 @@ impl Book<'_, '_> {
         }
         if let Some(wanted) = change(|entry| entry.is_marked() && entry.fragment.is_none()) {
             self.set_wanted(key, header, wanted)?;
+        }
+        if let Some(damaged) = change(|entry| entry.damaged.is_some()) {
+            let mut ledger = ledger(self.tables, self.tenure)?;
+            ledger.damaged = ledger.damaged.strict_add_signed(if damaged { 1 } else { -1 });
+            self.tables.put(LEDGERS, &self.tenure, &ledger);
         }
         if let Some(entry) = new {
             self.note_in_object(entry)?;
@@ -350,5 +356,5 @@ impl Book<'_, '_> {
 }
 
 fn bare(header: &Header) -> Entry {
-    Entry { header: header.clone(), fragment: None, lack: Lack::Inherited, logged: None }
+    Entry { header: header.clone(), fragment: None, damaged: None, lack: Lack::Inherited, logged: None }
 }

@@ -160,6 +160,8 @@ pub(crate) struct Ledger {
     pub(crate) head: Cursor,
     pub(crate) wanted: u64,
     pub(crate) wanted_bytes: u64,
+    /// How many entries have a damaged fragment.
+    pub(crate) damaged: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -203,6 +205,9 @@ pub(super) struct Cost {
 pub(crate) struct Entry {
     pub(crate) header: Header,
     pub(crate) fragment: Option<Blob>,
+    /// What `fragment` was until a bad block was found in it. It does not make the member a holder. It is kept until
+    /// a sound copy replaces it, because peers may be damaged too, and then its other blocks are needed to decode.
+    pub(crate) damaged: Option<Blob>,
     /// Means nothing once it is a holder.
     pub(crate) lack: Lack,
     /// Its place in the log, which it gets when it is marked.
@@ -216,7 +221,7 @@ pub(crate) enum Lack {
     Inherited,
     /// Likewise, but it was blank then, so its seat may have acknowledged the record.
     InheritedBlank,
-    /// Its fragment failed its checksum.
+    /// A block of its fragment failed its checksum, or could not be read.
     Rotted,
     /// It has a former's fragment. That serves as a source, but does not count toward k + 1 unless the settler
     /// says so, for the seat may have helped to rule the record out.
@@ -226,6 +231,16 @@ pub(crate) enum Lack {
 impl Entry {
     pub(super) fn is_marked(&self) -> bool {
         self.logged.is_some()
+    }
+
+    /// The bytes that it has on disk, sound or damaged.
+    pub(crate) fn blob(&self) -> Option<Blob> {
+        self.fragment.or(self.damaged)
+    }
+
+    /// The same entry with a sound fragment, in place of any damaged one.
+    pub(super) fn with_fragment(&self, fragment: Blob) -> Self {
+        Self { fragment: Some(fragment), damaged: None, ..self.clone() }
     }
 
     /// Whether the member counts as a holder.

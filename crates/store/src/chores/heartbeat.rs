@@ -119,6 +119,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         fenced: member.fenced,
         wanted: ledger.wanted,
         wanted_bytes: ledger.wanted_bytes,
+        damaged: ledger.damaged,
         undecided: member.undecided,
         stranded: member.stranded,
         lacks_cut: book::lacks_cut(tables, member.tenure),

@@ -114,6 +114,7 @@ impl Cluster {
             standing: Standing::CaughtUp,
             fenced: false,
             wanted,
+            damaged: 0,
             wanted_bytes: wanted,
             undecided: 0,
             stranded: false,

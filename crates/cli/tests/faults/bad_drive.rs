@@ -1,0 +1,39 @@
+//! Unreadable sectors and hung reads, injected beneath the daemons by `bad_drive.c`.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use tempfile::TempDir;
+
+pub struct BadDrives(TempDir);
+
+impl BadDrives {
+    pub fn new() -> Result<Self> {
+        let drives = Self(tempfile::tempdir()?);
+        let (dir, real) = (drives.0.path().display(), crate::scene::binary().display());
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/bad_drive.c");
+        let (define, library) = (format!("-DDIR=\"{dir}\""), format!("{dir}/bad_drive.so"));
+        let arguments = ["-shared", "-fPIC", &define, "-o", &library, source, "-ldl"];
+        ensure!(Command::new("cc").args(arguments).status()?.success(), "cannot compile {source}");
+        fs::write(drives.binary(), format!("#!/bin/sh\nLD_PRELOAD='{library}' exec '{real}' \"$@\"\n"))?;
+        fs::set_permissions(drives.binary(), fs::Permissions::from_mode(0o755))?;
+        Ok(drives)
+    }
+
+    /// What to start the cluster from.
+    pub fn binary(&self) -> PathBuf {
+        self.0.path().join("stripeline")
+    }
+
+    /// Every read of the 512-byte sector that holds `offset` fails from now on.
+    pub fn spoil_sector(&self, file: &Path, offset: usize) -> Result<()> {
+        let start = offset / 512 * 512;
+        let line = format!("{} {start} {}\n", file.canonicalize()?.display(), start + 512);
+        let mut list = File::options().create(true).append(true).open(self.0.path().join("unreadable"))?;
+        Ok(list.write_all(line.as_bytes())?)
+    }
+}

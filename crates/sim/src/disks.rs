@@ -1,0 +1,67 @@
+//! Staged trouble with disks.
+
+use client::Stripes;
+use layout::SEALED_BLOCK;
+use simhost::{Dice, Node};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::scenario::demand;
+use crate::traps::SECOND;
+use crate::workload::Workload;
+use crate::{Failure, Plan, inspection};
+
+/// A file of one chunk at 8+2, whose fragments have eight blocks each.
+pub(crate) fn one_large_record(dice: &Dice) -> Plan {
+    Plan { unit: 32 << 10, chunk: 256 << 10, span: 256 << 10, ..Plan::quiet(dice, "8+2", 10) }
+}
+
+/// Gives four members of a group one bad sector each, in different blocks of the same record. That is two more
+/// fragments than the code can lose, so the record survives only if the damaged ones are kept and used.
+pub(crate) async fn spoil_four_fragments(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (dice, span, mut worker) = (cluster.world.dice(), cluster.plan.span, workload.worker(cluster).await);
+    worker.create("a", false).await.expect("all is well");
+    worker.write(0, span).await.expect("all is well");
+    sleep(SECOND * 5).await;
+    let file = worker.open.as_ref().expect("it was just opened").id();
+    let Ok(Stripes::File { layout, groups }) = worker.client.get_stripes(file).await else {
+        panic!("it is a file")
+    };
+    let piece = layout.pieces(0..span).next().expect("the file has a chunk");
+    let group = groups.iter().find(|group| group.id == piece.group).expect("the chunk has a group");
+    for (seat, block) in group.code.seats().skip(dice.range(0..=6)).zip([0, 2, 4, 6]) {
+        let fragment = inspection::first_fragment(cluster, group, seat, file, &piece).await;
+        let daemon =
+            cluster.daemons().into_iter().find(|daemon| daemon.address() == group.member(seat).address);
+        make_unreadable(
+            &daemon.expect("every member runs").node,
+            &fragment,
+            block * SEALED_BLOCK + SEALED_BLOCK / 2,
+        );
+    }
+    // The damage is met first by the reader, or by the scrubbers and the peers that heal.
+    sleep(SECOND * dice.pick(&[0, 60])).await;
+    let read = demand(cluster, "a read of the damaged record", worker.read(0, span)).await?;
+    read.ok_or_else(|| Failure::Error("the damaged record cannot be read".into()))
+}
+
+/// Spoils the sector that holds byte `at` of a fragment.
+fn make_unreadable(node: &Node, fragment: &[u8], at: usize) {
+    let find = |(path, _): (String, u64)| {
+        let start = node.contents(&path)?.windows(fragment.len()).position(|bytes| bytes == fragment)?;
+        Some((path, start))
+    };
+    let (path, start) = node.files().into_iter().find_map(find).expect("the fragment is on the disk");
+    assert!(node.make_unreadable(&path, (start + at) as u64));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::regressions::passes;
+
+    #[test]
+    fn four_bad_sectors_in_different_blocks_of_one_record_are_read_around_and_healed() {
+        passes(6, one_large_record, spoil_four_fragments);
+    }
+}
