@@ -11,7 +11,7 @@ use vault::Vault;
 
 use crate::Tenure;
 
-/// How often the disk is timed. An idle vault has nothing to sync, so that costs no I/O.
+/// How often the vault's syncs are timed. An idle vault has nothing to sync, so that costs no I/O.
 const EVERY: Duration = Duration::from_secs(1);
 /// A sync that takes this long is a stumble, as is one that fails.
 const SLOW: Duration = Duration::from_secs(2);
@@ -31,8 +31,32 @@ impl Pulse {
         *self.0.lock() = Some(Instant::now());
     }
 
-    /// Times the vault's syncs, and gives up the lead while they are slow and another voter's are not.
+    /// Gives up the lead while this voter's disk is slow or hung, and another's is not.
     pub async fn watch(&self, vault: &Vault, tenure: &watch::Sender<Option<Tenure>>) -> Infallible {
+        tokio::select! {
+            biased;
+            never = vault.watch_disk() => never,
+            never = self.watch_syncs(vault, tenure) => never,
+            never = self.watch_for_hangs(vault, tenure) => never,
+        }
+    }
+
+    /// A voter whose disk hangs answers no other, so any voter that answers is a better leader.
+    async fn watch_for_hangs(&self, vault: &Vault, tenure: &watch::Sender<Option<Tenure>>) -> Infallible {
+        loop {
+            sleep(EVERY).await;
+            if vault.is_hung() {
+                self.stumble();
+                let tenure = tenure.borrow().clone();
+                if let Some((heir, tenure)) = tenure.and_then(|tenure| Some((tenure.heir()?, tenure))) {
+                    tracing::warn!(address = heir.node.address, "the disk hangs: handing over the lead");
+                    tenure.hand_over(heir.id).await;
+                }
+            }
+        }
+    }
+
+    async fn watch_syncs(&self, vault: &Vault, tenure: &watch::Sender<Option<Tenure>>) -> Infallible {
         loop {
             sleep(EVERY).await;
             let lsn = vault.lock().lsn();

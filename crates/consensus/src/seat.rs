@@ -200,6 +200,10 @@ impl Seat {
         if letter.to != self.id {
             return Err(Silence::Stranger);
         }
+        // Heartbeats need no disk. If it answered them, the leader would never replace this voter.
+        if self.vault.is_hung() {
+            return Err(Silence::failed("its disk hangs"));
+        }
         if !is_credible(&letter, &self.vault.lock()).map_err(Silence::failed)? {
             tracing::warn!(from = %letter.from, "refused a message that breaks Raft's rules");
             return Err(Silence::failed("that breaks Raft's rules"));

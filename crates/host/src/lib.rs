@@ -10,9 +10,10 @@ mod task;
 mod window;
 
 use std::io;
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -29,6 +30,14 @@ pub trait Machine: Send + Sync + 'static {
     /// The same machine, but running its blocking jobs on one thread of their own, if it has threads to give.
     fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
         None
+    }
+    /// See [`Host::repeat`].
+    fn repeat(&self, period: Duration, mut job: Box<dyn FnMut() -> ControlFlow<()> + Send>) {
+        self.spawn(Box::pin(async move {
+            while job().is_continue() {
+                tokio::time::sleep(period).await;
+            }
+        }));
     }
     /// The time of day, which may be wrong and may jump.
     fn wall_clock(&self) -> SystemTime;
@@ -109,6 +118,12 @@ impl Host {
     /// such jobs would leave memory behind on every thread that they visited.
     pub fn with_own_thread(&self) -> Self {
         self.0.with_own_thread().map_or_else(|| self.clone(), Self)
+    }
+
+    /// Runs a short job once every `period`, until it breaks. On a real machine it has a thread of its own, so it
+    /// runs even while every task is stuck behind a system call.
+    pub fn repeat(&self, period: Duration, job: impl FnMut() -> ControlFlow<()> + Send + 'static) {
+        self.0.repeat(period, Box::new(job));
     }
 
     /// The time of day, in nanoseconds since 1970. It may be wrong and may jump.

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -59,6 +59,14 @@ impl Machine for Computer {
         let (jobs, queue) = mpsc::channel::<Job>();
         thread::Builder::new().spawn(move || queue.into_iter().for_each(|job| job())).ok()?;
         Some(Arc::new(Self { runtime: self.runtime.clone(), own_thread: Some(jobs) }))
+    }
+
+    fn repeat(&self, period: Duration, mut job: Box<dyn FnMut() -> ControlFlow<()> + Send>) {
+        thread::spawn(move || {
+            while job().is_continue() {
+                thread::sleep(period);
+            }
+        });
     }
 
     fn wall_clock(&self) -> SystemTime {

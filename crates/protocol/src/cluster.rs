@@ -65,6 +65,8 @@ pub struct Heartbeat {
     pub boot: Boot,
     /// Its disk.
     pub space: Space,
+    /// Whether its disk has stopped answering. The service then treats it as a server that is silent.
+    pub disk_hung: bool,
     /// The groups in which it has a seat.
     pub seats: Vec<SeatReport>,
     /// The groups that it has left, and still keeps fragments for.

@@ -90,6 +90,8 @@ pub struct ServerStatus {
     pub space: Space,
     /// Whether its disk is nearly full.
     pub full: bool,
+    /// Whether it counts as down because its disk has stopped answering.
+    pub hung: bool,
     /// Whether it is far behind its peers, by latency or by throughput.
     pub slow: bool,
     /// Whether it still has space to give back.

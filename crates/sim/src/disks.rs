@@ -57,8 +57,65 @@ fn make_unreadable(node: &Node, fragment: &[u8], at: usize) {
 
 #[cfg(test)]
 mod tests {
+    use protocol::status::{Health, ServerState};
+    use simhost::Latency;
+
     use super::*;
-    use crate::regressions::passes;
+    use crate::regressions::{fill, passes};
+    use crate::traps::servers;
+
+    fn with_a_spare(dice: &Dice) -> Plan {
+        Plan::quiet(dice, "2+2", 7)
+    }
+
+    #[test]
+    fn an_idle_server_whose_disk_hangs_is_named_and_replaced() {
+        passes(8, with_a_spare, async |cluster, workload| {
+            fill(workload).await;
+            let victim = cluster.world.dice().pick(&servers(cluster));
+            victim.set_disk_hung(true);
+            sleep(SECOND * 90).await;
+            let status = inspection::status(cluster).await.expect("the service answers");
+            let hung: Vec<_> = status.servers.iter().filter(|server| server.hung).collect();
+            let [server] = hung[..] else { panic!("{hung:?}") };
+            assert!(server.address.starts_with(&**victim.name()) && !server.votes, "{server:?}");
+            assert_eq!((server.state, status.health), (ServerState::Replaced, Health::Ok));
+            victim.set_disk_hung(false);
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn a_server_whose_disk_takes_seconds_over_everything_keeps_its_seats() {
+        passes(4, with_a_spare, async |cluster, workload| {
+            let victim = &servers(cluster)[0];
+            victim.set_disk_latency(Latency { usual: 3000, slow_share: 0.2, slow: 10_000 });
+            tokio::select! {
+                biased;
+                _ = cluster.world.next_rare("replace") => panic!("a slow server was replaced"),
+                () = async { for _ in 0..20 { fill(workload).await } } => {}
+            }
+            victim.set_disk_latency(Latency::QUICK);
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn nothing_is_lost_when_every_disk_hangs_at_once() {
+        passes(
+            4,
+            |dice| Plan { gentle: false, ..with_a_spare(dice) },
+            async |cluster, workload| {
+                fill(workload).await;
+                workload.burst();
+                sleep(cluster.world.dice().millis(0..=30)).await;
+                cluster.daemons().iter().for_each(|daemon| daemon.node.set_disk_hung(true));
+                sleep(SECOND * 120).await;
+                cluster.daemons().iter().for_each(|daemon| daemon.node.set_disk_hung(false));
+                Ok(())
+            },
+        );
+    }
 
     #[test]
     fn four_bad_sectors_in_different_blocks_of_one_record_are_read_around_and_healed() {

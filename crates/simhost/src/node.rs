@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use host::Host;
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
 
 use crate::drive::Drive;
 use crate::network::{Network, Station};
@@ -36,6 +37,7 @@ struct Hardware {
     network: Arc<Network>,
     referee: Arc<Referee>,
     drive: Mutex<Drive>,
+    disk_hangs: watch::Sender<bool>,
     state: Mutex<State>,
 }
 
@@ -67,7 +69,16 @@ impl Node {
         let state =
             Mutex::new(State { process: None, clock_error_ms: 0, disk_latency: Latency::QUICK, fuse: None });
         let (station, drive) = (network.attach(name), Mutex::new(Drive::new(dice.fork())));
-        Self(Arc::new(Hardware { name: name.into(), station, dice, network, referee, drive, state }))
+        Self(Arc::new(Hardware {
+            name: name.into(),
+            station,
+            dice,
+            network,
+            referee,
+            drive,
+            disk_hangs: watch::Sender::new(false),
+            state,
+        }))
     }
 
     /// Its name.
@@ -155,6 +166,11 @@ impl Node {
         self.0.state.lock().disk_latency = latency;
     }
 
+    /// Like `fsfreeze`, for reads too: while the disk hangs, no blocking job runs.
+    pub fn set_disk_hung(&self, hangs: bool) {
+        self.0.disk_hangs.send_replace(hangs);
+    }
+
     /// Sets the size of its disk.
     pub fn set_capacity(&self, bytes: u64) {
         self.drive().capacity = bytes;
@@ -236,6 +252,12 @@ impl Node {
 
     pub(crate) fn drive(&self) -> MutexGuard<'_, Drive> {
         self.0.drive.lock()
+    }
+
+    pub(crate) async fn await_disk(&self) {
+        if *self.0.disk_hangs.borrow() {
+            self.0.disk_hangs.subscribe().wait_for(|hangs| !hangs).await.expect("this node holds the sender");
+        }
     }
 
     pub(crate) fn disk_delay(&self) -> Duration {

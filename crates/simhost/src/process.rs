@@ -103,11 +103,12 @@ impl Machine for Process {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        let delay = self.node.disk_delay();
+        let (node, delay) = (self.node.clone(), self.node.disk_delay());
         self.spawn(Box::pin(async move {
             if delay > Duration::ZERO {
                 sleep(delay).await;
             }
+            node.await_disk().await;
             job();
         }));
     }

@@ -59,6 +59,14 @@ impl Disk {
         Ok(harness::wait_until("a disk to come back", || Ok(remount().is_ok()))?)
     }
 
+    /// Every write waits, uninterruptibly, until the guard is dropped.
+    pub fn freeze(&self) -> Result<impl Sized + use<>> {
+        let at = self.mount_point.display();
+        let thawer = Tether::new(&[], &format!("fsfreeze -u '{at}'"))?;
+        shell::run(&format!("fsfreeze -f '{at}'"))?;
+        Ok(thawer)
+    }
+
     /// Takes every free block, as a careless neighbour would, until [`Disk::unclutter`].
     pub fn fill(&self) -> Result<()> {
         let ballast = File::create(self.mount_point.join("ballast"))?;

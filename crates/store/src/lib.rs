@@ -101,7 +101,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _chores: [Task; 4],
+    _chores: [Task; 5],
 }
 
 impl Store {

@@ -27,6 +27,10 @@ const READS: usize = 16;
 
 impl Handler for Server {
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, message: Message) -> BoxFuture<'static, Message> {
+        // A request would only wait for the disk, and hold its memory and its caller meanwhile.
+        if self.vault.is_hung() {
+            return ready(refuse(Refusal::NotReady)).boxed();
+        }
         let request = match &caller.claim {
             Some(claim) => self.open(&message.head).and_then(|it| self.admit(claim, it)),
             None => self.open(&message.head),

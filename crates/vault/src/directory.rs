@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
 use crate::signal::Signal;
+use crate::watchdog::Watchdog;
 
 pub(crate) const BALLAST: &str = "ballast";
 
@@ -23,6 +24,7 @@ pub(crate) struct Directory {
     ballast: Mutex<()>,
     stop: OnceLock<Error>,
     stopping: Signal,
+    pub(crate) watchdog: Arc<Watchdog>,
 }
 
 impl Directory {
@@ -31,7 +33,10 @@ impl Directory {
             io::ErrorKind::WouldBlock => Error::InUse(path.to_owned()),
             _ => error.into(),
         })?;
+        let watchdog = Watchdog::new(path);
+        let disk = watchdog.wrap(disk);
         Ok(Arc::new(Self {
+            watchdog,
             space: Mutex::new(disk.space()?),
             disk: Mutex::new(Some(disk)),
             ballast: Mutex::default(),
@@ -51,6 +56,14 @@ impl Directory {
     pub(crate) fn file(&self, name: &str, access: Access) -> Result<Arc<dyn DiskFile>> {
         let disk = self.disk()?;
         self.with_room(|| disk.open(name, access))
+    }
+
+    /// A scratch file that is removed at once, and so lasts only as long as its handle.
+    pub(crate) fn nameless_file(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
+        let disk = self.disk()?;
+        let file = disk.open(name, Access::Direct)?;
+        disk.remove(name)?;
+        Ok(file)
     }
 
     pub(crate) fn list(&self) -> Result<Vec<String>> {

@@ -35,6 +35,7 @@ mod slate;
 mod state;
 mod sweep;
 mod tables;
+mod watchdog;
 
 use std::ops::Range;
 use std::path::Path;
@@ -151,6 +152,16 @@ impl Vault {
             Error::Closed => std::future::pending().await,
             error => error,
         }
+    }
+
+    /// Keeps trying the disk, so that [`Vault::is_hung`] works while the vault is idle, and logs when that changes.
+    pub async fn watch_disk(&self) -> std::convert::Infallible {
+        watchdog::run(&self.shared.host, &self.shared.directory).await
+    }
+
+    /// Whether some call to the disk has been under way for so long that it may never return.
+    pub fn is_hung(&self) -> bool {
+        self.shared.directory.watchdog.hung_call().is_some()
     }
 
     /// How much is stored, and how much more would fit.

@@ -37,6 +37,7 @@ pub fn remarks(server: &ServerStatus) -> String {
     let state = server.state.to_string();
     let remarks = [
         (server.state != ServerState::Up, &*state),
+        (server.hung, "HUNG"),
         (server.slow, "SLOW"),
         (server.full, "FULL"),
         (server.damaged_fragments > 0, "DAMAGED"),

@@ -45,6 +45,7 @@ fn add_servers(metrics: &mut Metrics, servers: &[ServerStatus]) {
     each("server_replaced", "1 if others have its seats", |server| {
         (server.state == ServerState::Replaced).into()
     });
+    each("server_hung", "1 if its disk has stopped answering", |server| server.hung.into());
     each("server_slow", "1 if it is far behind its peers", |server| server.slow.into());
     each("server_seats", "The groups that it is in", |server| server.seats as f64);
     each("server_full_ratio", "How full its disk is", |server| server.space.percent_full() as f64 / 100.0);

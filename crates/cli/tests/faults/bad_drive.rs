@@ -29,6 +29,12 @@ impl BadDrives {
         self.0.path().join("stripeline")
     }
 
+    /// Makes every read by a process wait, or lets them go on.
+    pub fn set_reads_hung(&self, pid: u32, hung: bool) -> Result<()> {
+        let flag = self.0.path().join(format!("hung-{pid}"));
+        Ok(if hung { fs::write(flag, "") } else { fs::remove_file(flag) }?)
+    }
+
     /// Every read of the 512-byte sector that holds `offset` fails from now on.
     pub fn spoil_sector(&self, file: &Path, offset: usize) -> Result<()> {
         let start = offset / 512 * 512;

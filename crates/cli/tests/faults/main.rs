@@ -10,6 +10,7 @@ mod mounted {
     mod clients;
     mod disks;
     mod endurance;
+    mod hung_disks;
     mod laggards;
     mod lost_servers;
     mod many_files;

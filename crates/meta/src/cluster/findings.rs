@@ -192,8 +192,14 @@ fn down(server: &ServerStatus, survey: &Survey) -> Option<String> {
         }
         _ => "it is replaced once its groups have enough members up, and a spare failure domain".to_owned(),
     };
-    (server.state == ServerState::Down)
-        .then(|| format!("has not answered for {} s; {outlook}", silence.as_secs()))
+    match (server.state == ServerState::Down, server.hung) {
+        (true, false) => Some(format!("has not answered for {} s; {outlook}", silence.as_secs())),
+        (true, true) => {
+            Some(format!("has a disk that hangs, and has been down for {} s; {outlook}", silence.as_secs()))
+        }
+        (false, true) => Some("has a disk that hangs; other servers have its seats".to_owned()),
+        (false, false) => None,
+    }
 }
 
 /// This stays after the fragments have healed, until the server restarts, because a disk with bad sectors grows more.

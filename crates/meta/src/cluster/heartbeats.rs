@@ -31,6 +31,8 @@ const ROLL_CALL_WAIT: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub struct Attendance {
     pub pulses: BTreeMap<ServerId, Pulse>,
+    /// When each server last said that its disk hangs, unless it has since said otherwise.
+    pub hung: BTreeMap<ServerId, Instant>,
     exchanges: BTreeMap<ServerId, Exchange>,
     /// Counts roll calls.
     roll: u64,
@@ -51,6 +53,16 @@ impl Attendance {
     pub fn hear(&mut self, report: Arc<Heartbeat>, now: Instant, tuning: &Tuning) -> bool {
         let exchange = self.exchanges.entry(report.server).or_default();
         exchange.answered = exchange.called;
+        if report.disk_hung {
+            // Its pulse is left to age, so that it goes down and is replaced exactly as a dead server is.
+            if self.hung.insert(report.server, now).is_none() {
+                tracing::warn!(server = %report.server, "a storage server's disk hangs");
+            }
+            return false;
+        }
+        if self.hung.remove(&report.server).is_some() {
+            tracing::info!(server = %report.server, "a storage server's disk answers again");
+        }
         let pulse = self.pulses.entry(report.server).or_insert_with(|| Pulse::new(report.clone(), now));
         let gist = |seat: &SeatReport| (seat.at, seat.is_healed());
         let news = pulse.starting || !pulse.report.seats.iter().map(gist).eq(report.seats.iter().map(gist));
@@ -61,6 +73,7 @@ impl Attendance {
     /// Forgets the servers that the roster has forgotten.
     pub fn prune(&mut self, roster: &Roster) {
         self.pulses.retain(|id, pulse| pulse.starting || roster.servers.contains_key(id));
+        self.hung.retain(|id, _| roster.servers.contains_key(id));
         self.exchanges.retain(|id, _| roster.servers.contains_key(id));
     }
 

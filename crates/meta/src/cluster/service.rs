@@ -149,8 +149,9 @@ impl Service {
 
     pub(super) fn survey(&self) -> Result<Survey, Deposed> {
         let (roster, pulses) = (self.roster()?, self.attendance.lock().pulses.clone());
+        let hung = self.attendance.lock().hung.clone();
         let (tuning, started, now) = (self.tuning.clone(), self.started, Instant::now());
-        Ok(Survey { roster, pulses, absent: Vec::new(), tuning, started, now })
+        Ok(Survey { roster, pulses, absent: Vec::new(), hung, tuning, started, now })
     }
 
     /// The first survey that will do.

@@ -137,6 +137,7 @@ fn server_status(survey: &Survey, server: &Server, votes: bool, slow: bool) -> S
         votes,
         space,
         full: space.percent_full() >= NEARLY_FULL,
+        hung: survey.is_hung(server.id),
         slow,
         freeing: live.is_some_and(|pulse| pulse.report.freeing),
         wanted_bytes: live.map_or(0, Pulse::debt),

@@ -24,6 +24,8 @@ pub struct Survey {
     pub pulses: BTreeMap<ServerId, Pulse>,
     /// Servers that count as down, though they were heard from lately, as they missed a roll call.
     pub absent: Vec<ServerId>,
+    /// When each server last said that its disk hangs.
+    pub hung: BTreeMap<ServerId, Instant>,
     pub tuning: Tuning,
     /// When this leader began to listen.
     pub started: Instant,
@@ -45,6 +47,13 @@ impl Survey {
 
     pub fn is_up(&self, server: ServerId) -> bool {
         self.live(server).is_some()
+    }
+
+    /// Whether a server is down, and is still running to say that its disk is the reason.
+    pub fn is_hung(&self, server: ServerId) -> bool {
+        let says_so =
+            self.hung.get(&server).is_some_and(|&said| self.now - said <= self.tuning.patience() * 2);
+        says_so && !self.is_up(server)
     }
 
     /// Whether a server has been up for this long without a break.

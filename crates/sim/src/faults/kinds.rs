@@ -17,6 +17,8 @@ pub(crate) enum Fault {
     Resets,
     SlowLink,
     SlowDisk,
+    /// One daemon's disk stops answering, or every daemon's.
+    HungDisk,
     ClockJump,
     /// Some clients cannot reach one server, so that their records have no more holders than they must.
     BlindSpot,
@@ -39,7 +41,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub(crate) const ALL: [(u32, Self); 22] = [
+    pub(crate) const ALL: [(u32, Self); 23] = [
         (2, Self::CleanStop),
         (4, Self::BlindSpot),
         (4, Self::Crash),
@@ -51,6 +53,7 @@ impl Fault {
         (2, Self::Resets),
         (2, Self::SlowLink),
         (2, Self::SlowDisk),
+        (2, Self::HungDisk),
         (2, Self::ClockJump),
         (4, Self::ClientDeath),
         (1, Self::FullDisk),

@@ -163,6 +163,14 @@ impl<'a> Faults<'a> {
                 during(fault, &daemon.node, time, |node| node.set_disk_latency(self.slowness()), restore)
                     .await;
             }
+            Fault::HungDisk => {
+                let all = !self.cluster.plan.gentle && self.dice.chance(0.2);
+                let victims = if all { self.cluster.daemons() } else { vec![daemon] };
+                let (hang, thaw) =
+                    (|node: &Node| node.set_disk_hung(true), |node: &Node| node.set_disk_hung(false));
+                join_all(victims.iter().map(|victim| during(fault, &victim.node, time * 2, hang, thaw)))
+                    .await;
+            }
             Fault::ClockJump => {
                 let machine = if self.dice.chance(0.7) { self.client() } else { machine };
                 announce(fault, &machine).set_clock_error(self.dice.range(-HOUR_MILLIS..HOUR_MILLIS));

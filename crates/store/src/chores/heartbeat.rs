@@ -49,6 +49,10 @@ async fn report(server: &Arc<Server>) -> Result<()> {
     loop {
         let heartbeat = vouch(server).await?;
         tracing::trace!(seats = ?heartbeat.seats);
+        if heartbeat.disk_hung {
+            // The service may answer at once, with tombstones that cannot be stored.
+            sleep(RETRY).await;
+        }
         match server.config.meta.call(heartbeat).await {
             Ok(Some(orders)) => obey(server, orders).await?,
             Ok(None) => return Ok(()),
@@ -62,7 +66,10 @@ async fn report(server: &Arc<Server>) -> Result<()> {
 
 async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
     orders.groups.drain(..).for_each(|group| drop(server.learn(group)));
-    server.vault.room().await;
+    // Tombstones that are passed over now come again with the next reply.
+    if timeout(DISK_PATIENCE, server.vault.room()).await.is_err() {
+        return Ok(());
+    }
     let seats = server.seats.lock();
     book::bury(&mut server.vault.lock(), &seats.tenures().collect::<Vec<_>>(), &orders)?;
     if !orders.graves.is_empty() {
@@ -94,6 +101,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         server: server.config.server,
         boot: server.boot,
         space,
+        disk_hung: server.vault.is_hung(),
         seats: seats.members().map(|member| seat_report(&tables, member)).collect::<Result<_>>()?,
         former_seats: seats.former_seats(),
         graves: book::graves(&tables)?.read,

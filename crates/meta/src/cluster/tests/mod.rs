@@ -149,6 +149,7 @@ impl Cluster {
             roster,
             pulses,
             absent: Vec::new(),
+            hung: self.attendance.hung.clone(),
             tuning: Tuning::default(),
             started: self.started,
             now: self.now,
