@@ -39,6 +39,11 @@ pub trait Machine: Send + Sync + 'static {
             }
         }));
     }
+
+    /// The same machine, but running its tasks and blocking jobs on new threads with this name, if it has threads to give.
+    fn with_own_runtime(&self, _name: &str) -> Option<Arc<dyn Machine>> {
+        None
+    }
     /// The time of day, which may be wrong and may jump.
     fn wall_clock(&self) -> SystemTime;
     /// A number that nobody else can predict.
@@ -124,6 +129,12 @@ impl Host {
     /// runs even while every task is stuck behind a system call.
     pub fn repeat(&self, period: Duration, job: impl FnMut() -> ControlFlow<()> + Send + 'static) {
         self.0.repeat(period, Box::new(job));
+    }
+
+    /// A handle whose tasks cannot hold up this one's, because they run on a thread of their own. That thread ends
+    /// with the last clone and the last task. None on a simulated machine, where work takes no time.
+    pub fn with_own_runtime(&self, name: &str) -> Option<Self> {
+        self.0.with_own_runtime(name).map(Self)
     }
 
     /// The time of day, in nanoseconds since 1970. It may be wrong and may jump.

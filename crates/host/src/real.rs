@@ -17,7 +17,8 @@ use rustix::fs::{FallocateFlags, OFlags};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 
 use crate::ring::Ring;
 use crate::window::Windowed;
@@ -28,6 +29,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// A job's clients all connect at once, and one that finds the queue full tries again only after a second.
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
+/// The most threads for the blocking jobs of a runtime that [`Machine::with_own_runtime`] makes.
+const OWN_BLOCKING_THREADS: usize = 8;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -35,11 +38,13 @@ pub(crate) struct Computer {
     runtime: Handle,
     /// Where blocking jobs go, if not to the runtime's pool. Each caller waits for its own, which bounds them.
     own_thread: Option<mpsc::Sender<Job>>,
+    /// If the runtime was made for this handle, it stops when the last of these is dropped.
+    keep_runtime: Option<Arc<oneshot::Sender<()>>>,
 }
 
 impl Computer {
     pub(crate) fn new() -> Self {
-        Self { runtime: Handle::current(), own_thread: None }
+        Self { runtime: Handle::current(), own_thread: None, keep_runtime: None }
     }
 }
 
@@ -58,7 +63,29 @@ impl Machine for Computer {
     fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
         let (jobs, queue) = mpsc::channel::<Job>();
         thread::Builder::new().spawn(move || queue.into_iter().for_each(|job| job())).ok()?;
-        Some(Arc::new(Self { runtime: self.runtime.clone(), own_thread: Some(jobs) }))
+        Some(Arc::new(Self {
+            runtime: self.runtime.clone(),
+            own_thread: Some(jobs),
+            keep_runtime: self.keep_runtime.clone(),
+        }))
+    }
+
+    fn with_own_runtime(&self, name: &str) -> Option<Arc<dyn Machine>> {
+        let (keep, dropped) = oneshot::channel();
+        let start = || {
+            let runtime = Builder::new_current_thread()
+                .thread_name(name)
+                .max_blocking_threads(OWN_BLOCKING_THREADS)
+                .enable_all()
+                .build()?;
+            let handle = runtime.handle().clone();
+            thread::Builder::new().name(name.to_owned()).spawn(move || drop(runtime.block_on(dropped)))?;
+            io::Result::Ok(handle)
+        };
+        let runtime = start()
+            .inspect_err(|error| tracing::warn!("cannot start a thread for the {name}: {error}"))
+            .ok()?;
+        Some(Arc::new(Self { runtime, own_thread: None, keep_runtime: Some(Arc::new(keep)) }))
     }
 
     fn repeat(&self, period: Duration, mut job: Box<dyn FnMut() -> ControlFlow<()> + Send>) {

@@ -16,6 +16,7 @@ use vault::Vault;
 
 use crate::identity::Home;
 use crate::keeper::{Door, Keeper};
+use crate::own_runtime::handle_on;
 use crate::{Config, Counters, Error, RECORDS, Role, VOTER};
 
 /// The pause after the identity could not be written.
@@ -87,10 +88,23 @@ impl Daemon {
         let previous = home.identity().address.as_ref().unwrap_or(&config.advertise);
         meta::check_vacant(host, &config.key, id, &config.advertise, previous).await?;
         let server = (role == Role::Storage).then_some(id);
-        let meta = start_meta(host, &config, link.clone(), server, domain, home.process()).await?;
+        let voter_host = server.and_then(|_| host.with_own_runtime("voter"));
+        let meta = start_meta(
+            voter_host.as_ref().unwrap_or(host),
+            &config,
+            link.clone(),
+            server,
+            domain,
+            home.process(),
+        )
+        .await?;
         let door = Arc::new(Door::default());
         let store = server.map(|_| (Service::Store, door.clone() as Arc<dyn Handler>));
-        let services = store.into_iter().chain(meta.handlers()).collect();
+        let handlers = meta.handlers().into_iter().map(|(service, handler)| match &voter_host {
+            Some(host) => (service, handle_on(host, handler)),
+            None => (service, handler),
+        });
+        let services = store.into_iter().chain(handlers).collect();
         let port = match transport::serve(host, &config.listen, config.key, services).await {
             Ok(port) => port,
             Err(error) => {

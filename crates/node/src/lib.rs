@@ -13,6 +13,7 @@
 mod daemon;
 mod identity;
 mod keeper;
+mod own_runtime;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -11,5 +11,6 @@ mod coherence;
 mod fixture;
 mod hostile_peers;
 mod lifecycle;
+mod metadata_load;
 mod mounted;
 mod spread;
