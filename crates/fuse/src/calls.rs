@@ -2,6 +2,8 @@
 //!
 //! The kernel does not say, but the caller sleeps until it is answered, and `/proc` shows where. That takes the
 //! right to trace the caller: root has it, and so has its own user unless Yama forbids it.
+//!
+//! Every look can block, so each runs in [`isolation`].
 
 use std::ffi::{CStr, OsStr};
 use std::fs::File;
@@ -13,10 +15,10 @@ use std::time::Duration;
 
 use client::namespace::MAX_WALK;
 use protocol::FileId;
-use tokio::sync::Semaphore;
 
 use crate::descriptors::Kept;
-use crate::trails::Thread;
+use crate::isolation::{self, JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
+use crate::trails::{Caller, Thread};
 
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
 const GLANCE: Duration = Duration::from_millis(1);
@@ -36,9 +38,10 @@ pub(crate) struct Call {
 
 impl Call {
     /// None if the thread is in no call, as in a page fault, or if the mount may not look.
-    pub(crate) async fn of(thread: Thread) -> Option<Self> {
+    pub(crate) async fn of(caller: &Caller) -> Option<Self> {
+        let thread = caller.thread?;
         for _ in 0..MAX_GLANCES {
-            match shown(thread)?.as_str() {
+            match isolation::run(caller.uid, JOB_TIMEOUT, move || shown(thread)).await??.as_str() {
                 RUNNING => tokio::time::sleep(GLANCE).await,
                 line => return Self::parse(line),
             }
@@ -46,7 +49,7 @@ impl Call {
         None
     }
 
-    /// False if the thread is surely in no such call. Does not wait for it to sleep.
+    /// False if the thread is surely in no such call. Does not wait for it to sleep, but can block.
     pub(crate) fn may_be(thread: Thread, is_such: fn(&Self) -> bool) -> bool {
         shown(thread).is_some_and(|line| line == RUNNING || Self::parse(&line).as_ref().is_some_and(is_such))
     }
@@ -127,6 +130,20 @@ pub(crate) struct Glance {
 }
 
 impl Glance {
+    /// None if the caller is not yet asleep in a call, or if the mount may not look just now.
+    pub(crate) async fn at(caller: &Caller) -> Option<Self> {
+        let thread = caller.thread?;
+        let look = move || {
+            let call = Call::parse(&shown(thread)?)?;
+            let place = call.path_place();
+            let path = place.and_then(|place| read_path(thread, call.arguments[place]));
+            let is_relative = path.as_deref().is_some_and(Path::is_relative);
+            let start = place.filter(|_| is_relative).and_then(|place| call.start(thread, place));
+            Some(Self { call, path, start })
+        };
+        isolation::run(caller.uid, OPTIONAL_JOB_TIMEOUT, look).await?
+    }
+
     pub(crate) fn has_path(&self) -> bool {
         self.path.is_some()
     }
@@ -152,27 +169,6 @@ impl Glance {
 fn names(path: &Path) -> impl Iterator<Item = Vec<u8>> {
     let names = path.components().filter(|part| matches!(part, Component::Normal(_) | Component::ParentDir));
     names.map(|name| name.as_os_str().as_bytes().to_vec())
-}
-
-/// Reads paths from callers' memory. A page fault there can wait for anything, even for this mount. So it is
-/// done on the threads that take requests, and never on all of them at once.
-pub(crate) struct PathReader(Semaphore);
-
-impl PathReader {
-    pub(crate) fn among(threads: usize) -> Self {
-        Self(Semaphore::new(threads / 2))
-    }
-
-    /// None if the thread is not yet asleep in a call, or if the mount may not look just now.
-    pub(crate) fn glance(&self, thread: Thread) -> Option<Glance> {
-        let _turn = self.0.try_acquire().ok()?;
-        let call = Call::parse(&shown(thread)?)?;
-        let place = call.path_place();
-        let path = place.and_then(|place| read_path(thread, call.arguments[place]));
-        let is_relative = path.as_deref().is_some_and(Path::is_relative);
-        let start = place.filter(|_| is_relative).and_then(|place| call.start(thread, place));
-        Some(Glance { call, path, start })
-    }
 }
 
 fn read_path(thread: Thread, address: u64) -> Option<PathBuf> {

@@ -10,10 +10,12 @@ use futures::future::BoxFuture;
 use crate::budget::{Budget, Loan};
 use crate::files::{OpenFile, has};
 use crate::page_limit::max_request;
-use crate::volume::{Result, Volume};
+use crate::trails::Caller;
+use crate::volume::{Failure, Result, Volume};
 
 /// A write, without its bytes.
 pub(crate) struct Write {
+    pub caller: Caller,
     pub file: Arc<OpenFile>,
     pub offset: u64,
     pub length: usize,
@@ -42,17 +44,18 @@ impl Volume {
     ) -> BoxFuture<'static, Result<()>> {
         let handle = &write.file.handle;
         let drops_privileges = write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
-            && self.set_id.may_include(handle.id());
+            && self.set_id.must_clear(&write.caller, handle.id());
         if !write.appends() && !drops_privileges {
             return handle.write(write.offset, bytes).map(|outcome| Ok(outcome?)).boxed();
         }
 
         let (volume, handle, bytes) = (self.clone(), handle.clone(), bytes.to_vec());
+        let caller = write.caller;
         // The kernel's offset for an append comes from its cached size, and is ignored.
         let offset = (!write.appends()).then_some(write.offset);
         Box::pin(async move {
             if drops_privileges {
-                volume.drop_privileges(handle.id()).await?;
+                volume.clear_set_id(&caller, &handle).await?;
             }
             match offset {
                 Some(offset) => Ok(handle.write(offset, &bytes).await?),
@@ -76,6 +79,7 @@ impl Volume {
     /// Copies the first part of a range. Left to itself, the kernel would do that in writes of 64 KiB.
     pub(crate) async fn copy(
         &self,
+        caller: &Caller,
         from: (FileHandle, u64),
         to: (FileHandle, u64),
         length: u64,
@@ -83,10 +87,11 @@ impl Volume {
         let target = self.files.get(to.0)?;
         if length <= max_request() as u64 {
             // The kernel may have cut this range off at its own size. It would give the next one no bytes.
-            self.catch_up_size(&*self.files.get(from.0)?).await?;
+            self.catch_up_size(caller, &*self.files.get(from.0)?).await?;
         }
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if !read.bytes.is_empty() {
+            self.clear_set_id_unless_root(caller, &target.handle).await?;
             let _loan = self.borrow_in_time(&self.writes, encoded_size(&target, read.bytes.len())).await?;
             target.handle.write(to.1, &read.bytes).await?;
         }
@@ -94,10 +99,21 @@ impl Volume {
     }
 
     /// Records are never updated in place, so there is no space to reserve: only the size changes.
-    pub(crate) async fn allocate(&self, file: FileHandle, end: u64, mode: FallocateFlags) -> Result<()> {
+    pub(crate) async fn allocate(
+        &self,
+        caller: &Caller,
+        file: FileHandle,
+        end: u64,
+        mode: FallocateFlags,
+    ) -> Result<()> {
+        let handle = &self.files.get(file)?.handle;
+        if caller.uid != 0 {
+            self.observe(&self.reader_for(caller).describe(handle.id()).await.map_err(Failure::of_inode)?);
+            self.clear_set_id_unless_root(caller, handle).await?;
+        }
         match mode {
             FallocateFlags::FALLOC_FL_KEEP_SIZE => Ok(()),
-            _ if mode.is_empty() => Ok(self.files.get(file)?.handle.extend(end).await?),
+            _ if mode.is_empty() => Ok(handle.extend(end).await?),
             _ => Err(Errno::EOPNOTSUPP.into()),
         }
     }

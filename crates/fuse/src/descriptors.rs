@@ -16,8 +16,9 @@ use protocol::FileId;
 use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 
+use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::file_of;
-use crate::trails::Thread;
+use crate::trails::{Caller, Thread};
 use crate::volume::Volume;
 
 /// How often an eviction is looked at while it gets ready, and for how long.
@@ -28,6 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub(crate) struct Descriptor {
     thread: Thread,
+    uid: u32,
     number: RawFd,
     /// What it led to when it was found.
     pub kept: Kept,
@@ -36,6 +38,8 @@ pub(crate) struct Descriptor {
 /// A path by which the mount can reach a caller's file. Its acts block.
 pub(crate) struct Lead {
     path: PathBuf,
+    /// The user who controls the path.
+    pub uid: u32,
     /// What it led to when it was found.
     pub kept: Kept,
 }
@@ -50,15 +54,23 @@ pub(crate) struct Kept {
 
 impl Volume {
     /// None unless it leads to this node's file.
-    pub(crate) fn descriptor(&self, thread: Thread, number: RawFd, node: INodeNo) -> Option<Descriptor> {
-        let kept = Kept::at(&link(thread, number)).ok()?;
-        self.is_file_of(node, kept).then_some(Descriptor { thread, number, kept })
+    pub(crate) async fn descriptor(
+        &self,
+        caller: &Caller,
+        number: RawFd,
+        node: INodeNo,
+    ) -> Option<Descriptor> {
+        let thread = caller.thread?;
+        let kept =
+            isolation::run(caller.uid, JOB_TIMEOUT, move || Kept::at(&link(thread, number))).await?.ok()?;
+        self.is_file_of(node, kept).then_some(Descriptor { thread, uid: caller.uid, number, kept })
     }
 
     /// The same for a path, whose walk asks this mount.
-    pub(crate) async fn lead(&self, path: PathBuf, node: INodeNo) -> Option<Lead> {
-        let walk = move || finish(apart(move || Ok(Lead { kept: Kept::at(&path)?, path }))?);
-        let lead = tokio::task::spawn_blocking(walk).await.ok()?.ok()?;
+    pub(crate) async fn lead(&self, caller: &Caller, path: PathBuf, node: INodeNo) -> Option<Lead> {
+        let uid = caller.uid;
+        let walk = move || finish(apart(move || Ok(Lead { kept: Kept::at(&path)?, path, uid }))?);
+        let lead = isolation::run(uid, JOB_TIMEOUT, walk).await?.ok()?;
         self.is_file_of(node, lead.kept).then_some(lead)
     }
 
@@ -69,7 +81,7 @@ impl Volume {
 
 impl Descriptor {
     pub(crate) fn lead(self) -> Lead {
-        Lead { path: link(self.thread, self.number), kept: self.kept }
+        Lead { path: link(self.thread, self.number), uid: self.uid, kept: self.kept }
     }
 
     pub(crate) fn set_direct(self) -> io::Result<()> {

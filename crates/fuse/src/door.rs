@@ -9,7 +9,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
-use crate::calls::PathReader;
 use crate::data::Write;
 use crate::locks::LockRequest;
 use crate::replies::Reply;
@@ -20,14 +19,12 @@ use crate::volume::{Failure, Result, Volume};
 pub(crate) struct Door {
     pub volume: Arc<Volume>,
     pub interrupts: Interrupts,
-    pub paths: PathReader,
     pub runtime: Handle,
 }
 
 impl Door {
-    pub(crate) fn new(volume: Arc<Volume>, readers: usize) -> Self {
-        let paths = PathReader::among(readers);
-        Self { volume, interrupts: Interrupts::default(), paths, runtime: Handle::current() }
+    pub(crate) fn new(volume: Arc<Volume>) -> Self {
+        Self { volume, interrupts: Interrupts::default(), runtime: Handle::current() }
     }
 
     /// Answers with the result of `work`, unless the caller is killed first.

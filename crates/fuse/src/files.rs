@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use client::Handle;
-use client::namespace::{Attributes, OpenOptions, Permissions};
+use client::namespace::{Access, Attributes, OpenOptions, Permissions};
 use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::RwLock;
 use protocol::guest::Right;
@@ -19,7 +19,7 @@ use crate::volume::{Failure, Result, Volume};
 pub(crate) struct OpenFile {
     pub handle: Handle,
     place: Place,
-    /// As it was opened, which is when the kernel checked permissions.
+    /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
     failed_write: AtomicBool,
 }
@@ -74,20 +74,18 @@ impl OpenFiles {
 impl Volume {
     pub(crate) async fn open(&self, caller: &Caller, node: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
         let place = self.lanes.enter(node, caller.thread, self.wants_own_lane(flags))?;
-        let file = file_of(node);
+        let (client, file) = (self.client_for(caller), file_of(node));
         let opened = if has(flags, libc::O_TRUNC) {
-            if caller.uid != 0 && self.set_id.may_include(file) {
-                self.drop_privileges(file).await?;
-            }
-            self.client.open_truncated(file).await
+            client.open_truncated_for(file, access(flags)).await
         } else {
-            self.client.open(file).await
+            client.open_for(file, access(flags)).await
         };
         Ok(self.files.insert(opened.map_err(Failure::of_inode)?, place, flags))
     }
 
     /// The kernel believes that the name is free, but another node may have just taken it. Unless that file
-    /// is plainly the caller's to open, `ESTALE` has the kernel look again, and check permissions itself.
+    /// is plainly the caller's to open, `ESTALE` has the kernel look again, and apply its own rules too,
+    /// such as `fs.protected_regular`.
     pub(crate) async fn create(
         &self,
         caller: &Caller,
@@ -95,8 +93,9 @@ impl Volume {
         permissions: Permissions,
         flags: OpenFlags,
     ) -> Result<(Found, FileHandle)> {
-        let options = OpenOptions { exclusive: has(flags, libc::O_EXCL), ..OpenOptions::default() };
-        let created = self.client.create(file_of(parent), name, permissions, options).await;
+        let (client, exclusive) = (self.client_for(caller), has(flags, libc::O_EXCL));
+        let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
+        let created = client.create(file_of(parent), name, permissions, options).await;
         let created = created.map_err(|error| match error.into() {
             Failure(Errno::EEXIST) if !options.exclusive => Failure(Errno::ESTALE),
             failure => failure,
@@ -106,7 +105,7 @@ impl Volume {
             return Err(Errno::ESTALE.into());
         }
         if created.existed && has(flags, libc::O_TRUNC) {
-            self.client.truncate(attributes.id, 0).await?;
+            client.truncate(attributes.id, 0).await?;
             attributes.size = 0;
         }
         self.observe(&attributes);
@@ -124,6 +123,18 @@ impl Volume {
 
 pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {
     flags.0 & flag != 0
+}
+
+/// The rights that an open needs.
+fn access(flags: OpenFlags) -> Access {
+    /// The kernel's `__FMODE_EXEC`, which it sets when it opens a program to run it. A caller cannot set it.
+    const FOR_EXEC: i32 = 0x20;
+    match flags.0 & libc::O_ACCMODE {
+        libc::O_RDONLY if has(flags, FOR_EXEC) => Access::EXECUTE,
+        libc::O_RDONLY => Access::READ,
+        libc::O_WRONLY => Access::WRITE,
+        _ => Access::READ_WRITE,
+    }
 }
 
 /// Whether the caller may read and write a file, and no set-id bit is at stake.

@@ -52,9 +52,11 @@ impl Volume {
             return Err(Errno::EBADF.into());
         }
         let told: Told<Credential> = match question {
-            Question::PassAtPosition(_) if !can_see_positions(caller) => return Err(Errno::EOPNOTSUPP.into()),
+            Question::PassAtPosition(_) if !can_see_positions(caller).await => {
+                return Err(Errno::EOPNOTSUPP.into());
+            }
             Question::Pass(right) | Question::PassAtPosition(right) => {
-                self.check_right(&file, right)?;
+                self.check_right(caller, &file, right)?;
                 if right == Right::Write && self.padding.may_have_pages(file.node()) {
                     // Only a write of the kernel's own drops the cached pages that it makes stale.
                     return Err(Errno::EOPNOTSUPP.into());
@@ -72,8 +74,8 @@ impl Volume {
                 Told::Groups(self.groups_that_fit(vec![group]))
             }
             Question::Grown { last, byte } => {
-                self.check_right(&file, Right::Write)?;
-                self.raise_size(&file, last.min(MAX_FILE_SIZE - 1), vec![byte].into()).await?;
+                self.check_right(caller, &file, Right::Write)?;
+                self.raise_size(caller, &file, last.min(MAX_FILE_SIZE - 1), vec![byte].into()).await?;
                 Told::Noted
             }
             Question::Propose(shift) => {
@@ -85,12 +87,12 @@ impl Volume {
         if told.len() <= ioctl.room { Ok(told.into()) } else { Err(Errno::ERANGE.into()) }
     }
 
-    fn check_right(&self, file: &OpenFile, right: Right) -> Result<()> {
+    fn check_right(&self, caller: &Caller, file: &OpenFile, right: Right) -> Result<()> {
         if !file.allows(right) {
             return Err(Errno::EBADF.into());
         }
         // Only the kernel keeps a mapping coherent, and asks for set-id bits to be cleared.
-        let is_set_id = right == Right::Write && self.set_id.may_include(file.handle.id());
+        let is_set_id = right == Right::Write && self.set_id.must_clear(caller, file.handle.id());
         if self.options.shared_maps || is_set_id { Err(Errno::EOPNOTSUPP.into()) } else { Ok(()) }
     }
 

@@ -118,6 +118,11 @@ impl Lanes {
         self.0.lock().is_open(node)
     }
 
+    /// Whether any lane of this file is open.
+    pub(crate) fn is_file_open(&self, file: FileId) -> bool {
+        self.0.lock().opens.contains_key(&file)
+    }
+
     /// Whether a name of this node's file leads to this node, for a thread that is not about to write.
     pub(crate) fn is_found_by_name(&self, node: INodeNo) -> bool {
         node == first_lane(file_of(node)) && !self.0.lock().has_many_writers(file_of(node))

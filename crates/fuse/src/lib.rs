@@ -15,17 +15,21 @@
 //! - `descriptors` acts for those three on a caller's own open file;
 //! - `seeks` lets a guest compare and move a file position in one step;
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
+//! - `isolation` keeps a caller from blocking the mount through any of those;
+//! - `credentials` finds a caller's groups, and `set_id` clears the bits that a write must;
 //! - `signals` lets a waiting caller be killed, and `patience` keeps a lookup from holding others up meanwhile.
 
 mod attributes;
 mod budget;
 mod calls;
+mod credentials;
 mod data;
 mod descriptors;
 mod door;
 mod files;
 mod guests;
 mod intake;
+mod isolation;
 mod lanes;
 mod locks;
 mod mount;
@@ -37,6 +41,7 @@ mod requests;
 mod resizes;
 mod routes;
 mod seeks;
+mod set_id;
 mod signals;
 mod sizes;
 mod splices;

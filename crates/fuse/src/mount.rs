@@ -1,7 +1,8 @@
 //! Mounting and unmounting.
 //!
 //! Root mounts by itself, for all users. Anyone else goes through `fusermount3`, for themselves alone.
-//! Either way the kernel checks permissions, and set-id bits and devices have no effect.
+//! Either way the kernel checks permissions before the service does, and
+//! set-id bits and devices have no effect.
 
 use std::io;
 use std::num::NonZero;
@@ -49,8 +50,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
 
     let volume = Arc::new(Volume::new(client, directory.canonicalize().map_err(failed)?, options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
-    let mut session =
-        Session::new(Door::new(volume.clone(), readers()), directory, &config()).map_err(failed)?;
+    let mut session = Session::new(Door::new(volume.clone()), directory, &config()).map_err(failed)?;
     drop(raised);
     volume.kernel.get_or_init(|| session.notifier());
 

@@ -20,7 +20,7 @@ impl Volume {
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
         let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
         loop {
-            let step = self.follow(route, &place).await;
+            let step = self.follow(&self.reader_for(caller), route, &place).await;
             self.told.note_name(&place, step.as_ref().ok().map(|inode| inode.attributes.id));
             let inode = step?;
             let attributes = inode.attributes;

@@ -54,6 +54,7 @@ reply!(ReplyCopyFileRange, u64, |reply, length| reply.copied(length));
 reply!(ReplyLseek, u64, |reply, position| reply.offset(position));
 reply!(ReplyPoll, PollEvents, |reply, ready| reply.poll(ready));
 reply!(ReplyOpen, FileHandle, |reply, file| reply.opened(file, OPEN_FLAGS));
+reply!(ReplyOpen, (), |reply, ()| reply.opened(FileHandle(0), FopenFlags::empty()));
 reply!(ReplyAttr, Attributes, |reply, attributes| reply.attr(NEVER, &kernel_attributes(&attributes)));
 reply!(ReplyEntry, Found, |reply, found| reply.entry(NEVER, &entry(&found), GENERATION));
 

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use client::namespace::{Cookie, Lock, LockFamily, Place};
+use client::namespace::{Access, Cookie, Lock, LockFamily, Place};
 use fuser::*;
 
 use crate::data::Write;
@@ -17,14 +17,16 @@ use crate::names::{kind, permissions, rename_mode};
 use crate::page_limit::max_request;
 use crate::replies::Xattr;
 use crate::told::Changing;
-use crate::trails::Thread;
+use crate::trails::Caller;
 use crate::volume::Failure;
 
 /// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
+/// Without the last, it would send modes of its own to clear set-id bits: see `set_id`.
 const NEEDED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
-    .union(InitFlags::FUSE_PARALLEL_DIROPS);
+    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV);
 
 /// The most asynchronous reads and writes that the kernel sends at once.
 const MAX_BACKGROUND: u16 = 64;
@@ -74,16 +76,22 @@ impl Filesystem for Door {
         });
     }
 
+    fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.answer_here(request, reply, async move |volume, caller| {
+            volume.client_for(&caller).check_access(file_of(node), Access::READ).await.map_err(Failure::of_inode)
+        });
+    }
+
     fn readdir(&self, request: &Request, node: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
         let limit = (reply.remaining_capacity() / SHORT_ENTRY).max(1) as u32;
-        self.answer(request, reply, async move |volume, _| {
-            Ok(volume.client.readdir(file_of(node), Cookie(after), limit).await?)
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(volume.reader_for(&caller).readdir(file_of(node), Cookie(after), limit).await?)
         });
     }
 
     fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
-        self.answer(request, reply, async move |volume, _| {
-            volume.client.readlink(file_of(node)).await.map_err(Failure::of_inode)
+        self.answer(request, reply, async move |volume, caller| {
+            volume.reader_for(&caller).readlink(file_of(node)).await.map_err(Failure::of_inode)
         });
     }
 
@@ -92,8 +100,9 @@ impl Filesystem for Door {
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
-        self.answer(request, reply, async move |volume, _| {
-            let made = volume.client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
+        self.answer(request, reply, async move |volume, caller| {
+            let client = volume.client_for(&caller);
+            let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
             Ok(volume.found(made.await?))
         });
     }
@@ -103,8 +112,9 @@ impl Filesystem for Door {
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
-        self.answer(request, reply, async move |volume, _| {
-            Ok(volume.found(volume.client.mkdir(file_of(parent), &name, permissions).await?))
+        self.answer(request, reply, async move |volume, caller| {
+            let client = volume.client_for(&caller);
+            Ok(volume.found(client.mkdir(file_of(parent), &name, permissions).await?))
         });
     }
 
@@ -114,30 +124,32 @@ impl Filesystem for Door {
     ) {
         let (name, target) = (self.changing(parent, name), owned(target.as_os_str()));
         let permissions = permissions(Mode::from_bits_retain(0o777), owner);
-        self.answer(request, reply, async move |volume, _| {
-            let made = volume.client.symlink(file_of(parent), &name, &target, permissions);
+        self.answer(request, reply, async move |volume, caller| {
+            let client = volume.client_for(&caller);
+            let made = client.symlink(file_of(parent), &name, &target, permissions);
             Ok(volume.found(made.await?))
         });
     }
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = self.changing(parent, name);
-        self.answer(request, reply, async move |volume, _| {
-            Ok(volume.found(volume.client.link(file_of(node), file_of(parent), &name).await?))
+        self.answer(request, reply, async move |volume, caller| {
+            let client = volume.client_for(&caller);
+            Ok(volume.found(client.link(file_of(node), file_of(parent), &name).await?))
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = self.changing(parent, name);
-        self.answer(request, reply, async move |volume, _| {
-            Ok(volume.client.unlink(file_of(parent), &name).await?)
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(volume.client_for(&caller).unlink(file_of(parent), &name).await?)
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = self.changing(parent, name);
-        self.answer(request, reply, async move |volume, _| {
-            Ok(volume.client.rmdir(file_of(parent), &name).await?)
+        self.answer(request, reply, async move |volume, caller| {
+            Ok(volume.client_for(&caller).rmdir(file_of(parent), &name).await?)
         });
     }
 
@@ -146,9 +158,9 @@ impl Filesystem for Door {
         flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
         let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
-        self.answer(request, reply, async move |volume, _| {
-            let mode = rename_mode(flags)?;
-            Ok(volume.client.rename(file_of(parent), &name, file_of(new_parent), &new_name, mode).await?)
+        self.answer(request, reply, async move |volume, caller| {
+            let (client, mode) = (volume.client_for(&caller), rename_mode(flags)?);
+            Ok(client.rename(file_of(parent), &name, file_of(new_parent), &new_name, mode).await?)
         });
     }
 
@@ -158,15 +170,14 @@ impl Filesystem for Door {
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.answer(request, reply, async |volume, _| Ok(volume.client.statfs().await?));
+        self.answer(request, reply, async |volume, caller| Ok(volume.reader_for(&caller).statfs().await?));
     }
 
     // Attributes.
 
     fn getattr(&self, request: &Request, node: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        let call = self.paths.glance(Thread(request.pid()));
         self.answer_here(request, reply, async move |volume, caller| {
-            volume.attributes((&caller, call), node, file).await
+            volume.attributes(&caller, node, file).await
         });
     }
 
@@ -204,7 +215,7 @@ impl Filesystem for Door {
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = owned(name);
-        self.answer(request, reply, async move |volume, _| volume.remove_xattr(node, &name).await);
+        self.answer(request, reply, async move |volume, caller| volume.remove_xattr(&caller, node, &name).await);
     }
 
     // Open files.
@@ -241,7 +252,8 @@ impl Filesystem for Door {
         &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, bytes: &[u8],
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let write = |file| Write { file, offset, length: bytes.len(), write_flags, open_flags };
+        let caller = Caller::of(request);
+        let write = |file| Write { caller, file, offset, length: bytes.len(), write_flags, open_flags };
         match self.volume.files.get(file) {
             Ok(file) => self.answer_write(request, reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),
@@ -260,15 +272,15 @@ impl Filesystem for Door {
         &self, request: &Request, _: INodeNo, file: FileHandle, wanted: PollEvents, _: Option<PollNotifier>,
         reply: ReplyPoll,
     ) {
-        self.answer(request, reply, async move |volume, _| volume.poll(file, wanted).await);
+        self.answer(request, reply, async move |volume, caller| volume.poll(&caller, file, wanted).await);
     }
 
     fn copy_file_range(
         &self, request: &Request, _: INodeNo, source: FileHandle, from: u64, _: INodeNo, target: FileHandle,
         to: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
-        self.answer(request, reply, async move |volume, _| {
-            volume.copy((source, from), (target, to), length).await
+        self.answer(request, reply, async move |volume, caller| {
+            volume.copy(&caller, (source, from), (target, to), length).await
         });
     }
 
@@ -277,7 +289,7 @@ impl Filesystem for Door {
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
         let end = offset.saturating_add(length);
-        self.answer(request, reply, async move |volume, _| volume.allocate(file, end, mode).await);
+        self.answer(request, reply, async move |volume, caller| volume.allocate(&caller, file, end, mode).await);
     }
 
     fn ioctl(

@@ -5,15 +5,18 @@
 //! is answered only when the kept size is true, or the resize is over.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::calls::Call;
 use crate::descriptors::{Descriptor, Lead};
+use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::file_of;
 use crate::trails::{Caller, Thread};
 use crate::volume::{Failure, Result, Volume};
@@ -27,6 +30,7 @@ pub(crate) struct Resizes(Mutex<HashMap<Thread, Resize>>);
 
 #[derive(Clone, PartialEq)]
 struct Resize {
+    uid: u32,
     node: INodeNo,
     through: Through,
     /// Tells it from that thread's next.
@@ -36,14 +40,19 @@ struct Resize {
 }
 
 impl Resize {
-    fn begin(thread: Thread, node: INodeNo, through: Through) -> Self {
-        Self { node, through, began: Instant::now(), user_ticks: thread.user_ticks().unwrap_or(0) }
+    async fn begin(thread: Thread, uid: u32, node: INodeNo, through: Through) -> Option<Self> {
+        let user_ticks = isolation::run(uid, JOB_TIMEOUT, move || thread.user_ticks()).await?.unwrap_or(0);
+        Some(Self { uid, node, through, began: Instant::now(), user_ticks })
     }
 
     /// A thread that never sleeps shows no call. But one that has run its own code since has left the kernel.
-    fn may_go_on(&self, thread: Thread) -> bool {
-        Call::may_be(thread, Call::is_resize)
-            && thread.user_ticks().is_none_or(|ticks| ticks <= self.user_ticks + ROUNDING_TICKS)
+    async fn may_go_on(&self, thread: Thread) -> bool {
+        let most_ticks = self.user_ticks + ROUNDING_TICKS;
+        let look = move || {
+            Call::may_be(thread, Call::is_resize)
+                && thread.user_ticks().is_none_or(|ticks| ticks <= most_ticks)
+        };
+        isolation::run(self.uid, JOB_TIMEOUT, look).await == Some(true)
     }
 }
 
@@ -58,20 +67,31 @@ impl Volume {
     /// For the kernel's probe of a file's capabilities, which is its last request before a resize.
     pub(crate) async fn prepare_resize(&self, caller: &Caller, node: INodeNo) {
         let Some(thread) = caller.thread else { return };
-        let Some(through) = Through::of(thread).await else { return };
-        let resize = Resize::begin(thread, node, through);
+        let Some(through) = Through::of(caller).await else { return };
+        let Some(resize) = Resize::begin(thread, caller.uid, node, through).await else { return };
         let Some(resized) = self.reach(thread, resize.clone()).await else { return };
-        self.resizes.note(thread, resize);
+        self.resizes.note(thread, resize).await;
         refresh(resized).await;
     }
 
     /// Holds up a `stat` that has measured `size`, for as long as the kernel might give it an older one.
-    pub(crate) async fn outlast_resizes(&self, caller: &Caller, node: INodeNo, mut size: u64) -> Result<()> {
-        if self.resizes.still_possible(|resize| resize.node == node).is_empty()
-            || !is_programs_stat(caller).await
-        {
+    /// Another user's resize holds it up only for a while, because that user could keep one going for ever.
+    pub(crate) async fn outlast_resizes(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+        let known = self.resizes.known(|resize| resize.node == node);
+        if known.is_empty() || !is_programs_stat(caller).await {
             return Ok(());
         }
+        let wait = self.await_true_size(caller, node, size);
+        if known.iter().all(|(_, resize)| resize.uid == caller.uid) {
+            return wait.await;
+        }
+        timeout(JOB_TIMEOUT, wait).await.unwrap_or_else(|_| {
+            tracing::warn!("a stat gave up waiting for another user's truncate, and may show an old size");
+            Ok(())
+        })
+    }
+
+    async fn await_true_size(&self, caller: &Caller, node: INodeNo, mut size: u64) -> Result<()> {
         let Some(mut resized) = self.resized(node).await else { return Ok(()) };
         let mut kept = resized.kept.size;
         while kept != size && refresh(resized).await {
@@ -80,7 +100,7 @@ impl Volume {
             let Some(now) = self.resized(node).await.filter(|now| !has_overtaken(now)) else { break };
             (kept, resized) = (now.kept.size, now);
             if kept != size {
-                size = self.client.stat(file_of(node)).await.map_err(Failure::of_inode)?.size;
+                size = self.reader_for(caller).stat(file_of(node)).await.map_err(Failure::of_inode)?.size;
             }
         }
         Ok(())
@@ -88,7 +108,7 @@ impl Volume {
 
     /// A way to this node, if it may be being resized.
     async fn resized(&self, node: INodeNo) -> Option<Lead> {
-        for (thread, resize) in self.resizes.still_possible(|resize| resize.node == node) {
+        for (thread, resize) in self.resizes.still_possible(|resize| resize.node == node).await {
             if let Some(lead) = self.reach(thread, resize).await {
                 return Some(lead);
             }
@@ -97,10 +117,11 @@ impl Volume {
     }
 
     /// While names lead to fresh lanes, a truncate by name has one to itself, and no `stat` can meet it.
-    async fn reach(&self, thread: Thread, Resize { node, through, .. }: Resize) -> Option<Lead> {
+    async fn reach(&self, thread: Thread, Resize { uid, node, through, .. }: Resize) -> Option<Lead> {
+        let resizer = &Caller { thread: Some(thread), uid, gid: u32::MAX, previous: None };
         match through {
-            Through::Descriptor(number) => self.descriptor(thread, number, node).map(Descriptor::lead),
-            Through::Name(path) if self.lanes.is_found_by_name(node) => self.lead(path, node).await,
+            Through::Descriptor(number) => self.descriptor(resizer, number, node).await.map(Descriptor::lead),
+            Through::Name(path) if self.lanes.is_found_by_name(node) => self.lead(resizer, path, node).await,
             Through::Name(_) => None,
         }
     }
@@ -108,12 +129,12 @@ impl Volume {
 
 impl Through {
     /// None unless the thread is in a resize.
-    async fn of(thread: Thread) -> Option<Self> {
-        let call = Call::of(thread).await.filter(Call::is_resize)?;
+    async fn of(caller: &Caller) -> Option<Self> {
+        let (thread, call) = (caller.thread?, Call::of(caller).await.filter(Call::is_resize)?);
         if call.number != libc::SYS_truncate {
             return Some(Self::Descriptor(call.descriptor(0)));
         }
-        tokio::task::spawn_blocking(move || call.truncated_path(thread)).await.ok()?.map(Self::Name)
+        isolation::run(caller.uid, JOB_TIMEOUT, move || call.truncated_path(thread)).await?.map(Self::Name)
     }
 }
 
@@ -125,28 +146,34 @@ impl Resizes {
         self.0.lock().retain(|_, resize| !(needs_one(resize) && is_closed()));
     }
 
-    /// Before the table grows, those that are over make room.
-    fn note(&self, thread: Thread, resize: Resize) {
+    /// Before the table grows, those of the same user's that are over make room.
+    async fn note(&self, thread: Thread, resize: Resize) {
+        let uid = resize.uid;
         let is_full = {
             let mut resizes = self.0.lock();
             resizes.insert(thread, resize).is_none() && resizes.len() == resizes.capacity()
         };
         if is_full {
-            self.still_possible(|_| true);
+            self.still_possible(|resize| resize.uid == uid).await;
         }
     }
 
-    /// Forgets the rest of those that are wanted. A look at a thread can wait, so it is made without the lock.
-    fn still_possible(&self, is_wanted: impl Fn(&Resize) -> bool) -> Vec<(Thread, Resize)> {
+    fn known(&self, is_wanted: impl Fn(&Resize) -> bool) -> Vec<(Thread, Resize)> {
         let wanted =
             |(&thread, resize): (&Thread, &Resize)| is_wanted(resize).then(|| (thread, resize.clone()));
-        let known: Vec<_> = self.0.lock().iter().filter_map(wanted).collect();
-        let (possible, over): (Vec<_>, Vec<_>) =
-            known.into_iter().partition(|(thread, resize)| resize.may_go_on(*thread));
-        for (thread, resize) in over {
-            let mut resizes = self.0.lock();
-            if resizes.get(&thread) == Some(&resize) {
-                resizes.remove(&thread);
+        self.0.lock().iter().filter_map(wanted).collect()
+    }
+
+    /// Forgets the rest of those that are wanted.
+    async fn still_possible(&self, is_wanted: impl Fn(&Resize) -> bool) -> Vec<(Thread, Resize)> {
+        let mut possible = Vec::new();
+        for (thread, resize) in self.known(is_wanted) {
+            if resize.may_go_on(thread).await {
+                possible.push((thread, resize));
+            } else if let Entry::Occupied(entry) = self.0.lock().entry(thread)
+                && *entry.get() == resize
+            {
+                entry.remove();
             }
         }
         possible
@@ -155,13 +182,15 @@ impl Resizes {
 
 /// The mount's own are the refreshes, which must not wait for each other.
 async fn is_programs_stat(caller: &Caller) -> bool {
-    let Some(thread) = caller.thread.filter(|thread| !thread.is_ours()) else { return false };
-    Call::of(thread).await.is_some_and(|call| call.is_stat())
+    caller.thread.is_some_and(|thread| !thread.is_ours())
+        && Call::of(caller).await.is_some_and(|call| call.is_stat())
 }
 
 /// False if it could not be tried.
 async fn refresh(resized: Lead) -> bool {
-    let Ok(outcome) = tokio::task::spawn_blocking(move || resized.refresh_size()).await else { return false };
+    let Some(outcome) = isolation::run(resized.uid, JOB_TIMEOUT, move || resized.refresh_size()).await else {
+        return false;
+    };
     outcome.inspect_err(|error| tracing::debug!("cannot tell the kernel a file's size: {error}")).is_ok()
 }
 
@@ -177,6 +206,7 @@ mod tests {
     fn a_resize_is_over_once_its_thread_has_computed_though_that_never_sleeps() {
         let (resizes, done, (introduce, introduced)) =
             (Resizes::default(), AtomicBool::new(false), mpsc::channel());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let left = thread::scope(|scope| {
             scope.spawn(|| {
                 introduce.send(std::fs::read_link("/proc/thread-self").unwrap()).unwrap();
@@ -186,10 +216,11 @@ mod tests {
             });
             let id = introduced.recv().unwrap();
             let busy = Thread(id.file_name().unwrap().to_str().unwrap().parse().unwrap());
-            let resize = Resize::begin(busy, INodeNo(2), Through::Descriptor(0));
-            resizes.note(busy, resize.clone());
+            let resize =
+                runtime.block_on(Resize::begin(busy, 0, INodeNo(2), Through::Descriptor(0))).unwrap();
+            runtime.block_on(resizes.note(busy, resize.clone()));
             while busy.user_ticks().is_some_and(|ticks| ticks <= resize.user_ticks + ROUNDING_TICKS) {}
-            let left = resizes.still_possible(|_| true).len();
+            let left = runtime.block_on(resizes.still_possible(|_| true)).len();
             done.store(true, Relaxed);
             left
         });

@@ -13,6 +13,7 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use client::Client;
 use client::namespace::{Attributes, Inode, Kind, Place, ROOT, Refusal, Walked};
 use parking_lot::Mutex;
 use protocol::FileId;
@@ -159,19 +160,24 @@ impl Drop for Lent<'_> {
 
 impl Volume {
     /// Fetches the attributes of the inode at which a walk begins, and with them the rest of the call's path.
-    pub(crate) async fn fetch_route(&self, route: &mut Route, from: FileId) -> client::Result<Attributes> {
+    pub(crate) async fn fetch_route(
+        &self,
+        client: &Client,
+        route: &mut Route,
+        from: FileId,
+    ) -> client::Result<Attributes> {
         let mount_point = (from == ROOT).then_some(self.routes.mount_point.as_path());
         let names = route.call.as_ref().map(|call| call.names_below(mount_point)).unwrap_or_default();
         if names.is_empty() {
-            return self.client.stat(from).await;
+            return client.stat(from).await;
         }
-        let walked = self.client.walk(from, names.clone()).await?;
+        let walked = client.walk(from, names.clone()).await?;
         route.learn(names, &walked);
-        self.client.measured(walked.from).await
+        client.measured(walked.from).await
     }
 
     /// What a name leads to. If the route has not foreseen it, the path is fetched from that name on.
-    pub(crate) async fn follow(&self, route: &mut Route, place: &Place) -> Result<Inode> {
+    pub(crate) async fn follow(&self, client: &Client, route: &mut Route, place: &Place) -> Result<Inode> {
         if let Some(step) =
             route.take(place).filter(|step| route.is_allowed(place, step.as_ref(), &self.told))
         {
@@ -179,7 +185,7 @@ impl Volume {
         }
         let rest = route.call.iter().flat_map(|call| call.names_after(&place.name));
         let names: Vec<_> = [place.name.clone()].into_iter().chain(rest).collect();
-        let walked = self.client.walk(place.parent, names.clone()).await?;
+        let walked = client.walk(place.parent, names.clone()).await?;
         route.steps.clear();
         route.learn(names, &walked);
         route.take(place);

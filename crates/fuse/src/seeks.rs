@@ -9,6 +9,7 @@ use std::os::fd::RawFd;
 use fuser::{Errno, FileHandle, Whence};
 use protocol::guest::Shift;
 
+use crate::isolation::{self, JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
 use crate::trails::{Caller, Step, Thread};
 use crate::volume::{Result, Volume};
 
@@ -22,7 +23,7 @@ impl Volume {
         whence: Whence,
     ) -> Result<u64> {
         if offset == Shift::CUE as u64 {
-            return shifted(caller).ok_or(Errno::ENXIO.into());
+            return shifted(caller).await.ok_or(Errno::ENXIO.into());
         }
         let file = self.files.get(file)?;
         let size = self.settle_size(caller, &file, file.handle.measure().await?.size).await?;
@@ -35,17 +36,23 @@ impl Volume {
 }
 
 /// Where the shift that the caller has just proposed leads, if the position is where that starts.
-fn shifted(caller: &Caller) -> Option<u64> {
+async fn shifted(caller: &Caller) -> Option<u64> {
     let (Step::Proposed(shift), _) = caller.previous? else { return None };
-    (position(caller.thread?, shift.descriptor)? == shift.from).then_some(shift.to)
+    let thread = caller.thread?;
+    let position =
+        isolation::run(caller.uid, OPTIONAL_JOB_TIMEOUT, move || position(thread, shift.descriptor));
+    (position.await?? == shift.from).then_some(shift.to)
 }
 
 /// Not from outside the caller's process namespace, nor as another user without the right to trace.
-pub(crate) fn can_see_positions(caller: &Caller) -> bool {
-    caller.thread.is_some_and(|thread| File::open(format!("/proc/{}/fdinfo", thread.0)).is_ok())
+pub(crate) async fn can_see_positions(caller: &Caller) -> bool {
+    let Some(thread) = caller.thread else { return false };
+    let look = move || File::open(format!("/proc/{}/fdinfo", thread.0)).is_ok();
+    isolation::run(caller.uid, JOB_TIMEOUT, look).await == Some(true)
 }
 
-/// The kernel does not send it with a seek, but shows it without waiting for its lock.
+/// The kernel does not send it with a seek, but shows it without waiting for its lock. The caller
+/// chooses the number, though, and some other kinds of descriptor can block.
 fn position(thread: Thread, descriptor: RawFd) -> Option<u64> {
     let shown = fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", thread.0)).ok()?;
     shown.lines().find_map(|line| line.strip_prefix("pos:")?.trim().parse().ok())

@@ -13,24 +13,30 @@ use protocol::guest::Right;
 
 use crate::calls::Call;
 use crate::files::OpenFile;
+use crate::isolation::{self, JOB_TIMEOUT};
 use crate::trails::Caller;
 use crate::volume::{Result, Volume};
 
 impl Volume {
     /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
     /// act: the kernel answers a read that starts beyond its size by itself.
-    pub(crate) async fn poll(&self, file: FileHandle, wanted: PollEvents) -> Result<PollEvents> {
+    pub(crate) async fn poll(
+        &self,
+        caller: &Caller,
+        file: FileHandle,
+        wanted: PollEvents,
+    ) -> Result<PollEvents> {
         let file = self.files.get(file)?;
         if wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read) {
             // A failure is for the read to report. `io_uring` would meet it by polling again.
-            let _ = self.catch_up_size(&file).await;
+            let _ = self.catch_up_size(caller, &file).await;
         }
         Ok(PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM)
     }
 
     /// Makes the kernel's size cover every write that has returned, on any node.
-    pub(crate) async fn catch_up_size(&self, file: &OpenFile) -> Result<()> {
-        while !self.insist_on_size(file, file.handle.measure().await?.size).await? {}
+    pub(crate) async fn catch_up_size(&self, caller: &Caller, file: &OpenFile) -> Result<()> {
+        while !self.insist_on_size(caller, file, file.handle.measure().await?.size).await? {}
         Ok(())
     }
 
@@ -39,7 +45,7 @@ impl Volume {
     pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, mut size: u64) -> Result<u64> {
         loop {
             self.lower_size(caller, file.node(), size).await;
-            if self.insist_on_size(file, size).await? {
+            if self.insist_on_size(caller, file, size).await? {
                 return Ok(size);
             }
             size = file.handle.measure().await?.size;
@@ -48,15 +54,15 @@ impl Volume {
 
     /// No message lowers the kernel's size for certain, but a `stat` can be repeated.
     async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) {
-        let Some(thread) = caller.thread else { return };
-        let seek = Call::of(thread).await.filter(|call| call.number == libc::SYS_lseek);
-        let look = || seek.and_then(|seek| self.descriptor(thread, seek.descriptor(0), node));
-        if look().is_none() {
+        let Some(seek) = Call::of(caller).await.filter(|call| call.number == libc::SYS_lseek) else { return };
+        let look = || self.descriptor(caller, seek.descriptor(0), node);
+        if look().await.is_none() {
             return;
         }
         self.void_replies(node);
-        if let Some(sought) = look().filter(|sought| sought.kept.size > size)
-            && let Ok(Err(error)) = tokio::task::spawn_blocking(move || sought.lower_size()).await
+        if let Some(sought) = look().await.filter(|sought| sought.kept.size > size)
+            && let Some(Err(error)) =
+                isolation::run(caller.uid, JOB_TIMEOUT, move || sought.lower_size()).await
         {
             tracing::warn!("cannot tell the kernel of a truncate: {error}");
         }
@@ -75,22 +81,28 @@ impl Volume {
 
     /// False if a truncate has taken the last byte since the size was measured, so that there is none to store.
     /// Does nothing if shared mappings are allowed, for the store could overwrite a byte of one.
-    async fn insist_on_size(&self, file: &OpenFile, size: u64) -> Result<bool> {
+    async fn insist_on_size(&self, caller: &Caller, file: &OpenFile, size: u64) -> Result<bool> {
         let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) else { return Ok(true) };
         let byte = file.handle.read(last, 1).await?;
         if byte.is_empty() {
             return Ok(false);
         }
-        self.raise_size(file, last, byte).await.map(|()| true)
+        self.raise_size(caller, file, last, byte).await.map(|()| true)
     }
 
     /// Makes the kernel's size cover the byte at `last`.
-    pub(crate) async fn raise_size(&self, file: &OpenFile, last: u64, byte: Bytes) -> Result<()> {
+    pub(crate) async fn raise_size(
+        &self,
+        caller: &Caller,
+        file: &OpenFile,
+        last: u64,
+        byte: Bytes,
+    ) -> Result<()> {
         let exposed = self.padding.of(file.node()).filter(|zeros| zeros.start < last);
         if let Some(zeros) = exposed.filter(|_| !self.options.shared_maps) {
             let bytes = file.handle.read(zeros.start, (zeros.end.min(last) - zeros.start) as usize).await?;
             let left = zeros.start + bytes.len() as u64..zeros.end;
-            self.store(file.node(), zeros.start, bytes).await;
+            self.store(caller, file.node(), zeros.start, bytes).await;
             self.padding.shrink(file.node(), &zeros, left);
         }
         let page = rustix::param::page_size() as u64;
@@ -98,15 +110,15 @@ impl Volume {
             // The kernel takes a store of all that the last page holds for the whole page, and pads it.
             self.padding.note(file.node(), last + 1..last + page);
         }
-        self.store(file.node(), last, byte).await;
+        self.store(caller, file.node(), last, byte).await;
         Ok(())
     }
 
-    async fn store(&self, node: INodeNo, offset: u64, bytes: Bytes) {
+    async fn store(&self, caller: &Caller, node: INodeNo, offset: u64, bytes: Bytes) {
         let Some(kernel) = self.kernel.get().cloned() else { return };
         // The store waits for the page, which may be waiting for a read of ours.
-        let stored = tokio::task::spawn_blocking(move || kernel.store(node, offset, &bytes)).await;
-        if let Ok(Err(error)) = stored {
+        let stored = isolation::notify(caller.uid, move || kernel.store(node, offset, &bytes)).await;
+        if let Some(Err(error)) = stored {
             tracing::warn!("cannot tell the kernel a file's size: {error}");
         }
     }

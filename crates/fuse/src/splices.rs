@@ -12,7 +12,8 @@ use fuser::{Errno, FileHandle, INodeNo};
 
 use crate::calls::Call;
 use crate::data::Loaned;
-use crate::trails::{Caller, Thread};
+use crate::isolation::{self, JOB_TIMEOUT};
+use crate::trails::Caller;
 use crate::volume::{Result, Volume};
 
 impl Volume {
@@ -23,10 +24,8 @@ impl Volume {
         (node, file): (INodeNo, FileHandle),
         wanted: Range<u64>,
     ) -> Result<Loaned> {
-        if let Some(thread) = caller.thread
-            && let Some(call) = Call::of(thread).await
-        {
-            let divert = |place| self.divert(thread, call.descriptor(place), node);
+        if let Some(call) = Call::of(caller).await {
+            let divert = |place| self.divert(caller, call.descriptor(place), node);
             match call.number {
                 libc::SYS_sendfile => divert(1).await,
                 // A copy to another mount is made by splicing.
@@ -44,16 +43,16 @@ impl Volume {
     /// The eviction queues for the pages' locks. The caller will unlock the pages and take them in one go, or
     /// else ask again. A notification would evict them too, but the kernel would then drop every mode and size
     /// that is on its way, and go by the old ones.
-    async fn divert(&self, thread: Thread, source: RawFd, node: INodeNo) {
+    async fn divert(&self, caller: &Caller, source: RawFd, node: INodeNo) {
         // A splice from some other file can fault on an argument that lies in a mapping of this one.
-        let Some(source) = self.descriptor(thread, source, node) else { return };
+        let Some(source) = self.descriptor(caller, source, node).await else { return };
         // Whoever opens the node from now on empties its page cache by doing so.
         let is_shared = self.lanes.is_shared(node);
-        let diverted = tokio::task::spawn_blocking(move || {
+        let diverted = isolation::run(caller.uid, JOB_TIMEOUT, move || {
             source.set_direct()?;
             if is_shared { source.queue_eviction() } else { Ok(()) }
         });
-        if let Ok(Err(error)) = diverted.await {
+        if let Some(Err(error)) = diverted.await {
             tracing::warn!("cannot keep a splice out of the page cache: {error}");
         }
     }

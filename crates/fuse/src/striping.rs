@@ -1,12 +1,13 @@
 //! Reading and choosing layouts through a path inside a mount, with no cluster key.
 //!
-//! Both go through one virtual extended attribute, so the kernel checks the caller's permissions: to read the
-//! file, or to write the directory. This file holds both ends: [`get`] and [`set`] run in the asking process.
+//! Both go through one virtual extended attribute, and the service checks what it sets as it checks any change.
+//! This file holds both ends: [`get`] and [`set`] run in the asking process.
 
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
+use client::Client;
 pub use client::namespace::Striping;
 use client::namespace::{OpenOptions, Permissions};
 use layout::{Code, GroupId};
@@ -106,8 +107,8 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 impl Volume {
-    pub(crate) async fn describe_stripes(&self, file: FileId) -> volume::Result<Vec<u8>> {
-        let stripes = match self.client.get_stripes(file).await.map_err(Failure::of_inode)? {
+    pub(crate) async fn describe_stripes(&self, client: &Client, file: FileId) -> volume::Result<Vec<u8>> {
+        let stripes = match client.get_stripes(file).await.map_err(Failure::of_inode)? {
             client::Stripes::Directory(striping) => Stripes::Directory(striping),
             client::Stripes::File { layout, groups } => {
                 let members = groups.iter().flat_map(|group| &group.members);
@@ -128,17 +129,13 @@ impl Volume {
         directory: FileId,
         order: &[u8],
     ) -> volume::Result<()> {
+        let client = self.client_for(caller);
         match postcard::from_bytes(order).map_err(|_| fuser::Errno::EINVAL)? {
-            Order::Default(striping) => {
-                if caller.uid != 0 && caller.uid != self.client.describe(directory).await?.uid {
-                    return Err(fuser::Errno::EPERM.into());
-                }
-                Ok(self.client.set_default_striping(directory, striping).await?)
-            }
+            Order::Default(striping) => Ok(client.set_default_striping(directory, striping).await?),
             Order::Create { name, mode, striping } => {
                 let permissions = Permissions { mode: mode & 0o777, uid: caller.uid, gid: caller.gid };
                 let options = OpenOptions { exclusive: true, striping, ..OpenOptions::default() };
-                Ok(self.client.create(directory, &name, permissions, options).await.map(drop)?)
+                Ok(client.create(directory, &name, permissions, options).await.map(drop)?)
             }
         }
     }

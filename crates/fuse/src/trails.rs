@@ -28,7 +28,7 @@ impl Thread {
         Path::new(&format!("/proc/self/task/{}", self.0)).exists()
     }
 
-    /// How long it has run outside the kernel, in ticks of 10 ms.
+    /// How long it has run outside the kernel, in ticks of 10 ms. This can block: see [`crate::isolation`].
     pub(crate) fn user_ticks(self) -> Option<u64> {
         const FIELDS_AFTER_NAME: usize = 11;
         let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;
@@ -59,19 +59,26 @@ pub(crate) struct Caller {
     pub previous: Option<(Step, Instant)>,
 }
 
+impl Caller {
+    /// The caller of a request that does not depend on the one before.
+    pub(crate) fn of(request: &Request) -> Self {
+        Self {
+            thread: (request.pid() != 0).then_some(Thread(request.pid())),
+            uid: request.uid().unwrap_or(u32::MAX),
+            gid: request.gid().unwrap_or(u32::MAX),
+            previous: None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Trails(Mutex<HashMap<Thread, (Step, Instant)>>);
 
 impl Trails {
     /// Identifies a request's caller, and uses up its last step.
     pub(crate) fn caller(&self, request: &Request) -> Caller {
-        let thread = (request.pid() != 0).then_some(Thread(request.pid()));
-        Caller {
-            thread,
-            uid: request.uid().unwrap_or(u32::MAX),
-            gid: request.gid().unwrap_or(u32::MAX),
-            previous: thread.and_then(|thread| self.0.lock().remove(&thread)),
-        }
+        let caller = Caller::of(request);
+        Caller { previous: caller.thread.and_then(|thread| self.0.lock().remove(&thread)), ..caller }
     }
 
     /// Leaves a step for the caller's next request.

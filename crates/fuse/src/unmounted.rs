@@ -10,7 +10,7 @@ use crate::guests::Ioctl;
 use crate::trails::Caller;
 use crate::volume::Volume;
 
-const USER: Caller = Caller { thread: None, uid: 1000, gid: 1000, previous: None };
+const USER: Caller = Caller { thread: None, uid: Unmounted::UID, gid: 1000, previous: None };
 
 /// One open file of an ordinary user. A call that would fail gives `None`.
 pub struct Unmounted {
@@ -20,6 +20,9 @@ pub struct Unmounted {
 }
 
 impl Unmounted {
+    /// The user.
+    pub const UID: u32 = 1000;
+
     /// Opens a file, with the flags of `open(2)`.
     pub async fn open(client: Client, file: FileId, flags: i32) -> Option<Self> {
         let (volume, node) = (Volume::new(client, Default::default(), Options::default()), INodeNo(file.0));
@@ -36,6 +39,6 @@ impl Unmounted {
     /// Writes an inode's layout attribute, and reads it back.
     pub async fn order_stripes(&self, inode: FileId, order: &[u8]) -> Option<Vec<u8>> {
         self.volume.order_stripes(&USER, inode, order).await.ok()?;
-        self.volume.describe_stripes(inode).await.ok()
+        self.volume.describe_stripes(&self.volume.client, inode).await.ok()
     }
 }

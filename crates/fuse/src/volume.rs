@@ -8,13 +8,13 @@ use fuser::{Errno, Notifier};
 use rustix::fs::Dev;
 
 use crate::Options;
-use crate::attributes::SetIdFiles;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::lanes::Lanes;
 use crate::patience::Patience;
 use crate::resizes::Resizes;
 use crate::routes::Routes;
+use crate::set_id::SetIdFiles;
 use crate::sizes::Padding;
 use crate::told::Told;
 use crate::trails::Trails;

@@ -14,7 +14,7 @@ use crate::volume::{Failure, Result, Volume};
 impl Volume {
     pub(crate) async fn get_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<Vec<u8>> {
         if name == striping::LAYOUT.as_bytes() {
-            return self.describe_stripes(file_of(node)).await;
+            return self.describe_stripes(&self.reader_for(caller), file_of(node)).await;
         }
         if name == b"security.capability" {
             self.prepare_resize(caller, node).await;
@@ -23,12 +23,14 @@ impl Volume {
             // A security module may read its label between the kernel's probe and its truncate.
             self.trails.leave(caller, probe);
         }
-        self.client.get_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
+        let name = stored(name)?;
+        self.client_for(caller).get_xattr(file_of(node), name).await.map_err(Failure::of_inode)
     }
 
     /// Each name ends with a zero byte.
     pub(crate) async fn list_xattrs(&self, caller: &Caller, node: INodeNo) -> Result<Vec<u8>> {
-        let mut names = self.client.list_xattrs(file_of(node)).await.map_err(Failure::of_inode)?;
+        let mut names =
+            self.reader_for(caller).list_xattrs(file_of(node)).await.map_err(Failure::of_inode)?;
         names.retain(|name| caller.uid == 0 || !name.starts_with(b"trusted."));
         Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
     }
@@ -48,11 +50,14 @@ impl Volume {
             XattrFlags::XATTR_REPLACE => XattrMode::Replace,
             _ => XattrMode::Any,
         };
-        self.client.set_xattr(file_of(node), stored(name)?, value, mode).await.map_err(Failure::of_inode)
+        self.client_for(caller)
+            .set_xattr(file_of(node), stored(name)?, value, mode)
+            .await
+            .map_err(Failure::of_inode)
     }
 
-    pub(crate) async fn remove_xattr(&self, node: INodeNo, name: &[u8]) -> Result<()> {
-        self.client.remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
+    pub(crate) async fn remove_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<()> {
+        self.client_for(caller).remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fuse::Unmounted;
 use fuse::striping::Order;
 use protocol::guest::{self, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Told};
-use protocol::namespace::ROOT;
+use protocol::namespace::{Changes, ROOT};
 use protocol::wire;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,6 +24,10 @@ pub(crate) fn ask(tape: &mut Tape) {
         site.describe(tape);
         tape.hint("name", [b'a', b'b', b'.', b'/'].map(u64::from));
         let flags = tape.pick(&[libc::O_RDONLY, libc::O_WRONLY, libc::O_RDWR, libc::O_ACCMODE]);
+        for id in [ROOT, site.scratch.id()] {
+            let chown = Changes { uid: Some(Unmounted::UID), ..Changes::default() };
+            site.client.set_attributes(id, chown).await.expect("root may give it to the user");
+        }
         let mount = Unmounted::open(site.client.clone(), site.scratch.id(), flags).await.expect("it opens");
         while !tape.is_spent() {
             if tape.below(8) == 0 {

@@ -3,7 +3,9 @@
 mod applications;
 mod coherence;
 mod growth;
+mod hostile_callers;
 mod locks;
+mod permissions;
 mod posix;
 mod splices;
 mod syscalls;
@@ -12,6 +14,7 @@ mod trouble;
 mod walks;
 
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
@@ -25,6 +28,15 @@ static HEALTHY: LazyLock<Cluster> = LazyLock::new(|| launch(&[]));
 fn launch(mount_flags: &[&str]) -> Cluster {
     let mount_flags = mount_flags.iter().map(|&flag| flag.into()).collect();
     crate::fixture::launch(Plan { mount_flags, ..Plan::servers(5).mounts(2) })
+}
+
+/// A cluster whose mounts any user can reach.
+fn launch_for_users() -> Cluster {
+    let cluster = launch(&[]);
+    for directory in [cluster.dir(), cluster.mount_points()[0].parent().unwrap()] {
+        fs::set_permissions(directory, PermissionsExt::from_mode(0o711)).unwrap();
+    }
+    cluster
 }
 
 /// One name on each of a cluster's two mounts.

@@ -168,6 +168,20 @@ pub fn as_user<T>(user: u32, work: impl FnOnce() -> T) -> T {
     outcome
 }
 
+/// Runs `work` on a new thread that is this user, with a group of the same number and these supplementary groups.
+pub fn as_user_in<T: Send>(user: u32, groups: &[u32], work: impl FnOnce() -> T + Send) -> T {
+    let become_user = || {
+        // SAFETY: the list outlives the call. Unlike libc's wrappers, the bare calls affect only this thread.
+        unsafe {
+            check(libc::syscall(libc::SYS_setgroups, groups.len(), groups.as_ptr())).unwrap();
+            check(libc::syscall(libc::SYS_setresgid, user, user, user)).unwrap();
+            check(libc::syscall(libc::SYS_setresuid, user, user, user)).unwrap();
+        }
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(become_user).join().unwrap())
+}
+
 /// Truncates by name, with no descriptor.
 pub fn truncate(path: &Path, size: u64) -> io::Result<()> {
     let path = CString::new(path.as_os_str().as_bytes())?;
