@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use layout::Code;
 use protocol::cluster::GetStatus;
-use protocol::meta::Waiting;
+use protocol::meta::{MIN_DOMAINS, Waiting};
 use protocol::status::Status;
 
 use crate::access::Access;
@@ -77,6 +77,11 @@ fn describe_code(status: &Status) {
 
 /// Refuses, before anything starts, a cluster that so many servers can never make.
 pub fn check_shape(servers: usize, code: Option<Code>) -> Result<(), Usage> {
+    if servers < MIN_DOMAINS {
+        return Err(Usage(format!(
+            "a file system needs at least {MIN_DOMAINS} storage servers, so that its metadata survives the loss of any one"
+        )));
+    }
     let usual = Code::default_for(servers).map_err(|error| Usage(error.to_string()))?;
     match code.unwrap_or(usual) {
         code if code.n() <= servers => Ok(()),

@@ -29,7 +29,7 @@ pub struct Up {
     /// Holds the cluster's data, logs and mount points
     #[arg(long)]
     dir: PathBuf,
-    /// Storage servers, at least 3 [default: as before]
+    /// Storage servers, at least 4 [default: as before]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
     /// Mounts, at DIR/mnt/0 and on [default: as before, or none]

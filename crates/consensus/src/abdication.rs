@@ -9,8 +9,8 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse};
 
-use crate::inquiry::Testimony;
 use crate::network::{Body, Network};
+use crate::summary::Summary;
 use crate::types::{LogId, Raft, Types, Vote, VoterId};
 
 /// How long a voter has to answer. Much longer, and the election would come as soon.
@@ -42,7 +42,7 @@ async fn follower<'a>(
     id: VoterId,
     address: &'a str,
 ) -> Option<(Option<LogId>, VoterId, &'a str)> {
-    let follows = |testimony: &Testimony| testimony.vote == Some(vote);
-    let testimony = network.peer(id, address).ask(Body::Inquire, PATIENCE, follows).await.ok()?;
-    Some((testimony.last, id, address))
+    let follows = |summary: &Summary| summary.vote == Some(vote);
+    let summary = network.peer(id, address).ask(Body::Summary, PATIENCE, follows).await.ok()?;
+    Some((summary.last, id, address))
 }

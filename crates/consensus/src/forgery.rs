@@ -6,8 +6,8 @@ use protocol::wire;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::inquiry::Testimony;
 use crate::network::{Body, Letter, Reply};
+use crate::summary::Summary;
 use crate::types::{Types, Vote, VoterId};
 
 /// Encodes a letter to a voter.
@@ -18,7 +18,7 @@ pub fn forge_letter<'de, D: Deserializer<'de>>(to: VoterId, source: D) -> Result
 /// Encodes a reply of the kind that a letter calls for.
 pub fn forge_reply<'de, D: Deserializer<'de>>(letter: &[u8], source: D) -> Result<Bytes, D::Error> {
     match wire::decode::<Letter>(letter).map_err(D::Error::custom)?.body {
-        Body::Inquire | Body::Fence(_) => Testimony::deserialize(source).map(reply),
+        Body::Summary => Summary::deserialize(source).map(reply),
         Body::Append(_) => StreamAppendResult::<Types>::deserialize(source).map(reply),
         Body::PreVote(_) | Body::Vote(_) => VoteResponse::<Types>::deserialize(source).map(reply),
         Body::TakeOver(_) => TransferLeaderResponse::<Types>::deserialize(source).map(reply),

@@ -4,19 +4,29 @@
 //! [`Tenure`], through which commands are proposed, the tables are read and the voters are changed. The
 //! commands are opaque here: an [`Apply`] function gives them meaning.
 //!
-//! Three things are added to Raft. A retried request takes effect once (`answers`). A voter that restarts
-//! does not trust its disk (`inquiry`). And a voter's id lives and dies with its vault, so one that was wiped
-//! returns as a stranger (`replica`).
+//! Two things are added to Raft. A retried request takes effect once (`answers`). And a voter's id lives and dies
+//! with its vault, so one that was wiped returns as a stranger (`replica`).
+//!
+//! # One old disk loses nothing
+//!
+//! A voter whose disk has gone back in time has forgotten votes and entries, and cannot tell. But two majorities of
+//! an **even** number of voters share at least two voters: four of six and another four of six, say. One of those two
+//! remembers, which is all that Raft's proof needs. So:
+//!
+//! - Every set of voters is even, from the first entry of the log on, and changes by joint consensus (`roster`).
+//! - A voter never grants the same ballot twice, and a leader that restarts is a follower (`seat`). Otherwise a
+//!   leader with an old disk could write two different entries under one term and index.
+//!
+//! `model/voters.cc` checks these rules, and fails without any one of them.
 //!
 //! ```text
-//!  replica --> seat (one run of a voter) --> inquiry, then openraft --> log, machine, snapshot --> the vault
-//!                `--> tenure, roster, muster (while it leads)     `--> network --> scrutiny --> another seat
+//!  replica --> seat (one run of a voter) --> openraft --> log, machine, snapshot --> the vault
+//!                `--> tenure, roster, muster   `--> network --> scrutiny --> another seat
 //! ```
 
 mod abdication;
 mod answers;
 mod forgery;
-mod inquiry;
 mod log;
 mod machine;
 mod muster;
@@ -28,19 +38,19 @@ mod runtime;
 mod scrutiny;
 mod seat;
 mod snapshot;
+mod summary;
 mod tables;
 mod tenure;
 mod types;
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use bytes::Bytes;
 use transport::ClusterKey;
 
 pub use forgery::{forge_letter, forge_reply};
 pub use replica::Replica;
-pub use roster::Member;
+pub use roster::{Member, may_be_seated};
 pub use tables::FIRST_FREE_TABLE;
 pub use tenure::{Deposed, Tenure};
 pub use types::VoterId;
@@ -59,11 +69,11 @@ pub struct Config {
     pub key: ClusterKey,
     /// The state machine.
     pub apply: Apply,
-    /// Sizes and times.
+    /// Sizes.
     pub tuning: Tuning,
 }
 
-/// Sizes and times that tests and the simulator change.
+/// Sizes that tests and the simulator change.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// The vault's.
@@ -72,17 +82,10 @@ pub struct Tuning {
     pub snapshot_every: u64,
     /// About how many bytes of the log or of a snapshot go in one message.
     pub message_bytes: usize,
-    /// How long a voter that restarts waits for more than a bare majority to answer it.
-    pub bare_majority_wait: Duration,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            vault: vault::Options::default(),
-            snapshot_every: 20_000,
-            message_bytes: 256 << 10,
-            bare_majority_wait: Duration::from_secs(30),
-        }
+        Self { vault: vault::Options::default(), snapshot_every: 20_000, message_bytes: 256 << 10 }
     }
 }

@@ -14,8 +14,8 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 use vault::Vault;
 
-use crate::inquiry::Testimony;
 use crate::network::{Body, Network};
+use crate::summary::Summary;
 use crate::types::{Vote, VoterId};
 
 /// How long a voter has to answer. This is what one read loses to a voter that has just frozen.
@@ -77,7 +77,7 @@ impl Muster {
     }
 
     async fn call_majority(&self, delays: &mut BTreeMap<VoterId, Duration>) -> bool {
-        let Ok(own) = Testimony::of(&self.vault.lock()) else { return false };
+        let Ok(own) = Summary::of(&self.vault.lock()) else { return false };
         let (leader, members) = (self.vote.leader_id.node_id, &own.membership);
         let [voters] = members.get_joint_config().as_slice() else { return false };
         if !self.is_loyal(own.vote) || !voters.contains(&leader) {

@@ -21,16 +21,13 @@ use protocol::meta::Voter;
 use protocol::wire;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use transport::{ClusterKey, Link, Message, Service};
 
-use crate::inquiry::Fence;
 use crate::scrutiny::{fit_to, is_reachable};
 use crate::snapshot::{Image, Page, Snapshot};
 use crate::types::{SnapshotMeta, Types, Vote, VoterId};
 
-/// A candidate counts no vote that comes later than this after it asked.
-pub(crate) const CANDIDACY: Duration = Duration::from_secs(3);
 /// How long a voter has to answer. This bounds no failover: it only starts a lost exchange again.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long it has to install a snapshot.
@@ -42,28 +39,21 @@ const MAX_LINKS: usize = 32;
 pub(crate) struct Letter {
     pub to: VoterId,
     pub from: VoterId,
-    /// Where the sender is, for a receiver whose disk is too old to know it.
+    /// Where the sender is.
     pub address: String,
     pub body: Body,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Body {
-    Inquire,
+    Summary,
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TakeOver(TransferLeaderRequest<Types>),
     Page(Page),
-    Install {
-        transfer: u64,
-        pages: u64,
-        vote: Vote,
-        meta: SnapshotMeta,
-    },
+    Install { transfer: u64, pages: u64, vote: Vote, meta: SnapshotMeta },
     Muster,
-    /// An inquiry that first raises a fence.
-    Fence(Fence),
 }
 
 /// The encoded reply, or why there is none.
@@ -74,8 +64,8 @@ pub(crate) type Reply = Result<Bytes, Silence>;
 pub(crate) enum Silence {
     #[error("no such voter is there")]
     Stranger,
-    #[error("it has restarted, and does not trust its disk yet")]
-    InDoubt,
+    #[error("it has granted that ballot before")]
+    AlreadyGranted,
     #[error("{0}")]
     Failed(String),
 }
@@ -227,13 +217,8 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let (own, asked) = (request.vote, Instant::now());
-        let reply = self.canvass(Body::Vote(request), own).await?;
-        // A time-out alone would let it through, if this process had been paused.
-        if asked.elapsed() > CANDIDACY {
-            return Err(Unreachable::new(&Silence::failed("its vote came too late")).into());
-        }
-        Ok(reply)
+        let own = request.vote;
+        self.canvass(Body::Vote(request), own).await
     }
 
     async fn transfer_leader(

@@ -20,11 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 use transport::{Caller, Handler, Message};
 use vault::Vault;
 
-use crate::inquiry::Testimony;
 use crate::network::{Letter, Reply, Silence};
 use crate::pulse::Pulse;
 use crate::seat::{Failure, Seat};
-use crate::{Config, Tenure, VoterId};
+use crate::summary::Summary;
+use crate::{Config, Tenure, VoterId, may_be_seated};
 
 /// The least and the greatest pause before a failed vault is opened again.
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));
@@ -87,14 +87,19 @@ impl Replica {
         self.shared.occupied().await.id
     }
 
-    /// Makes this node the only voter of a new service. Returns false if it has been part of another.
-    pub async fn found(&self, node: Voter) -> bool {
-        let seat = self.shared.occupied().await;
-        if let Some(raft) = seat.raft().filter(|_| seat.is_new()) {
-            // It fails if that was done before, which the testimony then shows.
-            drop(raft.initialize(BTreeMap::from([(seat.id, node)])).await);
+    /// Begins the log of a new service with its first voters, which include this node's. It does nothing if the
+    /// log has begun already.
+    pub async fn found(&self, voters: BTreeMap<VoterId, Voter>) {
+        assert!(may_be_seated(voters.len()), "a service is founded with an even number of voters");
+        if let Err(error) = self.shared.occupied().await.raft.initialize(voters).await {
+            tracing::debug!(%error, "the log was not begun");
         }
-        seat.testimony().is_ok_and(|own| own.membership.nodes().map(|(id, _)| *id).eq([seat.id]))
+    }
+
+    /// The index of the entry that last changed the members, if this node has a voter whose log has begun.
+    pub fn membership_version(&self) -> Option<u64> {
+        let metrics = self.shared.seat.borrow().as_ref()?.raft.server_metrics();
+        metrics.borrow_watched().membership_config.log_id().map(|id| id.index)
     }
 
     /// This node's tenure, if it leads.
@@ -125,7 +130,7 @@ impl Replica {
 
     /// The address of the leader that this voter follows.
     pub fn leader(&self) -> Option<String> {
-        let metrics = self.shared.seat.borrow().as_ref()?.raft()?.server_metrics();
+        let metrics = self.shared.seat.borrow().as_ref()?.raft.server_metrics();
         let metrics = metrics.borrow_watched();
         Some(metrics.membership_config.get_node(&metrics.current_leader?)?.address.clone())
     }
@@ -135,10 +140,10 @@ impl Replica {
     /// called it for `quiet`.
     pub fn retire(&self, version: u64, quiet: Duration) {
         let Some(seat) = self.shared.seat.borrow().clone() else { return };
-        let outdated = |own: Testimony| own.membership.log_id().is_none_or(|id| id.index <= version);
+        let outdated = |own: Summary| own.membership.log_id().is_none_or(|id| id.index <= version);
         if seat.last_contact().elapsed() > quiet
             && self.tenure().is_none()
-            && seat.testimony().is_ok_and(outdated)
+            && seat.summary().is_ok_and(outdated)
         {
             tracing::info!(voter = %seat.id, "no longer a voter");
             self.shared.ask_for(Wish::Dismiss);
@@ -248,13 +253,9 @@ impl Shared {
         let seat = match Seat::resume(&self.host, &self.config, vault).await? {
             Some(seat) => Arc::new(seat),
             None if *self.wish.borrow() != Wish::Enlist => return Ok(Wish::Dismiss),
-            None => {
-                let seat = Arc::new(Seat::create(&self.host, &self.config, vault));
-                seat.start().await?;
-                seat
-            }
+            None => Arc::new(Seat::create(&self.host, &self.config, vault).await?),
         };
-        tracing::debug!(voter = %seat.id, new = seat.is_new(), "a voter starts");
+        tracing::debug!(voter = %seat.id, "a voter starts");
         self.seat.send_replace(Some(seat.clone()));
         let outcome = tokio::select! {
             biased;
@@ -262,7 +263,7 @@ impl Shared {
             wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
             error = scrub(vault) => Err(error.into()),
             never = self.pulse.watch(vault, &self.tenure) => match never {},
-            Err(failure) = seat.run(&self.tenure) => Err(failure),
+            failure = seat.run(&self.tenure) => Err(failure),
         };
         // A request for a voter that this one has answered is no request to replace it.
         if *self.wish.borrow() == Wish::Enlist {

@@ -6,12 +6,18 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant};
 use protocol::meta::Voter;
+use protocol::{Sabotage, sabotaged};
 
 use crate::types::VoterId;
 use crate::{Deposed, Tenure};
 
 /// A voter that has answered within this time has answered the last heartbeat.
 const AWAKE: Duration = Duration::from_millis(500);
+
+/// Whether so many voters may be seated together. With an odd number, one old disk could lose a committed entry.
+pub fn may_be_seated(count: usize) -> bool {
+    count.is_multiple_of(2) || sabotaged(Sabotage::OddVoters)
+}
 
 /// A node that is sent the log.
 #[derive(Clone, Debug)]
@@ -74,8 +80,9 @@ impl Tenure {
         self.change(ChangeMembers::RemoveNodes(learners)).await
     }
 
-    /// Makes these members the voters, and drops the other voters.
+    /// Makes these members the voters, and drops the other voters, by joint consensus.
     pub async fn appoint(&self, voters: BTreeSet<VoterId>) -> Result<(), Deposed> {
+        assert!(may_be_seated(voters.len()), "only an even number of voters is ever seated");
         self.change(ChangeMembers::ReplaceAllVoters(voters)).await
     }
 

@@ -13,7 +13,7 @@ use crate::tables::{APPLIED, LOG, PURGED, VOTE};
 use crate::types::{Entry, LogId, SnapshotMeta, Types, Vote};
 
 /// No term or index gets this far, so counting on from one cannot overflow.
-pub(crate) const NEVER: u64 = 1 << 62;
+const NEVER: u64 = 1 << 62;
 
 /// Whether a letter makes sense in itself, and beside what this voter has applied.
 pub(crate) fn is_credible(letter: &Letter, tables: &Tables) -> Result<bool, vault::Error> {
@@ -22,8 +22,7 @@ pub(crate) fn is_credible(letter: &Letter, tables: &Tables) -> Result<bool, vaul
 
 fn is_credible_beside(letter: &Letter, own: Option<Vote>, applied: Option<LogId>) -> bool {
     let (vote, is_coherent, positions) = match &letter.body {
-        Body::Inquire | Body::Muster | Body::Page(_) => return true,
-        Body::Fence(fence) => return fence.is_credible(),
+        Body::Summary | Body::Muster | Body::Page(_) => return true,
         Body::PreVote(request) | Body::Vote(request) => (request.vote, !request.vote.committed, vec![]),
         Body::TakeOver(request) => (*request.from_leader(), true, vec![]),
         Body::Append(request) => {

@@ -26,8 +26,6 @@ pub(crate) const MEMBERSHIP: Table<(), Membership> = Table::new(5);
 pub(crate) const STAGED: Table<u64, Bytes> = Table::new(6);
 /// While this is set, the replicated tables mean nothing: the staged pages are the state.
 pub(crate) const INSTALLING: Table<(), SnapshotMeta> = Table::new(7);
-/// By voter: the last term in which its entries are refused. See [`crate::inquiry::Fence`].
-pub(crate) const FENCES: Table<u64, u64> = Table::new(128);
 
 /// The tables that are the same on every voter, and make up a snapshot.
 pub(crate) const REPLICATED: RangeInclusive<u8> = 8..=127;

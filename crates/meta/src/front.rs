@@ -1,15 +1,16 @@
 //! Answers the metadata port. The leader serves requests, and every other node says where to look.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use consensus::{Deposed, Replica};
-use futures::future::BoxFuture;
+use consensus::Replica;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use protocol::meta::{
-    Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, Question, Request, RequestId,
-    Verdict, Waiting,
+    Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, MIN_DOMAINS, Question, Request,
+    RequestId, Verdict, Voter, Waiting,
 };
 use protocol::wire;
 use tokio::sync::Notify;
@@ -23,7 +24,7 @@ use crate::office::Office;
 
 /// The largest request. With its envelope it must fit in one of Raft's messages.
 const MAX_REQUEST: usize = 2 << 20;
-/// How long a founder waits to lead its cluster of one before it says that it is still at work.
+/// How long a founder waits to lead its new cluster before it says that it is still at work.
 const FOUNDING: Duration = Duration::from_secs(2);
 
 pub(crate) struct Front {
@@ -70,6 +71,7 @@ impl Front {
             Question::Greet(greeting) => self.greet(greeting),
             Question::Identify => Some((Verdict::Answered, wire::encode(&self.context.process))),
             Question::Enlist if own.is_some() => self.enlist().await,
+            Question::Enlist if knows.is_none() => self.enlist_for_format().await,
             Question::Enlist => None,
             Question::Format(format) => self.format(format).await,
             Question::Call(id, request) => self.call(id, request).await,
@@ -104,6 +106,19 @@ impl Front {
 
     async fn enlist(&self) -> Option<Reply> {
         Some((Verdict::Answered, wire::encode(&(&self.context.node, self.replica.enlist().await))))
+    }
+
+    /// A blank node can be one of the first voters of a new cluster, unless it has a log.
+    async fn enlist_for_format(&self) -> Option<Reply> {
+        let reply = self.enlist().await;
+        match self.replica.membership_version() {
+            Some(_) => Some((Verdict::Rejected(self.holds_a_log()), Bytes::new())),
+            None => reply,
+        }
+    }
+
+    fn holds_a_log(&self) -> String {
+        format!("{} holds another file system's log", self.context.node.address)
     }
 
     async fn call(&self, id: RequestId, request: Request) -> Option<Reply> {
@@ -141,19 +156,45 @@ impl Front {
             return Some(review);
         }
         let begin = async {
-            if !self.replica.found(node.clone()).await {
-                return Ok(false);
-            }
+            self.seat_first_voters().await?;
             let command = crate::command::Command::from(format::Command::Begin(format));
-            self.replica.next_tenure().await.propose(None, wire::encode(&command)).await?;
-            self.chartered.notify_one();
-            Ok::<_, Deposed>(true)
+            // If this node is deposed, the next request for the format proposes the command again.
+            if self.replica.next_tenure().await.propose(None, wire::encode(&command)).await.is_ok() {
+                self.chartered.notify_one();
+            }
+            Ok(())
         };
         Some(match timeout(FOUNDING, begin).await {
-            Ok(Ok(false)) => {
-                Err(FormatError::Impossible(format!("{} holds another file system's log", node.address)))
-            }
+            Ok(Err(reason)) => Err(FormatError::Impossible(reason)),
             _ => Ok(Some(Waiting::Forming)),
         })
+    }
+
+    /// Begins the log with four voters: this node and three storage servers. A cluster never begins as one voter,
+    /// because a copy of that voter's disk would be a quorum by itself, whenever it was put back.
+    async fn seat_first_voters(&self) -> Result<(), String> {
+        let mut voters = BTreeMap::from([(self.replica.enlist().await, self.context.node.clone())]);
+        match self.replica.membership_version() {
+            Some(0) => return Ok(()),
+            Some(_) => return Err(self.holds_a_log()),
+            None => {}
+        }
+        let servers = self.lobby.lock().one_server_per_domain();
+        let enlist = async |server: &Voter| {
+            self.context.ask(&self.context.link_to(&server.address), Question::Enlist).await
+        };
+        for answer in join_all(servers.iter().take(MIN_DOMAINS - 1).map(enlist)).await.into_iter().flatten() {
+            if let Verdict::Rejected(reason) = answer.verdict {
+                return Err(reason);
+            }
+            // A node that sends a directory has just turned out to belong to a cluster.
+            if let (None, Ok((server, id))) = (answer.directory, wire::decode(&answer.reply)) {
+                voters.insert(id, server);
+            }
+        }
+        if voters.len() == MIN_DOMAINS {
+            self.replica.found(voters).await;
+        }
+        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use layout::Code;
-use protocol::meta::{ClusterId, Format, FormatError, FormatProgress, Greeting, Voter, Waiting};
+use protocol::meta::{ClusterId, Format, FormatError, FormatProgress, Greeting, MIN_DOMAINS, Voter, Waiting};
 use tokio::time::Instant;
 
 use crate::greeter::OFTEN;
@@ -68,6 +68,10 @@ impl Lobby {
         if let Some((address, cluster, _)) =
             self.member.clone().filter(|(.., heard)| heard.elapsed() < MEMORY)
         {
+            // This very format has begun, and this node has restarted before it heard of that.
+            if cluster == format.cluster {
+                return Ok(Some(Waiting::Forming));
+            }
             return Err(FormatError::Belongs { address, cluster });
         }
         check(format.code, format.servers as usize, "storage servers")?;
@@ -75,9 +79,16 @@ impl Lobby {
         if servers.len() < format.servers as usize {
             return Ok(Some(Waiting::Servers { seen: servers.len() as u32, wanted: format.servers }));
         }
-        let domains: BTreeSet<_> = servers.iter().map(|it| &it.domain).collect();
-        check(format.code, domains.len(), "failure domains")?;
+        check(format.code, self.one_server_per_domain().len(), "failure domains")?;
         Ok((self.opened.elapsed() < OFTEN * 3 / 2).then_some(Waiting::Forming))
+    }
+
+    /// One blank storage server from each failure domain.
+    pub fn one_server_per_domain(&self) -> Vec<Voter> {
+        let mut domains = BTreeSet::new();
+        let servers = self.present().filter(|greeting| greeting.from.server.is_some());
+        let firsts = servers.filter(|it| domains.insert(&it.domain));
+        firsts.map(|greeting| greeting.from.clone()).collect()
     }
 
     fn present(&self) -> impl Iterator<Item = &Greeting> {
@@ -86,14 +97,13 @@ impl Lobby {
 }
 
 fn check(code: Option<Code>, count: usize, what: &str) -> Result<(), FormatError> {
-    let (needed, purpose) = match code {
-        Some(code) if code.n() > Code::COPIES.n() => (code.n(), format!("code {code}")),
-        _ => (Code::COPIES.n(), "a file system".into()),
+    let (needed, purpose, reason) = match code {
+        Some(code) if code.n() > MIN_DOMAINS => (code.n(), format!("code {code}"), ""),
+        _ => (MIN_DOMAINS, "a file system".into(), ", so that its metadata survives the loss of any one"),
     };
     if count < needed {
-        return Err(FormatError::Impossible(format!(
-            "{purpose} needs at least {needed} {what}, not {count}"
-        )));
+        let problem = format!("{purpose} needs at least {needed} {what}{reason}, and there are {count}");
+        return Err(FormatError::Impossible(problem));
     }
     Ok(())
 }

@@ -102,10 +102,8 @@ impl Office {
         let mut whip = Whip::new(self.leader.clone(), self.volunteers.clone());
         loop {
             let right = whip.step(self.cluster.candidates()).await?;
-            let directory = self.leader.directory();
-            let replicated = directory.voters.len() > 1;
-            self.context.link.adopt(directory);
-            if right && replicated && !self.is_formatted() {
+            self.context.link.adopt(self.leader.directory());
+            if right && !self.is_formatted() {
                 self.leader.propose(None, format::Command::Finish).await?;
                 tracing::info!(cluster = %self.leader.cluster_id(), "the file system is formatted");
                 self.formatted.send_replace(true);

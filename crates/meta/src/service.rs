@@ -140,7 +140,15 @@ async fn hold_office(
     let charter = loop {
         match tenure.peek(format::charter)? {
             Some(charter) => break charter,
-            None => drop(tokio::time::timeout(CHARTER_POLL, front.chartered.notified()).await),
+            None => {
+                // Only the metadata node that began the log is asked to format.
+                if let Some(founder) =
+                    tenure.members().iter().find(|it| !it.leads && it.node.server.is_none())
+                {
+                    tenure.hand_over(founder.id).await;
+                }
+                drop(tokio::time::timeout(CHARTER_POLL, front.chartered.notified()).await);
+            }
         }
     };
     let leader = Leader::new(tenure.clone(), front.context.clone(), charter.format.cluster);

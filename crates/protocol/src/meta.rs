@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ProcessId, ServerId, cluster, namespace};
 
+/// The fewest failure domains that a file system needs. The metadata service has at least this many voters,
+/// because their number must be even, and a majority must outlive any one storage server.
+pub const MIN_DOMAINS: usize = 4;
+
 /// A file system, named at random when it is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);

@@ -54,8 +54,8 @@ rules! {
     LeakFragments,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
-    /// A voter that restarts takes part at once.
-    TrustOldVoter,
+    /// The metadata service seats an odd number of voters.
+    OddVoters,
     /// The metadata service carries out a retried request again.
     RepeatRetries,
 }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use layout::Code;
+use protocol::meta::MIN_DOMAINS;
 use simhost::Dice;
 use tokio::time::timeout;
 
@@ -53,7 +54,7 @@ impl Plan {
         let (k, m) = dice.weighted(&[(3, (1, 2)), (3, (2, 2)), (1, (2, 1)), (1, (3, 2)), (1, (2, 3))]);
         Self {
             code: Code::new(k, m).expect("these codes are valid"),
-            servers: k + m + dice.weighted(&[(1, 0), (3, 1), (2, 2)]),
+            servers: (k + m).max(MIN_DOMAINS) + dice.weighted(&[(1, 0), (3, 1), (2, 2)]),
             metadata_nodes: dice.weighted(&[(3, 1), (1, 2)]),
             chunk: plan.chunk / plan.code.k() as u32 * k as u32,
             grace: Duration::from_secs(dice.pick(&[3, 3, 6])),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use client::MetaLink;
 use host::Host;
+use protocol::meta::MIN_DOMAINS;
 use simhost::{Node, World};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -65,7 +66,7 @@ impl Cluster {
             made,
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
-        (0..plan.servers).for_each(|_| cluster.add(Role::Store));
+        (0..plan.servers.max(MIN_DOMAINS)).for_each(|_| cluster.add(Role::Store));
         cluster.restart_stopped();
         cluster
     }

@@ -20,7 +20,7 @@ use crate::workload::Worker;
 use crate::{Plan, inspection};
 
 fn forget_while(unseat: impl AsyncFn(&Cluster, &[Node])) {
-    for (code, count) in [("1+2", 4), ("2+2", 5)] {
+    for (code, count) in [("1+2", 5), ("2+2", 5)] {
         passes(
             3,
             |dice| traps::forgetful(dice, code, count),
@@ -255,7 +255,7 @@ fn a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compac
 
 #[test]
 fn a_founder_that_never_heard_of_its_group_vouches_for_its_successor() {
-    let plan = |dice: &Dice| Plan::quiet(dice, "1+2", 4);
+    let plan = |dice: &Dice| Plan::quiet(dice, "1+2", 5);
     passes(6, plan, async |cluster, workload| {
         fill(workload).await;
         sleep(SECOND * 30).await;

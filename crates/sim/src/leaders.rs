@@ -21,7 +21,7 @@ async fn leader(cluster: &Cluster) -> Node {
 
 #[test]
 fn a_leader_whose_vault_fails_names_a_successor_so_that_no_call_waits_for_an_election() {
-    let plan = |dice: &Dice| Plan { deadline: SECOND, ..Plan::quiet(dice, "2+2", 4) };
+    let plan = |dice: &Dice| Plan { deadline: SECOND, ..Plan::quiet(dice, "2+2", 5) };
     passes(4, plan, async |cluster, workload| {
         fill(workload).await;
         let (leader, mut worker) = (leader(cluster).await, workload.worker(cluster).await);
@@ -37,7 +37,7 @@ fn a_leader_whose_vault_fails_names_a_successor_so_that_no_call_waits_for_an_ele
 
 #[test]
 fn a_replaced_leader_does_not_call_a_truncate_complete_that_it_never_heard_of() {
-    let plan = |dice: &Dice| Plan::quiet(dice, "2+2", 4);
+    let plan = |dice: &Dice| Plan::quiet(dice, "2+2", 5);
     passes(2, plan, async |cluster, workload| {
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
@@ -60,7 +60,7 @@ fn a_replaced_leader_does_not_call_a_truncate_complete_that_it_never_heard_of() 
 
 #[test]
 fn a_truncate_whose_caller_has_died_takes_effect_as_soon_as_it_is_committed() {
-    let plan = |dice: &Dice| Plan::quiet(dice, "2+2", 4);
+    let plan = |dice: &Dice| Plan::quiet(dice, "2+2", 5);
     passes(2, plan, async |cluster, workload| {
         let (caller, mut worker) = (cluster.world.node("admin"), workload.worker(cluster).await);
         worker.create("a", false).await.expect("all is well");

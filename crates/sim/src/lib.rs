@@ -32,6 +32,7 @@ mod sizes;
 #[cfg(test)]
 mod stragglers;
 mod traps;
+mod voters;
 mod workload;
 
 pub use plan::Plan;

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use layout::Code;
+use protocol::meta::MIN_DOMAINS;
 use simhost::{Dice, Latency};
 
 use crate::faults::{Fault, HOUR_MILLIS};
@@ -107,7 +108,7 @@ impl Plan {
         let chunk = unit * k as u32 * dice.spread(1..=(8192 / u64::from(unit)).min(16)) as u32;
         Self {
             code: Code::new(k, m).expect("these codes are valid"),
-            servers: k + m + dice.weighted(&[(2, 0), (4, 1), (2, 2), (1, 3)]),
+            servers: (k + m).max(MIN_DOMAINS) + dice.weighted(&[(2, 0), (4, 1), (2, 2), (1, 3)]),
             metadata_nodes: dice.weighted(&[(9, 1), (1, 2)]),
             knows_everyone: dice.chance(0.3),
             unit,
@@ -168,10 +169,6 @@ impl Plan {
         tuning.voter.vault = vault::Options::tiny();
         tuning.voter.snapshot_every = self.snapshot_every;
         tuning.voter.message_bytes = 2048;
-        // Settling for a bare majority is, by design, unsafe for a voter whose disk went back.
-        if self.has(Fault::OldDisk) {
-            tuning.voter.bare_majority_wait = AGES / 4;
-        }
         tuning.store.vault = vault::Options::tiny();
         tuning.store.settle_after = self.settle_after;
         tuning.store.compact_after = self.compact_after;

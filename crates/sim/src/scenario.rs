@@ -6,10 +6,12 @@ use std::time::Duration;
 use checker::{Summary, Violation};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
+use protocol::cluster::{Retire, Retirement};
+use protocol::status::{ServerState, ServerStatus};
 use simhost::{Abort, Dice, Tracing, World};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Role};
 use crate::excuses::Target;
 use crate::faults::{self, Fault, Faults};
 use crate::workload::{Worker, Workload};
@@ -106,13 +108,37 @@ async fn run(
 }
 
 async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
-    let Plan { servers, code, .. } = cluster.plan;
+    let (servers, code) = (cluster.with_role(Role::Store).len(), cluster.plan.code);
     let formatted =
         demand(cluster, "format", cluster.service().format(servers as u32, Some(code), |_| {})).await?;
     formatted.map_err(|error| Failure::Error(format!("format: {error}")))?;
     inspection::await_health(cluster).await?;
+    if servers > cluster.plan.servers {
+        demand(cluster, "the removal of a server", shrink(cluster)).await??;
+    }
     workload.machines().iter().for_each(|machine| workload.start_client(cluster, machine));
     Ok(())
+}
+
+/// Drains and removes the last server. A format needs four, so this is how a scenario gets a cluster of three.
+async fn shrink(cluster: &Cluster) -> Result<(), Failure> {
+    let leaver = cluster.with_role(Role::Store).pop().expect("there are four");
+    let status = inspection::status(cluster).await.map_err(Failure::Error)?;
+    let server =
+        status.servers.iter().find(|it| it.address == leaver.address()).expect("it has registered").id;
+    let retire = async |how| {
+        while cluster.service().call(Retire { server, how }).await != Ok(Ok(())) {
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    retire(Retirement::Drain).await;
+    let is_needed = |it: &ServerStatus| it.id == server && (it.votes || it.state != ServerState::Drained);
+    while inspection::status(cluster).await.map_err(Failure::Error)?.servers.iter().any(is_needed) {
+        sleep(Duration::from_secs(1)).await;
+    }
+    cluster.scrap(&leaver);
+    retire(Retirement::Remove).await;
+    inspection::await_health(cluster).await
 }
 
 async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {

@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::Workload;
-use crate::{Failure, Plan, Report, disks, simulate};
+use crate::{Failure, Plan, Report, disks, simulate, voters};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -23,13 +23,14 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
     match rule {
         Sabotage::WaitForNoFormer | Sabotage::TrustOldDisk => {
             let trouble = async |cluster: &_, workload: &_| forget_while(cluster, workload, estrange).await;
-            stage(seed, Tracing::Off, |dice| forgetful(dice, "1+2", 4), trouble)
+            stage(seed, Tracing::Off, |dice| forgetful(dice, "2+2", 5), trouble)
         }
         Sabotage::FillUnderCompaction => stage(seed, Tracing::Off, compacting_at_once, fill_in_late),
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
         Sabotage::FreeDamaged => {
             stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)
         }
+        Sabotage::OddVoters => stage(seed, Tracing::Off, voters::plan, voters::forget_a_create),
         _ => simulate(seed, Tracing::Off, Plan::draw),
     }
 }
@@ -107,9 +108,9 @@ pub(crate) fn compacting(dice: &Dice, code: &str) -> Plan {
     Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, code, 4) }
 }
 
-/// With pages that hold all the records.
+/// With pages that hold all the records, a metadata node that leads, and no server replaced.
 pub(crate) fn compacting_at_once(dice: &Dice) -> Plan {
-    Plan { page: 1024, ..compacting(dice, "1+2") }
+    Plan { page: 1024, servers: 5, grace: SECOND * 60, ..compacting(dice, "1+2") }
 }
 
 /// Sends a write beneath a compaction that has read, and is not yet complete.
@@ -167,10 +168,16 @@ pub(crate) async fn fill_in_late(cluster: &Cluster, workload: &Workload) -> Resu
     writer.reset_connections(1.0);
     others.iter().for_each(|other| world.mend(&writer, other));
     others.iter().for_each(|other| world.mend(other, &compactor));
-    // With a member silent and no spare, the write is not absent and the compaction is not complete.
+    // With a member silent, the write is not absent and the compaction is not complete.
     world.next_rare("inherited a header").await;
     sleep(SECOND / 4).await;
-    let silent = &others[..2];
+    let group = worker
+        .open
+        .as_ref()
+        .and_then(|open| worker.client.servers().group(open.file().layout().first_group()));
+    let group = group.expect("it came with the open");
+    let members = others.iter().filter(|other| group.server_at(&format!("{}:1", other.name())).is_some());
+    let silent: Vec<_> = members.take(1).collect();
     silent.iter().for_each(|server| server.pause());
     // A new client on the same machine tells the checker that the write has failed.
     workload.worker(cluster).await;

@@ -49,7 +49,7 @@ impl Storm<'_> {
         let (cluster, servers) = (&trial.cluster, trial.cluster.plan().servers);
         let [victim, leaver] = [(); 2].map(|()| Node::Store(self.random.random_range(0..servers)));
         let kinds = [Nothing, Wipe, WipeWithMetadata, OldDisk, PowerLoss, Drain, DrainAndOldDisk];
-        let upheaval = *kinds[..if servers > 3 { 7 } else { 5 }].choose(&mut self.random).unwrap();
+        let upheaval = *kinds[..if servers > 4 { 7 } else { 5 }].choose(&mut self.random).unwrap();
         hearing.note(format!("{upheaval:?}: {victim}, with {leaver} to drain"));
         if let OldDisk | DrainAndOldDisk = upheaval {
             trial.copy_disk(victim)?;

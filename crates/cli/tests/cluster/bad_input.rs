@@ -196,14 +196,14 @@ async fn authenticated(cluster: &Cluster, address: &str) -> TcpStream {
 
 #[test]
 fn an_impossible_code_is_refused_and_the_daemons_can_still_be_formatted() {
-    let cluster = Cluster::scratch(BINARY, Plan { domains: Some(3), ..Plan::servers(6) }).unwrap();
+    let cluster = Cluster::scratch(BINARY, Plan { domains: Some(4), ..Plan::servers(6) }).unwrap();
     cluster.plan().daemons().for_each(|node| cluster.start(node).unwrap());
     for (flags, status, words) in [
         ("--servers 6 --code 1+1", 2, "not a usable code"),
         ("--servers 6 --code fast", 2, "not a code"),
         ("--servers 6 --code 8+2", 2, "needs at least 10"),
-        ("--servers 2", 2, "at least 3"),
-        ("--servers 6 --code 2+2", 1, "domains"),
+        ("--servers 3", 2, "at least 4"),
+        ("--servers 6 --code 3+2", 1, "domains"),
     ] {
         assert_refused(&mut command(&cluster, &format!("format {flags}")), status, words);
     }
@@ -211,8 +211,15 @@ fn an_impossible_code_is_refused_and_the_daemons_can_still_be_formatted() {
 }
 
 #[test]
+fn three_failure_domains_are_too_few_whatever_the_code() {
+    let cluster = Cluster::scratch(BINARY, Plan { domains: Some(3), ..Plan::servers(4) }).unwrap();
+    cluster.plan().daemons().for_each(|node| cluster.start(node).unwrap());
+    assert_refused(&mut command(&cluster, "format --servers 4 --code 1+2"), 1, "at least 4 failure domains");
+}
+
+#[test]
 fn mistakes_in_flags_keys_and_config_files_say_what_to_do() {
-    let cluster = Cluster::scratch(BINARY, Plan::servers(3)).unwrap();
+    let cluster = Cluster::scratch(BINARY, Plan::servers(4)).unwrap();
     let refuse = |words: &str, status, error| {
         assert_refused(command(&cluster, words).current_dir(cluster.dir()), status, error);
     };
@@ -238,7 +245,7 @@ fn mistakes_in_flags_keys_and_config_files_say_what_to_do() {
     refuse("bench checkpoint --slab huge", 2, "write a size");
     refuse("bench checkpoint --call 0", 2, "a call must be");
     write("logs/precious", "", 0o644);
-    refuse("local up --servers 3 --dir logs", 1, "neither empty nor a local cluster");
+    refuse("local up --servers 4 --dir logs", 1, "neither empty nor a local cluster");
     refuse("keygen key", 1, "exists");
     assert_eq!(fs::read_to_string(cluster.key_file()).unwrap(), key);
 }

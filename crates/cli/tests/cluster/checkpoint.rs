@@ -61,7 +61,7 @@ fn a_checkpoint_reads_correctly_with_any_one_server_down() {
 
 #[test]
 fn every_default_code_carries_a_checkpoint_and_loses_a_server() {
-    for servers in [3, 5, 7] {
+    for servers in [4, 5, 7] {
         let cluster = launch(Plan::servers(servers));
         let kept = Kept::write(&cluster, "--ranks 4 --slab 9MiB+13 --call 5MiB");
         cluster.kill(Node::Store(0)).unwrap();

@@ -34,7 +34,7 @@ fn a_demo_that_is_killed_leaves_no_process_and_no_data() {
     let dir = tempfile::tempdir().unwrap();
     let demo = Running::start(
         Command::new(BINARY)
-            .args(["demo", "--servers", "3"])
+            .args(["demo", "--servers", "4"])
             .env("TMPDIR", dir.path())
             .env_remove("STRIPELINE_KEEP"),
     );
@@ -47,7 +47,7 @@ fn a_demo_that_is_killed_leaves_no_process_and_no_data() {
             .filter(|command| command.contains(dir.path().to_str().unwrap()) && command.contains("--listen"))
             .count()
     };
-    assert_eq!(daemons(), 4);
+    assert_eq!(daemons(), 5);
     drop(demo);
     wait_until("its data to go", || Ok(entries(dir.path()).is_empty())).unwrap();
     assert_eq!(daemons(), 0);
@@ -56,7 +56,7 @@ fn a_demo_that_is_killed_leaves_no_process_and_no_data() {
 #[test]
 fn a_mounted_local_cluster_goes_down_and_comes_up_with_its_data() {
     // The harness made the directory, so it clears up whatever becomes of the test.
-    let cluster = Cluster::scratch(BINARY, Plan::servers(3)).unwrap();
+    let cluster = Cluster::scratch(BINARY, Plan::servers(4)).unwrap();
     let local = |words: &str| succeed(command(&cluster, words).arg("--dir").arg(cluster.dir()));
     let file = |mount| cluster.home(Node::Mount(mount)).join("file");
 
@@ -70,7 +70,7 @@ fn a_mounted_local_cluster_goes_down_and_comes_up_with_its_data() {
 
 #[test]
 fn local_up_gets_a_mount_that_has_died_mounted_again() {
-    let cluster = launch(Plan::servers(3).mounts(1));
+    let cluster = launch(Plan::servers(4).mounts(1));
     let mount = Pid::from_raw(cluster.pid(Node::Mount(0)).unwrap() as i32).unwrap();
     rustix::process::kill_process(mount, Signal::KILL).unwrap();
     wait_until("the mount to die", || Ok(cluster.pid(Node::Mount(0)).is_none())).unwrap();
@@ -80,7 +80,7 @@ fn local_up_gets_a_mount_that_has_died_mounted_again() {
 
 #[test]
 fn a_local_cluster_leaves_alone_the_status_port_that_the_environment_names() {
-    let cluster = Cluster::scratch(BINARY, Plan::servers(3)).unwrap();
+    let cluster = Cluster::scratch(BINARY, Plan::servers(4)).unwrap();
     let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = taken.local_addr().unwrap().to_string();
     succeed(command(&cluster, "local up --dir").arg(cluster.dir()).env("STRIPELINE_HTTP", address));

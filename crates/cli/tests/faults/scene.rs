@@ -122,14 +122,14 @@ pub fn votes(trial: &Trial, status: &Value, node: Node) -> bool {
     status["voters"].as_array().is_some_and(|voters| voters.contains(&trial.cluster.address(node).into()))
 }
 
-/// Once the metadata node leads and has four fellow voters: those, and the other storage servers.
+/// Once the metadata node leads and has five fellow voters: those, and the other storage servers.
 pub fn voters_and_others(trial: &Trial) -> Result<(Vec<Node>, Vec<Node>)> {
     let mut parts = Default::default();
-    await_status(trial, "five voters, led by the metadata node", |status| {
+    await_status(trial, "six voters, led by the metadata node", |status| {
         parts =
             (0..trial.cluster.plan().servers).map(Node::Store).partition(|&node| votes(trial, status, node));
         let (voters, _): &(Vec<_>, Vec<_>) = &parts;
-        voters.len() == 4 && status["leader"] == trial.cluster.address(META)
+        voters.len() == 5 && status["leader"] == trial.cluster.address(META)
     })?;
     Ok(parts)
 }

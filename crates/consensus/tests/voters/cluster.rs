@@ -1,5 +1,6 @@
 //! Voters on simulated machines, which replicate a list of numbers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,8 +50,7 @@ pub struct Cluster {
 async fn boot(machine: &Node) -> Process {
     let host = machine.boot();
     let (key, address) = (ClusterKey::from_bytes([1; 32]), format!("{}:1", machine.name()));
-    let tuning =
-        Tuning { vault: vault::Options::tiny(), snapshot_every: 32, message_bytes: 64, ..Tuning::default() };
+    let tuning = Tuning { vault: vault::Options::tiny(), snapshot_every: 32, message_bytes: 64 };
     let config = Config { dir: "/voter".into(), address: address.clone(), key: key.clone(), apply, tuning };
     let replica = Arc::new(Replica::start(&host, config));
     let port = transport::serve(&host, &address, key, vec![(Service::Raft, replica.handler())]).await;
@@ -62,8 +62,12 @@ impl Cluster {
         let machines: Vec<_> = (0..voters).map(|number| world.node(&format!("v{number}"))).collect();
         let processes = futures::future::join_all(machines.iter().map(boot)).await;
         let cluster = Self { world, machines, processes };
-        assert!(cluster.processes[0].replica.found(cluster.node(0)).await);
-        cluster.enlist_all().await;
+        let mut founders = BTreeMap::new();
+        for (voter, process) in cluster.processes.iter().enumerate() {
+            founders.insert(process.replica.enlist().await, cluster.node(voter));
+        }
+        cluster.processes[0].replica.found(founders).await;
+        cluster.await_catch_up().await;
         cluster
     }
 
@@ -161,15 +165,6 @@ impl Cluster {
             for &inside in side {
                 change(&self.world, &self.machines[inside], outside);
                 change(&self.world, outside, &self.machines[inside]);
-            }
-        }
-    }
-
-    /// Cuts these voters off from one another, or mends that.
-    pub fn sever(&self, voters: &[usize], change: fn(&World, &Node, &Node)) {
-        for &from in voters {
-            for &to in voters.iter().filter(|&&to| to != from) {
-                change(&self.world, &self.machines[from], &self.machines[to]);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod cluster;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use protocol::meta::RequestId;
@@ -10,7 +11,7 @@ use simhost::{Latency, Stop, World};
 use stripeline_consensus::Deposed;
 use tokio::time::{Instant, sleep, timeout};
 
-use cluster::{Cluster, append, list, scenario};
+use cluster::{append, list, scenario};
 
 /// Time for a few messages and syncs, but not for anyone to miss a leader.
 const MOMENT: Duration = Duration::from_millis(150);
@@ -25,7 +26,7 @@ fn numbers(count: u64) -> Vec<u64> {
 
 #[test]
 fn a_lost_leader_is_replaced_within_three_seconds_and_a_retry_gets_its_first_answer() {
-    scenario(5, async |cluster| {
+    scenario(6, async |cluster| {
         cluster.append_all(0..10).await;
         cluster.machines[0].power_off();
         let lost = Instant::now();
@@ -37,7 +38,7 @@ fn a_lost_leader_is_replaced_within_three_seconds_and_a_retry_gets_its_first_ans
 
 #[test]
 fn a_stray_copy_of_an_old_request_does_nothing() {
-    scenario(3, async |cluster| {
+    scenario(4, async |cluster| {
         let (_, tenure) = cluster.leader().await;
         let propose = |sequence| {
             tenure.propose(Some(RequestId { client: 1, slot: 0, sequence }), wire::encode(&sequence))
@@ -50,7 +51,7 @@ fn a_stray_copy_of_an_old_request_does_nothing() {
 
 #[test]
 fn queues_slow_disks_and_a_voter_that_comes_and_goes_cause_no_election() {
-    scenario(5, async |cluster| {
+    scenario(6, async |cluster| {
         let (_, tenure) = cluster.leader().await;
         cluster.world.set_latency(Latency { usual: 50, slow_share: 0.05, slow: 150 });
         for machine in &cluster.machines {
@@ -68,7 +69,7 @@ fn queues_slow_disks_and_a_voter_that_comes_and_goes_cause_no_election() {
 
 #[test]
 fn a_leader_that_is_cut_off_answers_nothing() {
-    scenario(5, async |cluster| {
+    scenario(6, async |cluster| {
         let (_, old) = cluster.leader().await;
         cluster.partition(&[0, 1], World::cut);
         assert_eq!(tokio::join!(list(&old), append(&old, 99)), (Err(Deposed), Err(Deposed)));
@@ -81,10 +82,10 @@ fn a_leader_that_is_cut_off_answers_nothing() {
 
 #[test]
 fn everything_survives_a_loss_of_power_after_which_one_voter_stays_away() {
-    scenario(5, async |cluster| {
+    scenario(6, async |cluster| {
         cluster.append_all(0..100).await;
         cluster.machines.iter().for_each(simhost::Node::power_off);
-        for voter in 1..5 {
+        for voter in 1..6 {
             cluster.restart(voter).await;
         }
         assert_eq!(timeout(seconds(10), cluster.list()).await, Ok(numbers(100)));
@@ -92,43 +93,40 @@ fn everything_survives_a_loss_of_power_after_which_one_voter_stays_away() {
 }
 
 #[test]
-fn a_bare_majority_that_restarts_waits_before_it_goes_on() {
-    scenario(5, async |cluster| {
+fn a_bare_majority_that_restarts_goes_on_at_once() {
+    scenario(6, async |cluster| {
         cluster.append_all(0..10).await;
         cluster.machines.iter().for_each(simhost::Node::power_off);
-        for voter in 2..5 {
+        for voter in 2..6 {
             cluster.restart(voter).await;
         }
-        assert!(timeout(seconds(29), cluster.leader()).await.is_err());
-        assert_eq!(timeout(seconds(5), cluster.list()).await, Ok(numbers(10)));
+        assert_eq!(timeout(seconds(10), cluster.list()).await, Ok(numbers(10)));
     });
 }
 
 #[test]
 fn an_old_disk_elects_nobody_who_lacks_what_it_had_acknowledged() {
-    scenario(5, async |cluster| {
-        let old = cluster.machines[2].snapshot();
-        cluster.partition(&[3, 4], World::cut);
+    scenario(6, async |cluster| {
+        let old = cluster.machines[3].snapshot();
+        cluster.partition(&[4, 5], World::cut);
         cluster.append_all(0..10).await;
-        // Only 0, 1 and 2 have those. Then 0 dies, 2 forgets, and for a while 1 is out of reach.
-        cluster.machines[0].power_off();
-        cluster.machines[1].pause();
-        cluster.machines[2].restore(old);
-        cluster.machines[3].power_off();
-        cluster.machines[4].power_off();
-        cluster.partition(&[3, 4], World::mend);
-        for voter in 2..5 {
+        // Only 0 to 3 have those. Then 0 and 1 die, 3 forgets, and for a long time 2 is out of reach.
+        cluster.machines[2].pause();
+        cluster.machines[3].restore(old);
+        [0, 1, 4, 5].iter().for_each(|&voter| cluster.machines[voter].power_off());
+        cluster.partition(&[4, 5], World::mend);
+        for voter in 3..6 {
             cluster.restart(voter).await;
         }
-        assert!(timeout(seconds(20), cluster.leader()).await.is_err());
-        cluster.machines[1].resume();
+        assert!(timeout(seconds(300), cluster.leader()).await.is_err());
+        cluster.machines[2].resume();
         assert_eq!(cluster.list().await, numbers(10));
     });
 }
 
 #[test]
 fn an_old_disk_gives_a_deposed_leader_no_majority() {
-    scenario(3, async |cluster| {
+    scenario(4, async |cluster| {
         let old = cluster.machines[1].snapshot();
         let (_, deposed) = cluster.leader().await;
         cluster.partition(&[0], World::cut);
@@ -137,84 +135,84 @@ fn an_old_disk_gives_a_deposed_leader_no_majority() {
         // 0 still takes itself for Raft's leader, and now reaches a voter that has forgotten its successor.
         cluster.machines[1].restore(old);
         cluster.partition(&[0], World::mend);
-        cluster.partition(&[2], World::cut);
+        cluster.partition(&[2, 3], World::cut);
         cluster.restart(1).await;
-        sleep(seconds(20)).await;
+        sleep(seconds(60)).await;
         assert!(cluster.processes[0].replica.tenure().is_none());
-        cluster.partition(&[2], World::mend);
+        cluster.partition(&[2, 3], World::mend);
+        assert_eq!(cluster.list().await, numbers(10));
+    });
+}
+
+/// Only 1 takes an entry from 0, and forgets it. Then 0 reaches 2 and 3, which makes four, while 1, 4 and 5 are left
+/// to elect one of themselves if they can.
+#[test]
+fn an_acknowledgement_that_was_forgotten_commits_nothing_that_is_then_lost() {
+    scenario(6, async |cluster| {
+        cluster.append_all(0..3).await;
+        cluster.await_catch_up().await;
+        let old = cluster.machines[1].snapshot();
+        let (_, tenure) = cluster.leader().await;
+        cluster.partition(&[0, 1], World::cut);
+        let (told, ()) = tokio::join!(append(&tenure, 99), async {
+            sleep(MOMENT).await;
+            cluster.machines[1].restore(old);
+            cluster.partition(&[0, 1], World::mend);
+            cluster.partition(&[0, 2, 3], World::cut);
+            cluster.restart(1).await;
+        });
+        assert!(timeout(seconds(60), cluster.append_all(3..6)).await.is_err());
+        cluster.partition(&[0, 2, 3], World::mend);
+        let list = cluster.agreed_list().await;
+        assert!(
+            told.is_err() || list.contains(&99),
+            "99 was committed at {told:?}, but the list is {list:?}"
+        );
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_goes_back_within_its_term_loses_nothing() {
+    scenario(4, async |cluster| {
+        let old = cluster.machines[0].snapshot();
+        cluster.append_all(0..10).await;
+        cluster.machines[0].restore(old);
+        cluster.restart(0).await;
+        cluster.append_all(10..20).await;
+        assert_eq!(cluster.agreed_list().await, numbers(20));
+    });
+}
+
+#[test]
+fn voters_that_were_removed_form_no_quorum_with_an_old_disk() {
+    scenario(4, async |cluster| {
+        let old = cluster.machines[1].snapshot();
+        cluster.machines[2].power_off();
+        let mut voters = BTreeSet::new();
+        for _ in 0..4 {
+            voters.insert(cluster.add_learner().await);
+        }
+        cluster.leader().await.1.appoint(voters).await.expect("the leader stays");
+        while cluster.leader().await.0 < 4 {
+            sleep(MOMENT).await;
+        }
+        cluster.append_all(0..10).await;
+        // 1 has forgotten the change, and 2 slept through it. 0 and 3 still run, and never heard of the last entries.
+        cluster.machines[1].restore(old);
+        cluster.machines[4..].iter().for_each(simhost::Node::power_off);
+        cluster.restart(1).await;
+        cluster.restart(2).await;
+        assert!(timeout(seconds(120), cluster.list()).await.is_err());
+        for voter in 4..8 {
+            cluster.restart(voter).await;
+        }
         assert_eq!(cluster.list().await, numbers(10));
     });
 }
 
 #[test]
-fn an_acknowledgement_forgotten_by_a_voter_in_doubt_commits_nothing_that_is_then_lost() {
-    scenario(5, async |cluster| forget_an_acknowledgement(cluster, MOMENT).await);
-}
-
-#[test]
-fn an_acknowledgement_forgotten_by_a_voter_that_has_rejoined_commits_nothing_that_is_then_lost() {
-    scenario(5, async |cluster| forget_an_acknowledgement(cluster, seconds(2) + MOMENT).await);
-}
-
-/// Only 1 takes an entry from 0. It forgets it, and has `inquiry` to ask the others, who cannot reach one another
-/// to elect anyone. Then 0 reaches 2, which would make three, while 1, 3 and 4 are left to elect one of themselves.
-async fn forget_an_acknowledgement(cluster: &mut Cluster, inquiry: Duration) {
-    cluster.append_all(0..3).await;
-    cluster.await_catch_up().await;
-    let old = cluster.machines[1].snapshot();
-    let (_, tenure) = cluster.leader().await;
-    cluster.partition(&[0, 1], World::cut);
-    let (told, ()) = tokio::join!(append(&tenure, 99), async {
-        sleep(MOMENT).await;
-        cluster.machines[1].restore(old);
-        cluster.partition(&[0], World::cut);
-        cluster.partition(&[0, 1], World::mend);
-        cluster.sever(&[2, 3, 4], World::cut);
-        cluster.restart(1).await;
-        sleep(inquiry).await;
-        cluster.partition(&[0, 2], World::cut);
-        cluster.partition(&[0], World::mend);
-        cluster.sever(&[2, 3, 4], World::mend);
-    });
-    // Not so long that a bare majority would do for the inquiry.
-    drop(
-        timeout(seconds(20), async {
-            tenure.ended().await;
-            cluster.append_all(3..6).await
-        })
-        .await,
-    );
-    cluster.partition(&[0, 2], World::mend);
-    let list = cluster.agreed_list().await;
-    assert!(told.is_err() || list.contains(&99), "99 was committed at {told:?}, but the list is {list:?}");
-}
-
-#[test]
-fn a_bare_majority_goes_on_when_the_best_log_that_one_of_them_heard_of_is_lost() {
-    scenario(5, async |cluster| {
-        cluster.append_all(0..3).await;
-        cluster.await_catch_up().await;
-        let (_, tenure) = cluster.leader().await;
-        cluster.partition(&[0, 2], World::cut);
-        assert!(timeout(MOMENT, append(&tenure, 99)).await.is_err());
-        // Only 2 is left with that entry. It lasts just long enough to tell 1.
-        cluster.machines[0].power_off();
-        cluster.machines[1].power_off();
-        cluster.sever(&[2, 3, 4], World::cut);
-        cluster.partition(&[0], World::cut);
-        cluster.partition(&[0, 2], World::mend);
-        cluster.restart(1).await;
-        sleep(seconds(2) + MOMENT).await;
-        cluster.machines[2].power_off();
-        cluster.partition(&[2], World::cut);
-        cluster.sever(&[2, 3, 4], World::mend);
-        assert_eq!(timeout(seconds(60), cluster.list()).await, Ok(numbers(3)));
-    });
-}
-
-#[test]
 fn an_old_disk_catches_up_with_a_leader_that_saw_it_further_on() {
-    scenario(5, async |cluster| {
+    scenario(6, async |cluster| {
         let old = cluster.machines[1].snapshot();
         for count in [10, 200] {
             cluster.append_all(0..count).await;
@@ -229,7 +227,7 @@ fn an_old_disk_catches_up_with_a_leader_that_saw_it_further_on() {
 
 #[test]
 fn a_wiped_voter_is_a_stranger_until_it_is_enlisted_under_a_new_id() {
-    scenario(3, async |cluster| {
+    scenario(4, async |cluster| {
         let old = cluster.processes[1].replica.enlist().await;
         cluster.append_all(0..100).await;
         cluster.machines[1].wipe();
@@ -247,16 +245,16 @@ fn a_wiped_voter_is_a_stranger_until_it_is_enlisted_under_a_new_id() {
 
 #[test]
 fn a_voter_that_slept_through_a_change_of_voters_finds_the_new_ones_with_no_leader_to_call_it() {
-    scenario(3, async |cluster| {
+    scenario(4, async |cluster| {
         let stayers =
             [cluster.processes[0].replica.enlist().await, cluster.processes[1].replica.enlist().await];
         cluster.machines[1].power_off();
-        let voters = stayers.into_iter().chain([cluster.add_learner().await]).collect();
+        let voters =
+            stayers.into_iter().chain([cluster.add_learner().await, cluster.add_learner().await]).collect();
         cluster.leader().await.1.appoint(voters).await.expect("the leader stays");
         cluster.append_all(0..10).await;
-        // The only voters that 1 has heard of are gone, so the newcomer's canvassing is its only lead.
-        cluster.machines[0].power_off();
-        cluster.machines[2].power_off();
+        // The only voters that 1 has heard of are gone, so the newcomers' canvassing is its only lead.
+        [0, 2, 3].iter().for_each(|&voter| cluster.machines[voter].power_off());
         cluster.restart(1).await;
         assert_eq!(timeout(seconds(60), cluster.list()).await, Ok(numbers(10)));
     });
@@ -264,7 +262,7 @@ fn a_voter_that_slept_through_a_change_of_voters_finds_the_new_ones_with_no_lead
 
 #[test]
 fn a_snapshot_is_installed_whole_however_often_the_power_fails() {
-    scenario(3, async |cluster| {
+    scenario(4, async |cluster| {
         cluster.machines[1].power_off();
         cluster.append_all(0..600).await;
         for changes in (1..80).step_by(3) {
@@ -280,7 +278,7 @@ fn a_snapshot_is_installed_whole_however_often_the_power_fails() {
 
 #[test]
 fn a_voter_whose_disk_fails_for_a_while_comes_back_by_itself() {
-    scenario(3, async |cluster| {
+    scenario(4, async |cluster| {
         cluster.machines[0].fail_writes(1.0);
         cluster.append_all(0..50).await;
         cluster.machines[0].fail_writes(0.0);

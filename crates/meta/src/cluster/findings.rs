@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use protocol::ServerId;
+use protocol::meta::MIN_DOMAINS;
 use protocol::status::{Rates, ServerState, ServerStatus, Status};
 use tokio::time::Instant;
 
@@ -20,9 +21,6 @@ const NOTICEABLE_MICROS: u64 = 50_000;
 /// which takes in at least [`BUSY_BYTES`]. A slow link shows only in this way.
 const THROUGHPUT_FACTOR: u64 = 3;
 const BUSY_BYTES: u64 = 100 << 10;
-
-/// With fewer voting storage servers than this, a metadata node is not meant to vote.
-const VOTING_SERVERS: usize = 4;
 
 /// Any disk stalls now and then. A server is named only once it has been slow in this many samples in a row.
 const SAMPLES: u32 = 4;
@@ -152,10 +150,17 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
 
 /// What is amiss with the metadata service itself.
 pub fn of_voters(status: &Status) -> Option<String> {
-    let enough = status.servers.iter().filter(|server| server.votes).count() >= VOTING_SERVERS;
-    let standing_in = enough && status.servers.iter().any(|server| server.address == status.leader);
+    let voting_servers = status.servers.iter().filter(|server| server.votes).count();
+    // Where only four storage servers vote, no metadata node is meant to.
+    let standing_in =
+        voting_servers > MIN_DOMAINS && status.servers.iter().any(|server| server.address == status.leader);
     if !status.voters_whole {
         Some("a voter of the metadata service is down or catching up".to_owned())
+    } else if voting_servers < MIN_DOMAINS {
+        Some(format!(
+            "only {voting_servers} storage servers vote, so losing one together with the metadata node would stop the \
+             metadata service; add a storage server"
+        ))
     } else {
         standing_in.then(|| format!("no metadata node is up and caught up, so {} leads", status.leader))
     }

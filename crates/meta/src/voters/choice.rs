@@ -1,17 +1,17 @@
 //! Who should vote: a pure function of who is there.
 //!
-//! The voters are the D metadata nodes and D + 3 storage servers in distinct domains, so a majority is left
-//! when every metadata node and one storage server are lost. With fewer storage servers, they alone vote.
+//! The voters are D metadata nodes and D + 4 storage servers in distinct domains. That is an even number, so one
+//! old disk loses nothing, and a majority is left when every metadata node and one storage server are lost. D is as
+//! large as the domains allow: with only four of them, four storage servers vote alone.
+//!
 //! Sitting voters are kept where they can be, and one that is silent keeps its seat until there is somebody
 //! to take it.
 
 use std::collections::BTreeSet;
 
-use protocol::ServerId;
-use protocol::meta::Voter;
+use protocol::meta::{MIN_DOMAINS, Voter};
+use protocol::{Sabotage, ServerId, sabotaged};
 
-/// The fewest voters that there ever are, once there have been that many.
-const FEWEST: usize = 3;
 /// The most metadata nodes that vote.
 const MAX_METADATA_NODES: usize = 3;
 
@@ -62,27 +62,31 @@ pub(super) struct Field {
 impl Field {
     /// The nodes that should vote.
     pub fn choose(&self) -> Vec<Voter> {
-        let domains = self.domains();
-        let mut chosen = self.metadata_nodes();
-        // A missing metadata node's seat is kept, or lent to a storage server, so that the count stays odd.
-        let wanted = chosen.len().max(1);
-        let servers_alone = domains < wanted + 3;
-        let seats = if servers_alone { domains.clamp(FEWEST, 5) } else { 2 * wanted + 3 };
-        if servers_alone {
-            chosen.clear();
-        }
-        fill(&mut chosen, seats, self.storage_servers());
+        let live_metadata_nodes = self.metadata_nodes();
+        // A missing metadata node's seat is kept for it, or lent to a storage server.
+        let metadata_seats = live_metadata_nodes.len().max(1).min(self.domains().saturating_sub(MIN_DOMAINS));
+        let seats = 2 * metadata_seats + MIN_DOMAINS;
         let sitting = || self.answering.iter().chain(&self.silent).cloned();
-        let eligible = |node: &Voter| if node.server.is_some() { self.stays(node) } else { !servers_alone };
-        fill(&mut chosen, seats, sitting().filter(eligible));
-        fill(&mut chosen, FEWEST, sitting().filter(|node| node.server.is_some()));
-        // A majority must outlive every metadata node and one server.
-        let servers = chosen.iter().filter(|node| node.server.is_some()).count();
-        if servers < chosen.len() - servers + FEWEST {
-            chosen.retain(|node| node.server.is_some());
+        let is_metadata_node = |node: &Voter| node.server.is_none();
+
+        let mut chosen: Vec<_> = live_metadata_nodes.iter().take(metadata_seats).cloned().collect();
+        fill(&mut chosen, seats, self.storage_servers());
+        fill(&mut chosen, seats, sitting().filter(|node| self.stays(node)));
+        if metadata_seats > 0 {
+            fill(&mut chosen, seats, sitting().filter(is_metadata_node));
         }
-        // This adds nobody, unless the cluster is still being formed.
-        fill(&mut chosen, FEWEST, sitting());
+        // If seats are left empty, metadata nodes give up theirs first.
+        while !chosen.len().is_multiple_of(2) || !outlives_its_metadata_nodes(&chosen) {
+            chosen.remove(chosen.iter().rposition(is_metadata_node).unwrap_or(chosen.len() - 1));
+        }
+        // Too few domains are left. Any node that runs is then a better fourth voter than one that is gone.
+        fill(&mut chosen, MIN_DOMAINS, self.storage_servers());
+        fill(&mut chosen, MIN_DOMAINS, sitting().filter(|node| self.stays(node)));
+        fill(&mut chosen, MIN_DOMAINS, self.staying().map(Candidate::node).filter(|node| self.is_up(node)));
+        fill(&mut chosen, MIN_DOMAINS, live_metadata_nodes.into_iter().chain(sitting()));
+        if sabotaged(Sabotage::OddVoters) && chosen.len() > MIN_DOMAINS {
+            chosen.pop();
+        }
         chosen
     }
 
@@ -127,6 +131,12 @@ impl Field {
     }
 }
 
+/// Whether these voters have enough storage servers beside their metadata nodes, if they include any.
+fn outlives_its_metadata_nodes(voters: &[Voter]) -> bool {
+    let metadata_nodes = voters.iter().filter(|node| node.server.is_none()).count();
+    metadata_nodes == 0 || voters.len() >= 2 * metadata_nodes + MIN_DOMAINS
+}
+
 /// Adds nodes until there are `seats`. No address and no server gets two.
 fn fill(chosen: &mut Vec<Voter>, seats: usize, nodes: impl Iterator<Item = Voter>) {
     for node in nodes {
@@ -163,65 +173,82 @@ mod tests {
     #[test]
     fn each_metadata_node_brings_one_more_storage_server() {
         let mut field = field(9, "m1", "");
-        assert_eq!(field.choose(), nodes("m1 s1 s2 s3 s4"));
+        assert_eq!(field.choose(), nodes("m1 s1 s2 s3 s4 s5"));
         field.volunteers = nodes("m1 m2");
-        assert_eq!(field.choose(), nodes("m1 m2 s1 s2 s3 s4 s5"));
+        assert_eq!(field.choose(), nodes("m1 m2 s1 s2 s3 s4 s5 s6"));
     }
 
     #[test]
-    fn three_storage_servers_vote_alone() {
-        assert_eq!(field(3, "m1", "").choose(), nodes("s1 s2 s3"));
+    fn only_as_many_metadata_nodes_vote_as_the_domains_allow() {
+        assert_eq!(field(4, "m1", "").choose(), nodes("s1 s2 s3 s4"));
+        assert_eq!(field(5, "m1 m2", "").choose(), nodes("m1 s1 s2 s3 s4 s5"));
     }
 
     #[test]
-    fn no_two_voters_share_a_domain() {
-        let mut field = field(8, "m1", "");
+    fn no_two_voters_share_a_domain_even_if_they_sit_already() {
+        let mut field = field(10, "m1 s1 s2 s3 s4 s5", "");
         for candidate in &mut field.candidates {
             candidate.domain = format!("rack{}", (candidate.server.0 - 1) / 2);
         }
-        assert_eq!(field.choose(), nodes("m1 s1 s3 s5 s7"));
+        assert_eq!(field.choose(), nodes("m1 s1 s3 s5 s7 s9"));
     }
 
     #[test]
     fn silent_voters_are_replaced_and_the_others_stay() {
-        assert_eq!(field(9, "s9 s8 s7", "m1 s1").choose(), nodes("s9 s8 s7 s2 s3"));
+        assert_eq!(field(9, "s9 s8 s7 s6", "m1 s1").choose(), nodes("s9 s8 s7 s6 s2 s3"));
     }
 
     #[test]
     fn a_silent_voter_keeps_a_seat_that_nobody_can_take() {
-        assert_eq!(field(4, "s1 s2 s3", "m1 s4").choose(), nodes("s1 s2 s3 m1 s4"));
+        assert_eq!(field(5, "s1 s2 s3 s4", "m1 s5").choose(), nodes("s1 s2 s3 s4 s5 m1"));
+        assert_eq!(field(4, "s1 s2 s3", "s4").choose(), nodes("s1 s2 s3 s4"));
     }
 
     #[test]
     fn a_new_leaders_fresh_grace_for_a_dead_server_does_not_change_the_voters() {
-        let mut field = field(4, "s1 s2 s3", "");
-        field.candidates[3].standing = Standing::Silent;
+        let mut field = field(5, "s1 s2 s3 s4", "");
+        field.candidates[4].standing = Standing::Silent;
         field.volunteers = nodes("m1");
-        assert_eq!(field.choose(), nodes("s1 s2 s3"));
-    }
-
-    #[test]
-    fn three_voters_never_include_a_metadata_node() {
-        let mut field = field(4, "m1 s1 s2", "s3 s4");
-        field.candidates[2..].iter_mut().for_each(|candidate| candidate.standing = Standing::Leaving);
-        assert_eq!(field.choose(), nodes("s1 s2 s3"));
+        assert_eq!(field.choose(), nodes("s1 s2 s3 s4"));
     }
 
     #[test]
     fn a_metadata_node_gets_its_seat_back() {
-        let mut field = field(9, "s5 s6 s7 s8 s9", "");
+        let mut field = field(9, "s4 s5 s6 s7 s8 s9", "");
         field.volunteers = nodes("m2");
-        assert_eq!(field.choose(), nodes("m2 s5 s6 s7 s8"));
+        assert_eq!(field.choose(), nodes("m2 s4 s5 s6 s7 s8"));
     }
 
     #[test]
-    fn a_leaving_server_gives_up_its_vote_unless_fewer_than_three_would_be_left() {
-        let leaving = |mut field: Field| {
+    fn a_leaving_server_gives_up_its_vote_unless_nobody_can_be_the_fourth_voter() {
+        let leaving = |mut field: Field, volunteers| {
             field.candidates[0].standing = Standing::Leaving;
+            field.volunteers = nodes(volunteers);
             field.choose()
         };
-        assert_eq!(leaving(field(5, "m1 s1 s2 s3 s4", "")), nodes("m1 s2 s3 s4 s5"));
-        assert_eq!(leaving(field(4, "m1 s1 s2 s3 s4", "")), nodes("s2 s3 s4"));
-        assert_eq!(leaving(field(3, "s2 s3", "s1")), nodes("s2 s3 s1"));
+        assert_eq!(leaving(field(6, "m1 s1 s2 s3 s4 s5", ""), "m1"), nodes("m1 s2 s3 s4 s5 s6"));
+        assert_eq!(leaving(field(5, "m1 s1 s2 s3 s4 s5", ""), "m1"), nodes("s2 s3 s4 s5"));
+        assert_eq!(leaving(field(4, "s2 s3 s4", "s1"), "m1"), nodes("s2 s3 s4 m1"));
+        assert_eq!(leaving(field(4, "s2 s3 s4", "s1"), ""), nodes("s2 s3 s4 s1"));
+    }
+
+    #[test]
+    fn the_count_is_even_whatever_becomes_of_the_servers() {
+        const FATES: u32 = 4;
+        for (fates, volunteers) in (0..FATES.pow(7)).flat_map(|it| [(it, ""), (it, "m1"), (it, "m1 m2 m3")]) {
+            let mut field = field(7, "s1 s2 s3 s4", "m1 s5");
+            field.volunteers = nodes(volunteers);
+            for (candidate, place) in field.candidates.iter_mut().zip(0..) {
+                match fates / FATES.pow(place) % FATES {
+                    0 => candidate.standing = Standing::Silent,
+                    1 => candidate.standing = Standing::Leaving,
+                    2 => drop(field.shunned.insert(candidate.address.clone())),
+                    _ => {}
+                }
+            }
+            let chosen = field.choose();
+            assert!(chosen.len().is_multiple_of(2) && chosen.len() >= MIN_DOMAINS, "{chosen:?}");
+            assert!(chosen.len() == MIN_DOMAINS || outlives_its_metadata_nodes(&chosen), "{chosen:?}");
+        }
     }
 }

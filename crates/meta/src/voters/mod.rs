@@ -12,7 +12,7 @@ use std::time::Duration;
 use consensus::{Member, VoterId};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::meta::{Question, Verdict, Voter};
+use protocol::meta::{MIN_DOMAINS, Question, Verdict, Voter};
 use protocol::wire;
 use tokio::time::{Instant, sleep};
 
@@ -152,7 +152,7 @@ impl Whip {
         let ids: BTreeSet<_> = holders.iter().map(|member| member.id).collect();
         let sitting: BTreeSet<_> =
             members.iter().filter(|member| member.votes).map(|member| member.id).collect();
-        let complete = holders.len() == seats;
+        let complete = holders.len() == seats && seats >= MIN_DOMAINS && consensus::may_be_seated(seats);
         if ids == sitting && !self.leader.tenure.is_changing() {
             return Ok(complete);
         }

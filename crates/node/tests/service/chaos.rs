@@ -18,7 +18,7 @@ const CLIENTS: u32 = 3;
 #[test]
 fn random_faults_lose_no_name_and_repeat_no_request() {
     scenario(async |site| {
-        let servers = site.world.dice().range(3..=7);
+        let servers = site.world.dice().range(4..=7);
         let admin = site.cluster(servers).await.with_deadline(None);
         let mut names: Vec<_> = (0..servers).map(|server| format!("s{server}")).collect();
         names.push("m0".into());
@@ -37,7 +37,7 @@ fn random_faults_lose_no_name_and_repeat_no_request() {
             done.set(true);
         };
         let (made, ()) = tokio::join!(join_all(loads), faults);
-        if servers > 3 {
+        if servers > 4 {
             timeout(seconds(60), await_leader(&admin, "m0")).await.expect("the metadata node leads again");
         }
         for name in made.into_iter().flatten() {
@@ -100,7 +100,7 @@ async fn strike(site: &mut Site, admin: &MetaLink, names: &[String], images: &mu
         forgets => {
             // Disks are lost one at a time, and only once the last loss has been made good.
             sleep(seconds(20)).await;
-            await_voters(admin, |voters| voters.len() >= 3).await;
+            await_voters(admin, |voters| voters.len() >= 4).await;
             match images.remove(&name).filter(|_| forgets == 5) {
                 Some(image) => node.restore(image),
                 None => node.wipe(),

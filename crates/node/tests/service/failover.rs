@@ -20,7 +20,7 @@ fn the_metadata_node_and_a_voter_are_lost_together_and_an_empty_one_is_taken_in(
         let lost = voters(&link).await.remove(1);
         site.power_off(&format!("m0 {lost}"));
         timeout(seconds(4), make(&link, 100)).await.unwrap();
-        await_voters(&link, |voters| voters.len() == 5 && !voters.contains(&lost) && voters[0] != "m0").await;
+        await_voters(&link, |voters| voters.len() == 6 && !voters.contains(&lost) && voters[0] != "m0").await;
         site.wipe("m0");
         site.start("m0").await;
         timeout(seconds(15), await_leader(&link, "m0")).await.unwrap();
@@ -55,10 +55,10 @@ fn requests_in_flight_take_effect_once_whatever_becomes_of_the_leader() {
 #[test]
 fn a_client_leaves_a_leader_that_has_lost_its_voters() {
     scenario(async |site| {
-        let link = site.cluster(4).await;
+        let link = site.cluster(5).await;
         make(&link, 0).await;
         let partition = |change: fn(&World, &simhost::Node, &simhost::Node)| {
-            let servers = ["s0", "s1", "s2", "s3"].map(|name| site.world.node(name));
+            let servers = ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name));
             servers.iter().for_each(|server| change(&site.world, &site.world.node("m0"), server));
         };
         partition(World::cut);
@@ -72,7 +72,7 @@ fn a_client_leaves_a_leader_that_has_lost_its_voters() {
 #[test]
 fn a_leader_that_is_stopped_cleanly_hands_over_at_once() {
     scenario(async |site| {
-        let link = site.cluster(4).await;
+        let link = site.cluster(5).await;
         make(&link, 0).await;
         let began = Instant::now();
         site.stop("m0").await;
@@ -98,7 +98,7 @@ fn servers_that_were_told_only_of_a_lost_metadata_node_come_back_from_a_power_cu
 #[test]
 fn a_wiped_server_that_was_told_only_of_a_lost_metadata_node_is_found_and_votes_again() {
     scenario(async |site| {
-        let link = site.cluster(4).await;
+        let link = site.cluster(5).await;
         make_all(&link, 0..50).await;
         site.wipe("m0 s0");
         site.start("s0").await;
@@ -119,7 +119,7 @@ fn a_wiped_server_that_was_told_only_of_a_lost_metadata_node_is_found_and_votes_
 #[test]
 fn a_voter_whose_vault_rots_returns_as_a_new_one() {
     scenario(async |site| {
-        let link = site.cluster(3).await;
+        let link = site.cluster(4).await;
         make_all(&link, 0..50).await;
         site.stop("s0").await;
         for _ in 0..2000 {
@@ -153,7 +153,7 @@ fn a_drained_server_hands_over_its_vote_and_frees_its_vault() {
         let leaver = voters(&link).await.remove(1);
         let server = &site.nodes[&leaver];
         link.call(Retire { server: server.id(), how: Retirement::Drain }).await.unwrap().unwrap();
-        await_voters(&link, |voters| voters.len() == 5 && !voters.contains(&leaver)).await;
+        await_voters(&link, |voters| voters.len() == 6 && !voters.contains(&leaver)).await;
         while site.world.node(&leaver).files().iter().any(|(path, _)| path.contains("voter")) {
             sleep(seconds(1)).await;
         }
@@ -163,12 +163,12 @@ fn a_drained_server_hands_over_its_vote_and_frees_its_vault() {
 #[test]
 fn a_voter_that_restarts_at_another_address_keeps_its_vote() {
     scenario(async |site| {
-        let link = site.cluster(3).await;
+        let link = site.cluster(4).await;
         make_all(&link, 0..5).await;
         site.stop("s0").await;
         site.world.node("s9").restore(site.world.node("s0").snapshot());
         site.start("s9").await;
-        await_voters(&link, |voters| voters == ["s1", "s2", "s9"]).await;
+        await_voters(&link, |voters| voters == ["s1", "s2", "s3", "s9"]).await;
         sleep(seconds(3)).await;
         site.power_off("s1");
         assert_eq!(timeout(seconds(5), count(&link)).await, Ok(5));
@@ -223,7 +223,7 @@ fn a_metadata_node_whose_disk_crawls_or_hangs_does_not_hold_up_the_service() {
 fn health_is_not_ok_while_a_removed_server_is_still_a_voter() {
     scenario(async |site| {
         let link = site.cluster(8).await;
-        await_voters(&link, |voters| voters.len() == 5).await;
+        await_voters(&link, |voters| voters.len() == 6).await;
         let lost = voters(&link).await.remove(1);
         let remove = Retire { server: site.nodes[&lost].id(), how: Retirement::Remove };
         site.power_off(&lost);
@@ -262,21 +262,21 @@ fn a_removal_whose_reply_is_lost_gets_the_same_answer_after_the_server_is_forgot
 #[test]
 fn learners_keep_their_vaults_through_an_outage_for_they_may_have_been_made_voters_unawares() {
     scenario(async |site| {
-        let link = site.cluster(3).await;
+        let link = site.cluster(4).await;
         make_all(&link, 0..100).await;
         site.power_off("s2");
         make(&link, 100).await;
-        // A fourth server brings five seats. Its newcomers catch up, and just miss the entry that seats them.
-        site.start("s3").await;
+        // A fifth server brings six seats. Its newcomers catch up, and just miss the entry that seats them.
+        site.start("s4").await;
         site.world.next_rare("snapshot installed").await;
         sleep(seconds(1) / 20).await;
-        site.power_off("m0 s3");
+        site.power_off("m0 s4");
         sleep(seconds(1)).await;
-        site.power_off("s0 s1");
-        site.start("s0 s1").await;
+        site.power_off("s0 s1 s3");
+        site.start("s0 s1 s3").await;
         assert!(timeout(seconds(45), count(&link)).await.is_err(), "the change of voters has not begun");
         site.power_off("s1");
-        site.start("m0 s3").await;
+        site.start("m0 s4").await;
         sleep(seconds(120)).await;
         site.start("s1").await;
         assert_eq!(timeout(seconds(50), count(&link)).await, Ok(101));
@@ -286,8 +286,8 @@ fn learners_keep_their_vaults_through_an_outage_for_they_may_have_been_made_vote
 #[test]
 fn a_voter_that_a_leader_has_left_out_gives_back_its_disk() {
     scenario(async |site| {
-        let link = site.cluster(3).await;
-        await_voters(&link, |voters| voters == ["s0", "s1", "s2"]).await;
+        let link = site.cluster(4).await;
+        await_voters(&link, |voters| voters == ["s0", "s1", "s2", "s3"]).await;
         let founder = site.world.node("m0");
         let has_vault = || founder.files().iter().any(|(path, _)| path.starts_with("/node/voter/"));
         assert!(has_vault(), "{:?}", founder.files());

@@ -161,13 +161,13 @@ fn the_latest_of_a_write_and_a_utimens_sets_the_mtime_whatever_the_clocks_say() 
 #[test]
 fn a_committed_truncate_outwaits_the_deadline() {
     scenario(async |site| {
-        site.cluster(5).await;
+        site.cluster(6).await;
         let client = site.client("a").await;
         let handle = client.create_path("f", OpenOptions::default()).await.unwrap();
         handle.write(0, b"too long").await.unwrap();
         let voters = voters(client.meta()).await;
         let idle =
-            ["s0", "s1", "s2", "s3", "s4"].into_iter().find(|name| !voters.contains(&name.to_string()));
+            ["s0", "s1", "s2", "s3", "s4", "s5"].into_iter().find(|name| !voters.contains(&name.to_string()));
         let down = format!("{} {} {}", idle.unwrap(), voters[1], voters[2]);
         site.power_off(&down);
 

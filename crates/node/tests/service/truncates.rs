@@ -42,7 +42,7 @@ async fn format(site: &mut Site, servers: u32, (k, m): (usize, usize)) {
 /// The holder on `a` locks a file and truncates it while `s0` and `s1` are down. Then `lose` takes its lock.
 fn the_next_holder_waits_for_the_cut(lose: impl AsyncFn(&mut Site, &Handle)) {
     scenario(async |site| {
-        format(site, 4, (2, 2)).await;
+        format(site, 5, (3, 2)).await;
         let (holder, successor) = (site.client("a").await, site.client("b").await);
         let (holder, successor) = (create(&holder, "f").await, create(&successor, "f").await);
         holder.lock(everything()).await.unwrap();

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, select_all};
 use protocol::cluster::{Objection, Retire, Retirement};
+use protocol::meta::MIN_DOMAINS;
 use simhost::{Dice, Image, Latency, Node, Stop};
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +21,7 @@ pub(crate) use self::kinds::Fault;
 use crate::cluster::{Cluster, Daemon, Role};
 use crate::excuses::{Disturbance, Target};
 use crate::workload::Workload;
-use crate::{Failure, bent, inspection};
+use crate::{Failure, bent, inspection, voters};
 
 /// The rare paths at which faults like to strike.
 const CUES: [&str; 15] = [
@@ -188,10 +189,12 @@ impl<'a> Faults<'a> {
             Fault::Growth => self.grow(),
             Fault::Drain => self.drain(time).await,
             Fault::Wipe => self.wipe(&daemon).await,
-            Fault::OldDisk if !self.cluster.plan.gentle && self.dice.chance(0.5) => {
-                self.betray(&daemon).await
-            }
-            Fault::OldDisk => self.restore_backup().await,
+            Fault::OldDisk if self.cluster.plan.gentle => self.restore_backup().await,
+            Fault::OldDisk => match self.dice.range(0..3) {
+                0 => self.betray(&daemon).await,
+                1 => voters::roll_back(self.cluster, &self.dice, async || self.workload.burst()).await,
+                _ => self.restore_backup().await,
+            },
             Fault::Destruction => self.destroy(time).await,
             Fault::Decapitation => {
                 let victims = [self.cluster.with_role(Role::Meta), vec![self.server()]].concat();
@@ -344,7 +347,9 @@ impl<'a> Faults<'a> {
         announce(Fault::Destruction, &victim.node);
         self.cluster.scrap(&victim);
         sleep(time).await;
-        if self.cluster.with_role(Role::Store).len() < self.cluster.plan.code.n() || self.dice.chance(0.5) {
+        if self.cluster.with_role(Role::Store).len() < self.cluster.plan.code.n().max(MIN_DOMAINS)
+            || self.dice.chance(0.5)
+        {
             self.cluster.add(Role::Store);
         }
     }
@@ -392,7 +397,7 @@ impl<'a> Faults<'a> {
     }
 }
 
-/// With no client writing and all healed, two servers may be lost together, given five voters. If it can, this strikes in the
+/// With no client writing and all healed, two servers may be lost together, given six voters. If it can, this strikes in the
 /// middle of a compaction.
 pub(crate) async fn lose_two(cluster: &Cluster) -> Result<(), Failure> {
     let (plan, dice, mut servers) = (&cluster.plan, cluster.world.dice(), cluster.with_role(Role::Store));
@@ -402,7 +407,7 @@ pub(crate) async fn lose_two(cluster: &Cluster) -> Result<(), Failure> {
     // Members take a record for abandoned, and see to it, only after a while.
     sleep(NOTICE * 2).await;
     inspection::await_health(cluster).await?;
-    if inspection::status(cluster).await.is_ok_and(|status| status.voters.len() < 5) {
+    if inspection::status(cluster).await.is_ok_and(|status| status.voters.len() < 6) {
         return Ok(());
     }
     let compactor = timeout(NOTICE * 3, cluster.world.next_rare("compaction sent")).await.ok().flatten();

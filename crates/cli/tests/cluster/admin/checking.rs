@@ -99,7 +99,7 @@ fn fsck_raises_no_alarm_while_files_are_written_and_deleted() {
 
 #[test]
 fn fsck_takes_a_path_in_a_mounted_file_system() {
-    let cluster = launch(Plan::servers(3).mounts(1));
+    let cluster = launch(Plan::servers(4).mounts(1));
     write_files(&cluster, b"dense");
     let report = json(&cluster, &format!("fsck {}/run", cluster.home(Node::Mount(0)).display()));
     assert_eq!([&report["files"], &report["bytes"]], [2, 100_005]);

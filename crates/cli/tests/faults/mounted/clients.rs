@@ -52,7 +52,7 @@ fn a_client_that_dies_with_records_half_sent_blocks_nobody_as_root() -> Result<(
     let mut trial = Trial::start(binary(), plan(&[PATIENT]), LINKS)?;
     let (voters, others) = voters_and_others(&trial)?;
     trial.excusing_errors(|trial| {
-        for silent in [&others[..2], &others[..3]] {
+        for silent in [others.clone(), [&others, &voters[4..]].concat()] {
             silent.iter().try_for_each(|&node| trial.wiring().cut(node, soak::Cut::FromMounts))?;
             await_stalled(trial)?;
             trial.cluster.kill(MOUNTS[0])?;
@@ -64,7 +64,7 @@ fn a_client_that_dies_with_records_half_sent_blocks_nobody_as_root() -> Result<(
         Ok(())
     })?;
     trial.conclude()?;
-    verify_without(&mut trial, [voters[0], others[2]])
+    verify_without(&mut trial, [voters[0], voters[4]])
 }
 
 #[test]

@@ -107,7 +107,7 @@ fn survive_rot(part: &str, choose: fn(&[u8]) -> Vec<usize>) -> Result<()> {
     trial.await_progress()?;
     trial.conclude()?;
     wait_until("fsck to find nothing wrong", || Ok(trial.cluster.run(&["fsck"]).is_ok()))?;
-    verify_without(&mut trial, [others[1], others[2]])
+    verify_without(&mut trial, [others[1], voters[4]])
 }
 
 #[test]

@@ -128,13 +128,13 @@ fn scatter(path: &Path, records: u64) -> io::Result<()> {
     (0..records).try_for_each(|record| file.write_all_at(&[1; 64], record * 4096))
 }
 
-/// Each server has as many records as 128 GiB of checkpoints would give it.
+/// Each server has as many records as 96 GiB of checkpoints would give it.
 #[test]
 #[ignore = "takes minutes, 6 GB of disk, and --release: a debug build of redb reads all of the index as it opens"]
 fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Result<()> {
     const FILES: u64 = 64;
     let three_copies =
-        Plan { servers: 3, code: None, store_flags: vec!["--scrub-rest=5s".into()], ..plan(&[]) };
+        Plan { servers: 4, code: None, store_flags: vec!["--scrub-rest=5s".into()], ..plan(&[]) };
     let mut trial = Trial::idle(binary(), three_copies, PLAIN)?;
     let mount = trial.cluster.home(Node::Mount(0));
     let paths: Vec<_> = (0..FILES).map(|file| mount.join(format!("scattered-{file}"))).collect();

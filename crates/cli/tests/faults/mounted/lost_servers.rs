@@ -51,7 +51,7 @@ fn work_goes_on_after_two_servers_of_a_healed_cluster_are_lost_together() -> Res
     trial.start_load()?;
     lost.into_iter().try_for_each(|node| await_rebuilt(&trial, node))?;
     trial.conclude()?;
-    verify_without(&mut trial, [others[1], others[2]])
+    verify_without(&mut trial, [others[1], voters[4]])
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn a_server_that_returns_with_an_empty_disk_causes_no_stale_read() -> Result<()>
         trial.await_recovery()?;
     }
     trial.conclude()?;
-    verify_without(&mut trial, [others[1], others[2]])
+    verify_without(&mut trial, [others[1], voters[4]])
 }
 
 #[test]

@@ -70,7 +70,7 @@ fn creates_renames_and_truncates_happen_once_though_leaders_die() -> Result<()> 
 fn lose_every_metadata_node_and_a_voter(metas: usize) -> Result<()> {
     let mut trial = Trial::start(binary(), Plan { metas, ..plan(&[HASTY]) }, PLAIN)?;
     let count_voters = |status: &serde_json::Value| status["voters"].as_array().map_or(0, Vec::len);
-    await_status(&trial, "every voter", |status| count_voters(status) == 2 * metas + 3)?;
+    await_status(&trial, "every voter", |status| count_voters(status) == 2 * metas + 4)?;
     let status = trial.cluster.status()?;
     let victim = (0..7).map(Node::Store).find(|&node| votes(&trial, &status, node)).context("no voter")?;
     Job::new(&mut trial, 32)?.checkpoint("checkpoint")?;
@@ -101,7 +101,6 @@ fn nothing_is_lost_with_two_metadata_nodes_and_a_server() -> Result<()> {
     lose_every_metadata_node_and_a_voter(2)
 }
 
-/// Four of the five answer one another. The deadline would end a call that waited as a bare majority must.
 #[test]
 fn one_wiped_voter_does_not_make_the_others_wait_when_they_restart() -> Result<()> {
     let impatient = Plan { mount_flags: vec!["--deadline=25s".into()], ..plan(&[PATIENT]) };
@@ -119,13 +118,14 @@ fn one_wiped_voter_does_not_make_the_others_wait_when_they_restart() -> Result<(
     trial.conclude().map(drop)
 }
 
-/// A bare majority commits a rename. One of them forgets it, and the other two fall silent. If the
-/// forgetful one voted, it and the two that missed the rename would elect a leader that lacks it.
+/// A bare majority commits a rename. One of them forgets it, and the other three fall silent. If the
+/// forgetful one and the two that missed the rename could elect a leader, that leader would lack it.
 fn forget_a_commit(forget: fn(&Trial, Node) -> Result<()>) -> Result<()> {
     const SEVERAL_ELECTIONS: Duration = Duration::from_secs(8);
     let mut trial = Trial::start(binary(), plan(&[PATIENT]), PLAIN)?;
     let (voters, _) = voters_and_others(&trial)?;
-    let (forgetful, knowing, left_out) = (voters[0], [META, voters[1]], [voters[2], voters[3]]);
+    let (forgetful, knowing, left_out) =
+        (voters[0], [&[META], &voters[3..]].concat(), [voters[1], voters[2]]);
     let mut recorder = trial.recorder(0)?;
     recorder.create("before", true)?;
     trial.copy_disk(forgetful)?;
@@ -133,7 +133,7 @@ fn forget_a_commit(forget: fn(&Trial, Node) -> Result<()>) -> Result<()> {
 
     trial.cluster.kill_all(left_out)?;
     succeeded(recorder.rename("before", "after")?)?;
-    trial.cluster.kill_all(knowing)?;
+    trial.cluster.kill_all(knowing.iter().copied())?;
     forget(&trial, forgetful)?;
     [forgetful, left_out[0], left_out[1]].into_iter().try_for_each(|node| trial.cluster.start(node))?;
     // What must not happen gives no condition to wait for.
@@ -145,7 +145,7 @@ fn forget_a_commit(forget: fn(&Trial, Node) -> Result<()>) -> Result<()> {
 }
 
 #[test]
-fn a_voter_with_an_old_disk_catches_up_before_it_votes() -> Result<()> {
+fn a_voter_with_an_old_disk_helps_elect_no_leader_that_lacks_a_commit() -> Result<()> {
     forget_a_commit(Trial::restore_disk)
 }
 

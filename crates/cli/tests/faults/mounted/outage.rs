@@ -18,7 +18,7 @@ fn with_deadline(deadline: &str) -> Plan {
 /// Four of the seven, so that every group lacks three members or more while the metadata service lives.
 fn too_many(trial: &Trial) -> Result<[Node; 4]> {
     let (voters, others) = voters_and_others(trial)?;
-    Ok([voters[0], others[0], others[1], others[2]])
+    Ok([voters[0], others[0], others[1], voters[4]])
 }
 
 fn is_eio(outcome: &Outcome) -> bool {
@@ -104,19 +104,23 @@ fn a_process_that_waits_for_servers_can_be_killed() -> Result<()> {
 
 #[test]
 fn a_stat_that_waits_for_servers_does_not_keep_its_directory_locked() -> Result<()> {
-    let mut trial = Trial::start(binary(), with_deadline("1h"), PLAIN)?;
+    let mut trial = Trial::start(binary(), Plan { code: Some("3+4".into()), ..with_deadline("1h") }, PLAIN)?;
     let (voters, others) = voters_and_others(&trial)?;
+    // The three servers that are left keep the metadata service going, and are too few for a size.
     let down = [&voters[..2], &others].concat();
     let [here, there] = [0, 1].map(|mount| trial.cluster.home(Node::Mount(mount)));
     fs::write(there.join("unseen"), "seven b")?;
     down.iter().try_for_each(|&node| trial.cluster.pause(node))?;
 
-    let stat = Command::new("stat").arg("-c%s").arg(here.join("unseen")).stdout(Stdio::piped()).spawn()?;
+    let mut stat =
+        Command::new("stat").arg("-c%s").arg(here.join("unseen")).stdout(Stdio::piped()).spawn()?;
     await_stalled(&trial)?;
     let mut mkdir = Command::new("mkdir").arg(here.join("beside")).spawn()?;
     let made = wait_until("a new name beside it", || Ok(matches!(mkdir.try_wait(), Ok(Some(_)))));
+    let answered_early = stat.try_wait()?;
     down.iter().for_each(|&node| trial.cluster.resume(node));
     made?;
+    assert_eq!(answered_early, None);
     assert!(mkdir.wait()?.success());
     assert_eq!(stat.wait_with_output()?.stdout, b"7\n");
     trial.conclude().map(drop)

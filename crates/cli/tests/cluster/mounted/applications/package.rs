@@ -70,10 +70,11 @@ fn a_cluster_runs_from_the_installed_files() {
     assert_refused(&mut root.shell("mount.stripeline stripeline mnt -o log=log,wait=0"), 32, "not mounted");
     assert_refused(&mut root.shell("mount.stripeline stripeline mnt -o log=log,fast"), 32, "'--fast'");
 
-    let units = ["stripeline-meta", "stripeline-store", "stripeline-store", "stripeline-store@"];
+    let units =
+        ["stripeline-meta", "stripeline-store", "stripeline-store", "stripeline-store", "stripeline-store@"];
     let _daemons = Vec::from_iter((1..).zip(units).map(|(index, unit)| root.start(unit, &machine(index))));
     succeed(&mut root.shell(
-        r#"timeout 60 stripeline format --servers 3
+        r#"timeout 60 stripeline format --servers 4
            mount.stripeline stripeline "$PWD/mnt" -o rw,_netdev,nofail,deadline=1m,log=log
            stripeline run -- grep -q /usr/lib/stripeline/libstripeline_preload.so /proc/self/maps
            stripeline run -- dd if=usr/lib/libstripeline.so of=mnt/copy bs=1M
