@@ -7,6 +7,8 @@
 //! - `size`: does every size, and every end of file, fit the writes and truncates around it?
 //! - `names`: did creates, renames and unlinks each happen once or not at all, in some order?
 //!
+//! A [`LockedFile`] is stricter, for a file that is only used under a lock.
+//!
 //! It allows all that the design leaves open. A call that failed, or never returned, may take effect
 //! at any later time, in whole or in part. No call is atomic over more than one byte. A read that
 //! overlaps a write in time may see either side of it.
@@ -17,6 +19,7 @@
 mod bytes;
 mod contents;
 mod history;
+mod locks;
 mod names;
 mod size;
 mod timeline;
@@ -24,6 +27,7 @@ mod verdict;
 
 pub use contents::{Contents, Stamp};
 pub use history::{Call, Event, History, Outcome, Ticket};
+pub use locks::{LockedFile, Turn};
 pub use verdict::{Kind, Summary, Violation};
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! Putting one question to many groups: a file's size, or facts to be stored.
+//! Putting one question to many groups: a file's size, facts to be stored, or whether old records are settled.
 //!
 //! First each server gets one message for all its groups. A group that this leaves open is asked again alone.
 //! Before all that, a few members are asked for the size of a small file that is at rest.
@@ -12,11 +12,11 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use protocol::quorum::{Doubt, Standing, Tally, read_quorum};
+use protocol::quorum::{Doubt, Standing, Tally, are_settled, read_quorum};
 use protocol::size::{self, Outline, Reach};
-use protocol::store::{Announce, Answer, Extent, MAX_ITEMS, Measure, Request};
+use protocol::store::{Announce, Answer, CheckSettled, Extent, MAX_ITEMS, Measure, Request, Settlement};
 use protocol::wire::Call;
-use protocol::{At, Fact, FileId, Group, GroupId, Seat};
+use protocol::{At, Epoch, Fact, FileId, Group, GroupId, Seat};
 use tokio::time::{Instant, timeout};
 
 use crate::peer::Miss;
@@ -117,7 +117,34 @@ impl Question for Remember<'_> {
     }
 }
 
+struct AreSettled<'a>(&'a [(GroupId, FileId, Epoch)]);
+
+impl Question for AreSettled<'_> {
+    type Call = CheckSettled;
+    type Answer = Settlement;
+
+    fn call(&self, items: &[(usize, At)]) -> CheckSettled {
+        CheckSettled(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Settlement)]) -> Result<(), Doubt> {
+        let settled = answers.iter().filter(|(_, answer)| answer.is_settled);
+        let settled = Vec::from_iter(settled.map(|(seat, answer)| (*seat, answer.standing)));
+        if are_settled(group, &settled) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
 impl Servers {
+    /// Returns once every record that a file has in a group, from that epoch or an earlier one, is either complete or
+    /// never will be. The groups must have later epochs, in which their members settle such records by themselves.
+    pub async fn await_settled(&self, items: &[(GroupId, FileId, Epoch)]) -> Result<(), Error> {
+        for batch in items.chunks(MAX_ITEMS) {
+            let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
+            self.in_time(self.canvass(&AreSettled(batch), &groups)).await?;
+        }
+        Ok(())
+    }
+
     /// Returns once each fact is complete in its group.
     pub async fn announce(&self, facts: Vec<(GroupId, FileId, Fact)>) -> Result<(), Error> {
         for batch in facts.chunks(MAX_ITEMS) {

@@ -15,6 +15,7 @@ use tokio::sync::OnceCell;
 
 use crate::read::{self, Coverage};
 use crate::round::Attempts;
+use crate::session::Change;
 use crate::survey::Surveys;
 use crate::write::{Draft, Writer};
 use crate::{Error, Result, Servers};
@@ -49,8 +50,11 @@ pub struct File {
 
 /// Decides whether one descriptor may still read and write.
 pub(crate) trait Guard: Send + Sync {
-    /// Asked at each attempt of a write, once it has chosen its epoch, and at the end of a read.
-    fn admit(&self) -> BoxFuture<'_, Result<()>>;
+    /// Asked at the start of a call that changes the file. `None` if the call is under no lock.
+    fn begin_change(&self) -> Result<Option<Change>>;
+
+    /// Asked at the end of a read.
+    fn admit_read(&self) -> BoxFuture<'_, Result<()>>;
 }
 
 struct Shared {
@@ -143,18 +147,27 @@ impl File {
                 .map(|piece| self.draft(&piece, part(bytes, offset, &piece), allocate))
                 .collect::<Vec<_>>()
         });
-        let file = self.clone();
-        async move { try_join_all(drafts?.into_iter().map(|draft| file.store(draft))).await.map(drop) }
+        let (file, change) = (self.clone(), self.begin_change());
+        async move {
+            let change = change?;
+            try_join_all(drafts?.into_iter().map(|draft| file.store(draft, change.as_ref()))).await?;
+            change.into_iter().for_each(Change::conclude);
+            Ok(())
+        }
     }
 
     /// Like [`Self::write`], for any number of bytes: they are encoded and sent a few chunks at a time.
     pub async fn write_all(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let pieces = stream::iter(self.shared.layout.pieces(span(offset, bytes.len())?)).map(Ok);
+        let change = self.begin_change()?;
         pieces
             .try_for_each_concurrent(PIPELINE, |piece| {
-                self.store(self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity))
+                let draft = self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity);
+                self.store(draft, change.as_ref())
             })
-            .await
+            .await?;
+        change.into_iter().for_each(Change::conclude);
+        Ok(())
     }
 
     /// Makes the file at least `size` long, and changes no byte.
@@ -162,12 +175,15 @@ impl File {
         if size > MAX_FILE_SIZE {
             return Err(Error::TooLarge);
         }
+        let change = self.begin_change()?;
         if self.measure().await?.size >= size {
             return Ok(());
         }
         let mut piece = self.shared.layout.piece_at(size - 1);
         piece.range = piece.range.end + 1..piece.range.end + 1;
-        self.store(self.draft(&piece, &[], &BytesMut::with_capacity)).await
+        self.store(self.draft(&piece, &[], &BytesMut::with_capacity), change.as_ref()).await?;
+        change.into_iter().for_each(Change::conclude);
+        Ok(())
     }
 
     /// There is nothing to flush: every write that has returned is on disk.
@@ -230,14 +246,18 @@ impl File {
         Draft { group: piece.group, fragments: stripe.encode_in(bytes, allocate), stripe }
     }
 
-    async fn store(&self, draft: Draft) -> Result<()> {
+    fn begin_change(&self) -> Result<Option<Change>> {
+        self.guard.as_ref().map_or(Ok(None), |guard| guard.begin_change())
+    }
+
+    async fn store(&self, draft: Draft, change: Option<&Change>) -> Result<()> {
         let Shared { servers, id, layout, writer, spill_noted, .. } = &*self.shared;
         let write = async {
             if !spill_noted.initialized() && draft.group != layout.first_group() {
                 let note = || servers.announce(vec![(layout.first_group(), *id, Fact::Spilled)]);
                 spill_noted.get_or_try_init(note).await?;
             }
-            writer.write(servers, &draft, self.guard.as_deref()).await
+            writer.write(servers, &draft, change).await
         };
         servers.in_time(write).await
     }
@@ -255,7 +275,7 @@ impl File {
             all.include(coverage);
         }
         if let Some(guard) = &self.guard {
-            guard.admit().await?;
+            guard.admit_read().await?;
         }
         Ok(all)
     }

@@ -16,11 +16,11 @@ use protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::file::Guard;
 use crate::gauge::LEAST_COST;
 use crate::peer::{Miss, Trailing, Urgency};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
+use crate::session::Change;
 use crate::stragglers::Stragglers;
 use crate::{Error, Result, Servers};
 
@@ -77,7 +77,7 @@ impl Writer {
         &self,
         servers: &Servers,
         draft: &Draft,
-        guard: Option<&dyn Guard>,
+        change: Option<&Change>,
     ) -> Result<()> {
         let mut attempts = Attempts::default();
         loop {
@@ -85,8 +85,8 @@ impl Writer {
             if roster.group.code != draft.stripe.code {
                 return Err(Error::UnknownGroup(draft.group));
             }
-            if let Some(guard) = guard {
-                guard.admit().await?;
+            if let Some(change) = change {
+                change.admit(draft.group).await?;
             }
             match self.write_in_epoch(servers, &roster, draft).await {
                 Ok(()) => return Ok(()),

@@ -1,11 +1,16 @@
 //! `fcntl` and `flock` locks. The kernel keeps none of its own: every one goes to the metadata service.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use client::namespace::{Lock, LockFamily, LockMode, LockOwner};
 use fuser::{FileHandle, LockType};
 
 use crate::volume::{Result, Volume};
+
+/// How long a `close` waits for its locks to pass on. The kernel sends no signal to a process that is already exiting,
+/// so nothing else could end that wait. The locks then pass on in the background.
+const CLOSE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A request about a lock, in the kernel's terms.
 pub(crate) struct LockRequest {
@@ -18,18 +23,6 @@ pub(crate) struct LockRequest {
 }
 
 impl LockRequest {
-    /// Closing any descriptor of a file releases all of a process's `fcntl` locks on it.
-    pub(crate) fn on_close(file: FileHandle, owner: fuser::LockOwner) -> Self {
-        Self {
-            file,
-            family: LockFamily::Range,
-            owner,
-            kind: LockType::Unlock,
-            range: Lock::EVERYTHING,
-            pid: 0,
-        }
-    }
-
     /// None if it asks to unlock.
     fn lock(&self) -> Option<Lock> {
         let mode = match self.kind {
@@ -47,6 +40,13 @@ impl Volume {
     pub(crate) async fn test_lock(&self, request: LockRequest) -> Result<Option<Lock>> {
         let Some(lock) = request.lock() else { return Ok(None) };
         Ok(self.files.get(request.file)?.handle.test_lock(lock).await?)
+    }
+
+    /// Closing any descriptor of a file releases all of a process's `fcntl` locks on it.
+    pub(crate) async fn unlock_on_close(&self, file: FileHandle, owner: fuser::LockOwner) -> Result<()> {
+        let handle = &self.files.get(file)?.handle;
+        let unlock = handle.unlock(LockFamily::Range, LockOwner(owner.0), Lock::EVERYTHING);
+        Ok(tokio::time::timeout(CLOSE_WAIT_MAX, unlock).await.unwrap_or(Ok(()))?)
     }
 
     pub(crate) async fn set_lock(&self, request: LockRequest, wait: bool) -> Result<()> {

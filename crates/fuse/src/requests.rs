@@ -305,8 +305,7 @@ impl Filesystem for Door {
     }
 
     fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        let unlock = LockRequest::on_close(file, owner);
-        self.answer_here(request, reply, async move |volume, _| volume.set_lock(unlock, false).await);
+        self.answer_here(request, reply, async move |volume, _| volume.unlock_on_close(file, owner).await);
     }
 
     fn release(

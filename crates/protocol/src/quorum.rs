@@ -8,7 +8,7 @@ use std::time::Duration;
 use layout::{Code, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, Holding, Sabotage, Seats, Sighting, Version, sabotaged};
+use crate::{Group, Header, Holding, Sabotage, Seats, Sighting, Version, sabotaged};
 
 /// A server that has left its seat, or is to leave it, counts as a loss only once it has been silent for this long.
 /// Until then it may hold the last word on a write that an old disk has forgotten.
@@ -121,6 +121,19 @@ pub fn read_quorum(code: Code) -> usize {
 /// write until then.
 pub fn fence_quorum(code: Code) -> usize {
     code.n() - read_quorum(code) + 1
+}
+
+/// Whether a file's records from earlier epochs are decided for good. `settled` has the members that take no more
+/// writes of those epochs, and have marked every such record that they know.
+///
+/// Absent is not enough: a settler that misses one lacker's answer fills in a record that k members hold, though
+/// readers have passed over it. But a record that m + 1 members lack has fewer than k fragments, and cannot be
+/// decoded. A seat with a former does not count, since the former may have a fragment. That does not matter if every
+/// member has caught up and none knows the record, because then nobody can ask for it to be settled.
+pub fn are_settled(group: &Group, settled: &[(Seat, Standing)]) -> bool {
+    let without_formers = settled.iter().filter(|(seat, _)| group.member(*seat).formers.is_empty());
+    let caught_up = settled.iter().filter(|(_, standing)| *standing == Standing::CaughtUp);
+    without_formers.count() > group.code.m() || caught_up.count() == group.code.n()
 }
 
 /// What is known about a record.

@@ -52,6 +52,12 @@ rules! {
     FreeDamaged,
     /// A member frees no fragment's space.
     LeakFragments,
+    /// A client releases a lock while a change that was made under it has no outcome.
+    UnlockEarly,
+    /// A lock passes on once its holder's groups have new epochs, before its records are settled.
+    FenceWithoutSettling,
+    /// The service applies a truncate that arrives after its lock has passed on.
+    AcceptLateTruncate,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters.

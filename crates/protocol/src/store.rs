@@ -35,11 +35,12 @@ crate::calls! {
         Discard => (),
         ListChunks => Chunks,
         Survey => Outline,
+        CheckSettled => Vec<Answer<Settlement>>,
     }
 }
 
-/// The most groups in a [`Measure`], which is more than any server is in, or in a [`Survey`]; and the most facts in
-/// an [`Announce`].
+/// The most groups in a [`Measure`], which is more than any server is in, or in a [`Survey`]; and the most items in
+/// an [`Announce`] or a [`CheckSettled`].
 pub const MAX_ITEMS: usize = 4096;
 
 /// A [`Request`], or a guest's visit, as it travels.
@@ -234,6 +235,19 @@ pub struct Extent {
 /// Stores facts. Each is acknowledged as a write would be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announce(pub Vec<(At, FileId, Fact)>);
+
+/// Asks whether each file has any unmarked record from the given epoch, or from before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckSettled(pub Vec<(At, FileId, Epoch)>);
+
+/// The answer to one item of a [`CheckSettled`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Settlement {
+    /// The member's standing.
+    pub standing: Standing,
+    /// It knows no such record, and has left that epoch.
+    pub is_settled: bool,
+}
 
 /// Tells a member of an epoch. One that knows a later one says [`Refusal::Ahead`], and one that has no part in this
 /// one [`Refusal::NotReady`].

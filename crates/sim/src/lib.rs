@@ -21,6 +21,7 @@ mod faults;
 #[cfg(test)]
 mod handovers;
 mod inspection;
+mod late_calls;
 #[cfg(test)]
 mod leaders;
 mod plan;

@@ -149,7 +149,7 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
         faults::lose_two(cluster).await?;
     }
     let mut worker = demand(cluster, "a new client", workload.worker(cluster)).await?;
-    for name in workload.names() {
+    for name in workload.names_in_use() {
         use_up(cluster, &mut worker, &name).await?;
     }
     worker.client.shutdown().await;

@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::Workload;
-use crate::{Failure, Plan, Report, disks, simulate, voters};
+use crate::{Failure, Plan, Report, disks, late_calls, simulate, voters};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -31,6 +31,13 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)
         }
         Sabotage::OddVoters => stage(seed, Tracing::Off, voters::plan, voters::forget_a_create),
+        Sabotage::UnlockEarly => stage(seed, Tracing::Off, late_calls::plan, late_calls::write_after_unlock),
+        Sabotage::FenceWithoutSettling => {
+            stage(seed, Tracing::Off, late_calls::plan, late_calls::fill_after_unlock)
+        }
+        Sabotage::AcceptLateTruncate => {
+            stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_lapse)
+        }
         _ => simulate(seed, Tracing::Off, Plan::draw),
     }
 }

@@ -3,11 +3,13 @@
 //! Calls come in bursts, all workers at once and on a few hot ranges, so that they meet each other and
 //! the faults. Every call that the checker can judge is recorded before it is made.
 
+mod turns;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use checker::{Call, Contents, History, Outcome, Stamp};
+use checker::{Call, Contents, History, LockedFile, Outcome, Stamp};
 use client::namespace::{
     Lock, LockFamily, LockMode, LockOwner, OpenOptions, Permissions, ROOT, Refusal, RenameMode, Striping,
 };
@@ -18,6 +20,7 @@ use simhost::{Dice, Node, World};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
+pub(crate) use self::turns::{Edit, LOCKED};
 use crate::Plan;
 use crate::cluster::Cluster;
 use crate::excuses::{Excuses, FailedCall};
@@ -34,7 +37,7 @@ pub(crate) enum Deed {
     Stat,
     /// Many short writes, end to end, which invite compaction.
     Scribble,
-    /// A write under an exclusive lock on the whole file.
+    /// A write under an exclusive lock on the whole file, or a turn at the file that is only used under a lock.
     LockedWrite,
     Truncate,
     Allocate,
@@ -48,7 +51,7 @@ impl Deed {
     pub(crate) const USUAL: [(u32, Self); 4] =
         [(20, Self::Write), (12, Self::Read), (8, Self::ReadAll), (4, Self::Stat)];
     pub(crate) const OCCASIONAL: [(u32, Self); 8] = [
-        (1, Self::LockedWrite),
+        (3, Self::LockedWrite),
         (1, Self::Scribble),
         (2, Self::Truncate),
         (1, Self::Allocate),
@@ -85,6 +88,8 @@ struct Ledger {
     under_way: watch::Sender<()>,
     /// Who was last granted each file's lock.
     lock_holders: BTreeMap<u64, LockOwner>,
+    /// The file named [`LOCKED`], once anyone has locked it.
+    locked: Option<LockedFile>,
     /// The first wrong thing that the checker would not see: an error or a delay that no fault excuses.
     complaint: Option<String>,
 }
@@ -140,6 +145,11 @@ impl Workload {
         Worker::new(self, client, self.enrol(&"admin".into()))
     }
 
+    /// The same on a machine of its own, whose paths can be cut.
+    pub(crate) async fn worker_on(&self, cluster: &Cluster, machine: &Node) -> Worker {
+        Worker::new(self, connect(cluster, &machine.boot()).await, self.enrol(machine.name()))
+    }
+
     pub(crate) fn burst(&self) {
         self.0.storm.send_replace(true);
     }
@@ -163,6 +173,19 @@ impl Workload {
 
     pub(crate) fn names(&self) -> Vec<String> {
         ('a'..).take(self.0.plan.names).map(String::from).collect()
+    }
+
+    /// Every name that a worker may have made.
+    pub(crate) fn names_in_use(&self) -> Vec<String> {
+        let has_turns = self
+            .0
+            .ledger
+            .lock()
+            .history
+            .events()
+            .iter()
+            .any(|event| matches!(&event.call, Call::Create { name, .. } if name == LOCKED));
+        self.names().into_iter().chain(has_turns.then(|| LOCKED.into())).collect()
     }
 
     pub(crate) fn history(&self) -> History {
@@ -269,6 +292,7 @@ impl Worker {
                     .into_iter()
                     .collect()
             }
+            Deed::LockedWrite if dice.chance(0.7) => self.take_turn(dice).await,
             Deed::LockedWrite => self.locked_write(offset, len, dice.millis(0..=3000)).await,
             Deed::Truncate => self.truncate(dice.pick(&[0, offset, offset + len])).await,
             Deed::Allocate => self.allocate(offset + len).await,
@@ -280,6 +304,10 @@ impl Worker {
     }
 
     pub(crate) async fn write(&self, offset: u64, len: u64) -> Option<()> {
+        self.write_stamped(offset, len).await.map(drop)
+    }
+
+    async fn write_stamped(&self, offset: u64, len: u64) -> Option<Stamp> {
         let (handle, file) = self.file()?;
         let stamp = {
             let stamps = &mut self.workload.0.ledger.lock().stamps;
@@ -289,7 +317,7 @@ impl Worker {
         let write = async { handle.write(offset, &stamp.bytes(offset, len as usize)).await };
         self.record(Call::Write { file, offset, len, stamp }, write, done).await?;
         self.workload.0.acknowledged.notify_waiters();
-        Some(())
+        Some(stamp)
     }
 
     /// Once a lock has been granted to another, no write that its old holder begins may succeed.
@@ -315,9 +343,13 @@ impl Worker {
     }
 
     pub(crate) async fn read(&self, offset: u64, len: u64) -> Option<()> {
+        self.read_bytes(offset, len).await.map(drop)
+    }
+
+    async fn read_bytes(&self, offset: u64, len: u64) -> Option<bytes::Bytes> {
         let (handle, file) = self.file()?;
         let data = |bytes: &bytes::Bytes| Outcome::Data(Contents::new(offset, bytes));
-        self.record(Call::Read { file, offset, len }, handle.read(offset, len as usize), data).await.map(drop)
+        self.record(Call::Read { file, offset, len }, handle.read(offset, len as usize), data).await
     }
 
     pub(crate) async fn stat(&self) -> Option<u64> {

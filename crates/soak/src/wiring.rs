@@ -83,6 +83,13 @@ impl Wiring {
         shell::run(&format!("{} nft '{}'", enter(&self.switch), rules.join("; ")))
     }
 
+    /// Drops what one node sends to another, until [`Wiring::mend`]. TCP then sends it again, so it arrives late.
+    pub fn hold_up(&self, from: Node, to: Node) -> Result<()> {
+        let rule =
+            format!("add rule bridge cuts passing iifname \"{from}\" oifname \"{to}\" ether type ip drop");
+        shell::run(&format!("{} nft '{rule}'", enter(&self.switch)))
+    }
+
     /// Ends every cut.
     pub fn mend(&self) -> Result<()> {
         shell::run(&format!("{} nft flush chain bridge cuts passing", enter(&self.switch)))

@@ -9,8 +9,8 @@ use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::Receipt;
 use protocol::quorum::Standing;
 use protocol::store::{
-    Ack, Announce, Answer, Chunks, Envelope, Extent, Fetch, Found, Learn, ListChunks, Lookup, MAX_ITEMS,
-    Marks, Measure, Poll, Polled, Priority, Refusal, Request, Write,
+    Ack, Announce, Answer, CheckSettled, Chunks, Envelope, Extent, Fetch, Found, Learn, ListChunks, Lookup,
+    MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Request, Settlement, Write,
 };
 use protocol::{At, FileId, Header, Mark, wire};
 use serde::Serialize;
@@ -48,6 +48,7 @@ fn within_limits(request: Request) -> Answer<Request> {
         Request::Measure(call) => call.groups.len(),
         Request::Survey(call) => call.groups.len(),
         Request::Announce(call) => call.0.len(),
+        Request::CheckSettled(call) => call.0.len(),
         _ => 0,
     };
     if items <= MAX_ITEMS { Ok(request) } else { Err(Refusal::Invalid("too many items".into())) }
@@ -95,6 +96,7 @@ impl Server {
             Request::Decide(call) => ready(reply(self.demand(call))).boxed(),
             Request::Follow(call) => async move { reply(self.inform(call).await) }.boxed(),
             Request::Poll(call) => async move { reply(self.vote(call).await) }.boxed(),
+            Request::CheckSettled(call) => async move { reply(Ok(self.check_settled(call).await)) }.boxed(),
             Request::Rebuild(call) => {
                 async move { reply_with_bulk(self.rebuild(&caller, call).await) }.boxed()
             }
@@ -215,6 +217,16 @@ impl Server {
             })
         };
         join_all(facts.into_iter().map(|fact| self.answer(note(fact)))).await
+    }
+
+    async fn check_settled(&self, CheckSettled(items): CheckSettled) -> Vec<Answer<Settlement>> {
+        let check = |(at, file, epoch): (At, _, _)| {
+            self.in_epoch(at, |member, book| {
+                let is_settled = at.epoch > epoch && !member.fenced && !book.has_unsettled(file, epoch)?;
+                Ok(Ok(Settlement { standing: member.word(), is_settled }))
+            })
+        };
+        join_all(items.into_iter().map(|item| self.answer(check(item)))).await
     }
 
     async fn vote(&self, Poll { at, headers }: Poll) -> Answer<Polled> {

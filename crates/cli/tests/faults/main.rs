@@ -12,6 +12,7 @@ mod mounted {
     mod endurance;
     mod hung_disks;
     mod laggards;
+    mod late_calls;
     mod lost_servers;
     mod many_files;
     mod metadata;

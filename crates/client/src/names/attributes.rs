@@ -5,14 +5,15 @@
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Access, Attributes, AwaitCut, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, LeaseId,
-    ListXattrs, Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs,
-    Striping, XattrMode,
+    Access, Attributes, AwaitCut, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, ListXattrs,
+    Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs, Striping,
+    XattrMode,
 };
 use protocol::{FileId, Group, Timestamp};
 
 use super::Client;
-use crate::{Measure, Result};
+use crate::session::Change;
+use crate::{Error, Measure, Result};
 
 /// How a file is striped, or how a directory's new files will be.
 #[derive(Clone, Debug)]
@@ -51,13 +52,14 @@ impl Client {
 
     /// Changes an inode, and returns its attributes as they then are.
     pub async fn set_attributes(&self, id: FileId, changes: Changes) -> Result<Attributes> {
-        self.set_under(None, id, changes, false).await
+        let under_lock = if changes.size.is_some() { self.session().begin_change(id)? } else { None };
+        self.set_under(under_lock, id, changes, false).await
     }
 
-    /// The same, but if a lease is named, only while it stands.
+    /// The same, but if it is under a lock, only until that lock passes on.
     pub(crate) async fn set_under(
         &self,
-        lease: Option<LeaseId>,
+        under_lock: Option<Change>,
         id: FileId,
         changes: Changes,
         open_for_writing: bool,
@@ -71,7 +73,7 @@ impl Client {
             None => self.inspect(id).await?.1,
         };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
-        let change = self.send_change(lease, SetAttributes { id, changes, written, open_for_writing });
+        let change = self.send_change(under_lock, SetAttributes { id, changes, written, open_for_writing });
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
             let (inode, measure) = futures::try_join!(change, file.measure_by_proxy())?;
             return Ok(combine(&inode, Some(measure)));
@@ -156,11 +158,14 @@ impl Client {
         Ok(combine(&inode, self.measure(&inode).await?))
     }
 
-    async fn send_change(&self, lease: Option<LeaseId>, change: SetAttributes) -> Result<Inode> {
-        match lease {
-            Some(lease) => self.ask(SetUnderLock { lease, change }).await,
-            None => self.ask(change).await,
+    /// A lock need only wait for the commit of a truncate, because the service makes the next holder wait for its cut.
+    async fn send_change(&self, under_lock: Option<Change>, change: SetAttributes) -> Result<Inode> {
+        let Some(under_lock) = under_lock else { return self.ask(change).await };
+        let outcome = self.ask(SetUnderLock { hold: under_lock.hold(), change }).await;
+        if matches!(outcome, Ok(_) | Err(Error::Refused(_))) {
+            under_lock.conclude();
         }
+        outcome
     }
 
     /// Fetches an inode and measures it: both at once, if its layout is at hand because it is open.

@@ -47,7 +47,7 @@ impl Client {
         let credential = credential.into();
         let meta =
             MetaLink::new(host, meta.to_vec(), credential.clone()).with_deadline(Some(options.deadline));
-        let session = Session::begin(meta.clone(), options.deadline).await?;
+        let session = Session::begin(host, meta.clone(), options.deadline).await?;
         let patron = credential.key().map(|key| (key, host.random()));
         let servers = Servers::new(host, credential, options);
         servers.set_directory(meta.clone());

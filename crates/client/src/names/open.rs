@@ -48,6 +48,11 @@ impl Client {
 
     /// Like [`Client::open_for`], but empties the file, which the caller must also be allowed to write.
     pub async fn open_truncated_for(&self, id: FileId, access: Access) -> Result<Handle> {
+        if self.session().is_locked(id) {
+            // A truncate under a lock must be a request of its own, which the lock's release can cancel.
+            let handle = self.open_for(id, access).await?;
+            return self.truncate(id, 0).await.map(|()| handle);
+        }
         let (reservation, inode) =
             self.with_hold(|hold| self.ask(Open { id, access, truncate: true, hold })).await?;
         self.await_cut(&inode).await?;

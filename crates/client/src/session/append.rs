@@ -2,14 +2,15 @@
 
 use protocol::namespace::{Lock, LockFamily, LockMode, LockOwner, Refusal};
 
-use super::Handle;
+use super::{Change, Handle};
 use crate::Result;
 use crate::file::Guard;
 
 impl Handle {
     /// Writes at the end of the file, and returns where that was. Appends never overlap, on any client.
     pub async fn append(&self, bytes: &[u8]) -> Result<u64> {
-        self.0.watch.admit().await?;
+        // This is not kept while the append waits for its turn, because the append before it would wait for it.
+        let lease = self.0.watch.begin_change()?.map(|change| change.lease());
         // With a descriptor of its own, a lapse in the middle fails this append and no other.
         let turn = Handle::reopen(&self.0.client, self.id()).ok_or(Refusal::NotFound)?;
         let owner = LockOwner(turn.0.watch.descriptor.0);
@@ -21,14 +22,21 @@ impl Handle {
             pid: 0,
         };
         self.0.watch.session.in_time(turn.lock(lock)).await??;
+        let change = turn.0.watch.begin_change()?;
+        if lease.is_some_and(|lease| change.as_ref().is_none_or(|change| change.lease() != lease)) {
+            return Err(Refusal::Lapsed.into());
+        }
 
-        // The lock must outlast the write, even if the caller stops waiting.
+        // The append finishes even if the caller stops waiting. Until then `change` keeps the caller's own locks.
         let (bytes, (done, result)) = (bytes.to_vec(), tokio::sync::oneshot::channel());
-        self.0.client.host().detach(async move { drop(done.send(turn.write_at_end(&bytes).await)) });
+        self.0.client.host().detach(async move {
+            let end = turn.write_at_end(&bytes, change).await;
+            let _caller_is_gone = done.send(end);
+        });
         result.await.unwrap_or(Err(Refusal::Lapsed.into()))
     }
 
-    async fn write_at_end(self, bytes: &[u8]) -> Result<u64> {
+    async fn write_at_end(self, bytes: &[u8], _change: Option<Change>) -> Result<u64> {
         let end = self.measure().await?.size;
         self.write_all(end, bytes).await.map(|()| end)
     }

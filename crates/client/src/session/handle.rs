@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
-use protocol::namespace::{Attributes, Changes, Credentials, LeaseId, Refusal};
+use protocol::namespace::{Attributes, Changes, Credentials, Refusal};
 use protocol::{FileId, Timestamp, wire};
 use tokio::time::Instant;
 use transport::Credential;
 
-use super::{Descriptor, OpenFile, Reservation, Session, State};
+use super::{Change, Descriptor, OpenFile, Reservation, Session, State};
 use crate::file::Guard;
 use crate::{Client, File, Result};
 
@@ -51,15 +51,16 @@ impl Handle {
 
     /// The same for a user who need not be the one who opened it. The handle must have been opened for writing.
     pub async fn set_attributes_as(&self, user: Credentials, changes: Changes) -> Result<Attributes> {
-        self.0.client.as_user(user).set_under(self.0.watch.lease_of_locks()?, self.id(), changes, true).await
+        self.0.client.as_user(user).set_under(self.0.watch.begin_change()?, self.id(), changes, true).await
     }
 
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.
     ///
-    /// There is none for a descriptor that holds a lock or has lost one, for a guest's I/O has no guard.
+    /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
+    /// to write while this client holds any lock on the file.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
         let Opened { client, watch, file } = &*self.0;
-        let (key, patron) = client.patron().filter(|_| matches!(watch.lease_of_locks(), Ok(None)))?;
+        let (key, patron) = client.patron().filter(|_| watch.allows_guests(right))?;
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
         let terms = Terms { file: file.id(), right, unit: file.layout().unit, generation, expires };
@@ -120,29 +121,26 @@ impl Drop for Opened {
         let state = &mut *session.state.lock();
         let Some(open) = state.files.get_mut(id) else { return };
         open.descriptors.remove(descriptor);
-        let (hold, was_last) = (open.hold, open.descriptors.is_empty());
         if open.holdings.close(*descriptor) {
+            session.see_off(state, *id);
             session.declare_later(state, *id);
         }
-        if was_last {
-            state.files.remove(id);
-            session.close_later(state, hold);
-        }
+        session.close_if_unused(state, *id);
     }
 }
 
 impl Watch {
-    /// The lease that this descriptor's locks are held under, if it has any. It fails if it has lost one.
-    fn lease_of_locks(&self) -> Result<Option<LeaseId>> {
+    /// Whether a process may go straight to the servers, where nothing would stop it once a lock has passed on.
+    fn allows_guests(&self, right: Right) -> bool {
         let state = self.session.state.lock();
-        let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return Ok(None) };
-        if holdings.is_lost(self.descriptor) {
-            return Err(Refusal::Lapsed.into());
+        let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return true };
+        match right {
+            Right::Read => !holdings.is_lost(self.descriptor) && !holdings.is_locked_through(self.descriptor),
+            Right::Write => holdings.covers_change(Some(self.descriptor)) == Ok(false),
         }
-        Ok(state.lease.filter(|_| holdings.is_locked_through(self.descriptor)))
     }
 
-    /// Whether I/O may go on, or `None` while that depends on the next renewal.
+    /// Whether a read may return, or `None` while that depends on the next renewal.
     fn permits(&self, state: &State) -> Option<bool> {
         let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return Some(true) };
         if holdings.is_lost(self.descriptor) {
@@ -152,10 +150,12 @@ impl Watch {
     }
 }
 
-/// An attempt that is admitted chose its epoch before the lease could lapse, and so before the fence that
-/// precedes any new grant. Either it is complete by then, or it never will be.
 impl Guard for Watch {
-    fn admit(&self) -> BoxFuture<'_, Result<()>> {
+    fn begin_change(&self) -> Result<Option<Change>> {
+        self.session.begin_change_through(self.id, Some(self.descriptor))
+    }
+
+    fn admit_read(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async {
             let permitted = self.session.in_time(self.session.until(|state| self.permits(state))).await?;
             if permitted { Ok(()) } else { Err(Refusal::Lapsed.into()) }

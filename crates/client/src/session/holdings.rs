@@ -2,31 +2,44 @@
 //!
 //! An owner's locks of one family never overlap.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::ops::RangeInclusive;
 
-use protocol::namespace::{Lock, LockFamily, LockMode, LockOwner, Ticket, Wish};
+use protocol::namespace::{Lock, LockFamily, LockMode, LockOwner, Refusal, Ticket, Wish};
+use protocol::{Sabotage, sabotaged};
 
 use super::Descriptor;
+use super::changes::Outstanding;
+
+/// The owner of every leaving lock. Its real owner must wait for it too, because the kernel gives a dead process's
+/// owner id to the next process.
+const LEAVING: LockOwner = LockOwner(u64::MAX);
 
 #[derive(Default)]
 pub struct Holdings {
     /// Each lock, and the descriptor that it was taken through.
     held: Vec<(Lock, Descriptor)>,
     wishes: Vec<Wish>,
-    /// Descriptors that had a lock when a lease lapsed.
-    lost: BTreeSet<Descriptor>,
+    /// Descriptors that had a lock when a lease lapsed, and whether an application held it exclusively.
+    lost: BTreeMap<Descriptor, bool>,
+    pub(super) changes: Outstanding,
+    /// Locks that have been released, oldest first, each with how many changes had begun by then. They stay in the
+    /// claim until those changes have an outcome: see [`super::changes`].
+    leaving: VecDeque<(u64, Lock)>,
+    /// Whether a task is seeing to them.
+    is_leaving_attended: bool,
 }
 
 impl Holdings {
     pub fn len(&self) -> usize {
-        self.held.len() + self.wishes.len()
+        self.held.len() + self.leaving.len() + self.wishes.len()
     }
 
     /// What is held, and what is wished for.
     pub fn lists(&self) -> (Vec<Lock>, Vec<Wish>) {
-        (self.held.iter().map(|(lock, _)| lock.clone()).collect(), self.wishes.clone())
+        let held = self.held.iter().map(|(lock, _)| lock).chain(self.leaving.iter().map(|(_, lock)| lock));
+        (held.cloned().collect(), self.wishes.clone())
     }
 
     pub fn is_locked_through(&self, descriptor: Descriptor) -> bool {
@@ -34,7 +47,47 @@ impl Holdings {
     }
 
     pub fn is_lost(&self, descriptor: Descriptor) -> bool {
-        self.lost.contains(&descriptor)
+        self.lost.contains_key(&descriptor)
+    }
+
+    /// Whether a change that begins now is under a lock. An append's lock covers only that append.
+    ///
+    /// It is refused if its descriptor has lost a lock. While a descriptor that has lost an exclusive one stays open,
+    /// so is a change through any descriptor that has no new lock, because the holder may write through those too.
+    pub fn covers_change(&self, descriptor: Option<Descriptor>) -> Result<bool, Refusal> {
+        let has_own = descriptor.is_some_and(|descriptor| self.is_locked_through(descriptor));
+        let is_lost = descriptor.is_some_and(|descriptor| self.is_lost(descriptor));
+        if is_lost || !has_own && self.lost.values().any(|&was_exclusive| was_exclusive) {
+            return Err(Refusal::Lapsed);
+        }
+        Ok(has_own || self.held.iter().any(|(lock, _)| lock.family != LockFamily::Append))
+    }
+
+    /// Whether a lock that is released now cannot leave at once.
+    pub fn must_wait(&self) -> bool {
+        !(self.changes.is_empty() && self.leaving.is_empty() || sabotaged(Sabotage::UnlockEarly))
+    }
+
+    /// How many changes the oldest leaving lock waits for.
+    pub fn next_to_leave(&self) -> Option<u64> {
+        self.leaving.front().map(|&(changes, _)| changes)
+    }
+
+    /// How many the newest does.
+    pub fn last_to_leave(&self) -> Option<u64> {
+        self.leaving.back().map(|&(changes, _)| changes)
+    }
+
+    /// Returns whether the caller must start a task that calls [`Self::let_leave`].
+    pub fn start_leaving(&mut self) -> bool {
+        !self.leaving.is_empty() && !mem::replace(&mut self.is_leaving_attended, true)
+    }
+
+    /// Drops the locks that waited for no more than the first `count` changes. Returns whether others still wait.
+    pub fn let_leave(&mut self, count: u64) -> bool {
+        self.leaving.retain(|&(changes, _)| changes > count);
+        self.is_leaving_attended = !self.leaving.is_empty();
+        self.is_leaving_attended
     }
 
     /// Whether the owner of `lock` has any of its bytes in this mode.
@@ -53,7 +106,9 @@ impl Holdings {
 
     /// Takes a lock that has been granted, in place of whatever its owner had on those bytes.
     pub fn take(&mut self, mut lock: Lock, descriptor: Descriptor) {
-        self.release(lock.family, lock.owner, &lock.range);
+        let mut replaced = self.cut_out(lock.family, lock.owner, &lock.range);
+        replaced.retain(|old| (old.mode, lock.mode) == (LockMode::Exclusive, LockMode::Shared));
+        self.give_up(replaced);
         let (mut start, mut end) = lock.range.clone().into_inner();
         let around = start.saturating_sub(1)..=end.saturating_add(1);
         let joins = |(held, through): &mut (Lock, Descriptor)| {
@@ -68,14 +123,31 @@ impl Holdings {
         self.held.push((lock, descriptor));
     }
 
-    /// Whether releasing a range would make two locks of one.
+    /// Whether releasing a range would make two locks of one. One of the two may be a leaving lock.
     pub fn would_split(&self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> bool {
-        self.of_owner(family, owner)
-            .any(|held| held.range.start() < range.start() && range.end() < held.range.end())
+        self.of_owner(family, owner).filter(|held| held.overlaps(range)).any(|held| {
+            let (before, after) = (held.range.start() < range.start(), range.end() < held.range.end());
+            before && after || (before || after) && self.must_wait()
+        })
     }
 
     /// Cuts a range out of an owner's locks. Returns whether it had any of it.
     pub fn release(&mut self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> bool {
+        let released = self.cut_out(family, owner, range);
+        self.give_up(released)
+    }
+
+    /// Returns whether there were any.
+    fn give_up(&mut self, locks: Vec<Lock>) -> bool {
+        let (any, changes) = (!locks.is_empty(), self.changes.begun());
+        if self.must_wait() {
+            self.leaving.extend(locks.into_iter().map(|lock| (changes, Lock { owner: LEAVING, ..lock })));
+        }
+        any
+    }
+
+    /// Takes a range out of an owner's locks, and returns the parts that were in it.
+    fn cut_out(&mut self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> Vec<Lock> {
         let is_cut =
             |(held, _): &mut (Lock, _)| (held.family, held.owner) == (family, owner) && held.overlaps(range);
         let cut: Vec<_> = self.held.extract_if(.., is_cut).collect();
@@ -86,18 +158,28 @@ impl Holdings {
             self.held
                 .extend(before.into_iter().chain(after).map(|range| (Lock { range, ..*lock }, *descriptor)));
         }
-        !cut.is_empty()
+        let inside = |(lock, _): (Lock, _)| Lock {
+            range: *lock.range.start().max(range.start())..=*lock.range.end().min(range.end()),
+            ..lock
+        };
+        cut.into_iter().map(inside).collect()
     }
 
     /// Forgets a descriptor. Returns whether it had any lock.
     pub fn close(&mut self, descriptor: Descriptor) -> bool {
         self.lost.remove(&descriptor);
-        self.held.extract_if(.., |(_, through)| *through == descriptor).count() > 0
+        let released = self.held.extract_if(.., |(_, through)| *through == descriptor);
+        let released = released.map(|(lock, _)| lock).collect();
+        self.give_up(released)
     }
 
-    /// The lease has lapsed, so others may have been given these locks.
+    /// The lease has lapsed, so others may have been given these locks. The service sees to their changes first.
     pub fn lose(&mut self) {
-        self.lost.extend(mem::take(&mut self.held).into_iter().map(|(_, descriptor)| descriptor));
+        for (lock, descriptor) in mem::take(&mut self.held) {
+            *self.lost.entry(descriptor).or_default() |=
+                lock.mode == LockMode::Exclusive && lock.family != LockFamily::Append;
+        }
+        (self.changes, self.leaving, self.is_leaving_attended) = Default::default();
     }
 
     fn of_owner(&self, family: LockFamily, owner: LockOwner) -> impl Iterator<Item = &Lock> {

@@ -16,9 +16,9 @@ use crate::{MetaLink, Result};
 /// Closes are gathered for this long, so that a stream of small files shares a commit.
 const CLOSE_DELAY: Duration = Duration::from_millis(100);
 /// The most holds that one request takes or closes.
-const MAX_HOLDS: usize = 4096;
+pub(super) const MAX_HOLDS: usize = 4096;
 /// The pause after an error that the link does not retry by itself, such as a wrong key.
-const PAUSE: Duration = Duration::from_secs(1);
+pub(super) const PAUSE: Duration = Duration::from_secs(1);
 /// How long a client that is ending tries to give its lease back. It covers an election.
 const FAREWELL: Duration = Duration::from_secs(5);
 
@@ -29,8 +29,15 @@ impl Session {
     }
 
     /// Gives the lease back, so that nobody has to wait for it to lapse. [`Session::keep`] must have stopped.
+    ///
+    /// If a change under a lock has no outcome, the lease is left to lapse instead, because only a lapse fences.
     pub async fn end(&self) -> Result<()> {
-        let Some(lease) = self.lose_lease(&mut self.state.lock()) else { return Ok(()) };
+        let lease = {
+            let state = &mut *self.state.lock();
+            let is_in_doubt = state.files.values().any(|open| open.holdings.must_wait());
+            self.lose_lease(state).filter(|_| !is_in_doubt)
+        };
+        let Some(lease) = lease else { return Ok(()) };
         Ok(self.meta.with_deadline(Some(FAREWELL)).call(EndLease(lease)).await??)
     }
 

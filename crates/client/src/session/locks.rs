@@ -1,7 +1,8 @@
 //! Locks across nodes.
 //!
 //! A lock enters this client's holdings only after it is granted, and leaves them before the service is told.
-//! So the service never thinks that a client holds less than the client does.
+//! So the service never thinks that a client holds less than the client does. In between, it waits for the changes
+//! that were made under it: see [`super::changes`].
 
 use std::ops::RangeInclusive;
 
@@ -69,10 +70,16 @@ impl Watch {
         if self.holdings(state)?.would_split(family, owner, range) {
             self.check_room(state)?;
         }
-        Ok(self.holdings(state)?.release(family, owner, range))
+        let had_any = self.holdings(state)?.release(family, owner, range);
+        self.session.see_off(state, self.id);
+        Ok(had_any)
     }
 
     async fn ask(&self, lock: Lock, patience: Patience) -> Result<Verdict> {
+        if patience != Patience::Test && self.release_for_upgrade(&lock)? {
+            // The wish's own declaration tells the service.
+            self.session.await_departures(self.id).await;
+        }
         let asking = self.wish(lock, patience)?;
         let link = if patience == Patience::Wait { &self.session.patient } else { &self.session.meta };
         loop {
@@ -87,7 +94,9 @@ impl Watch {
                         if (state.lease, state.term) != asked {
                             continue;
                         }
-                        asking.conclude(self.holdings(state)?, &verdict)?
+                        let weakened = asking.conclude(self.holdings(state)?, &verdict)?;
+                        self.session.see_off(state, self.id);
+                        weakened
                     };
                     return if weakened { self.declare().await.map(|()| verdict) } else { Ok(verdict) };
                 }
@@ -107,19 +116,20 @@ impl Watch {
         if patience == Patience::Wait { certain.await } else { self.session.in_time(certain).await? }
     }
 
+    /// As on Linux, flock lets go before it upgrades, or two upgraders would wait for each other.
+    fn release_for_upgrade(&self, lock: &Lock) -> Result<bool> {
+        let upgrades = (lock.family, lock.mode) == (LockFamily::Whole, LockMode::Exclusive)
+            && self.holdings(&mut self.session.state.lock())?.has(lock, LockMode::Shared);
+        Ok(upgrades && self.release(lock.family, lock.owner, &lock.range)?)
+    }
+
     fn wish(&self, lock: Lock, patience: Patience) -> Result<Asking<'_>> {
         let state = &mut *self.session.state.lock();
         let wish = Wish { ticket: Ticket(state.next()), lock, patience };
         self.check_room(state)?;
         let holdings = self.holdings(state)?;
-        let Lock { family, owner, mode, ref range, .. } = wish.lock;
-        if range.is_empty() {
+        if wish.lock.range.is_empty() {
             return Err(Refusal::Invalid.into());
-        }
-        // As on Linux, flock lets go before it upgrades, or two upgraders would wait for each other.
-        let upgrades = mode == LockMode::Exclusive && holdings.has(&wish.lock, LockMode::Shared);
-        if upgrades && family == LockFamily::Whole && patience != Patience::Test {
-            holdings.release(family, owner, range);
         }
         holdings.wish(wish.clone());
         Ok(Asking { watch: self, wish })
@@ -128,6 +138,7 @@ impl Watch {
     /// Tells the service of a claim that has shrunk. If the caller stops waiting, the keeper does it.
     async fn declare(&self) -> Result<()> {
         let mut owed = Owed(Some(self));
+        self.session.await_departures(self.id).await;
         self.session.declare(&self.session.meta, self.id).await?;
         owed.0 = None;
         Ok(())

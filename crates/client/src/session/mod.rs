@@ -4,6 +4,7 @@
 //! open asks the service, and all descriptors share their measures. Closing never waits.
 
 mod append;
+mod changes;
 mod handle;
 mod holdings;
 mod keeper;
@@ -13,12 +14,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use host::Host;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+pub(crate) use changes::Change;
 pub use handle::Handle;
 use holdings::Holdings;
 
@@ -26,13 +29,14 @@ use crate::{File, MetaLink, Result};
 
 /// What a [`Client`](crate::Client), its handles and its background tasks share.
 pub(crate) struct Session {
+    host: Host,
     /// Gives up at the deadline.
     meta: MetaLink,
     /// Never gives up.
     patient: MetaLink,
     deadline: Duration,
     state: Mutex<State>,
-    /// Wakes everyone when the lease is renewed, lost or replaced.
+    /// Wakes everyone when the lease is renewed, lost or replaced, and when a leaving lock makes progress.
     lease_news: Notify,
     closes_due: Notify,
     claims_due: Notify,
@@ -88,7 +92,7 @@ impl State {
 
 impl Session {
     /// Takes a lease. It lasts for as long as [`Session::keep`] runs.
-    pub async fn begin(meta: MetaLink, deadline: Duration) -> Result<Arc<Self>> {
+    pub async fn begin(host: &Host, meta: MetaLink, deadline: Duration) -> Result<Arc<Self>> {
         let state = State {
             lease: None,
             term: Term::default(),
@@ -99,6 +103,7 @@ impl Session {
             undeclared: BTreeSet::new(),
         };
         let session = Self {
+            host: host.clone(),
             patient: meta.with_deadline(None),
             meta,
             deadline,
@@ -116,6 +121,11 @@ impl Session {
         self.state.lock().files.get(&id).map(|open| open.file.clone())
     }
 
+    /// Whether a change to this file would be made under a lock, or under one that has been lost.
+    pub fn is_locked(&self, id: FileId) -> bool {
+        self.state.lock().files.get(&id).is_some_and(|open| open.holdings.covers_change(None) != Ok(false))
+    }
+
     /// A hold for an open that is about to be sent.
     pub async fn reserve_hold(&self) -> Result<Reservation<'_>> {
         let lease = self.lease().await?;
@@ -129,7 +139,7 @@ impl Session {
         Ok(lease.map_err(|_| self.meta.unreachable())?)
     }
 
-    /// Waits for a condition that only news of the lease can bring about.
+    /// Waits for a condition that only news of the lease, or of a leaving lock, can bring about.
     async fn until<T>(&self, mut condition: impl FnMut(&mut State) -> Option<T>) -> T {
         loop {
             let news = self.lease_news.notified();
@@ -147,6 +157,16 @@ impl Session {
     fn close_later(&self, state: &mut State, hold: HoldId) {
         state.closed.push(hold);
         self.closes_due.notify_one();
+    }
+
+    /// Closes a file that has no descriptor left, unless a leaving lock still needs its hold.
+    fn close_if_unused(&self, state: &mut State, file: FileId) {
+        let Some(open) = state.files.get(&file) else { return };
+        if open.descriptors.is_empty() && open.holdings.next_to_leave().is_none() {
+            let hold = open.hold;
+            state.files.remove(&file);
+            self.close_later(state, hold);
+        }
     }
 
     fn declare_later(&self, state: &mut State, file: FileId) {

@@ -2,23 +2,45 @@
 //!
 //! Any later epoch will do, so a request that finds its group moved on has had its way.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use layout::GroupId;
-use protocol::Group;
 use protocol::cluster::NewEpoch;
+use protocol::{FileId, Group, Sabotage, sabotaged};
+use tokio::time::sleep;
 
 use super::command::Amendment;
 use super::{Command, Service};
 use crate::Deposed;
 
+/// The pause between two waits for records to be settled. Each starts from the groups as they then are.
+const RETRY: Duration = Duration::from_millis(200);
+const MAX_FILES_LOGGED: usize = 256;
+
 impl Service {
-    /// Gives groups new epochs, and returns once no write of an earlier epoch can become complete.
-    pub async fn fence(&self, ids: &[GroupId]) -> Result<(), Deposed> {
-        tracing::debug!(rare = "groups fenced for a lock", groups = ids.len());
+    /// Gives groups new epochs. Returns once each file's writes to them in earlier epochs are either complete or
+    /// never will be, even those that are still in the network.
+    pub async fn fence(&self, files: &[(FileId, GroupId)]) -> Result<(), Deposed> {
         let before = self.survey()?;
+        let ids = BTreeSet::from_iter(files.iter().map(|&(_, group)| group));
+        tracing::debug!(rare = "groups fenced for a lock", groups = ids.len());
         let old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();
         let amendments = old.iter().map(|group| before.amendment(group, Vec::new())).collect();
         self.propose(None, Command::Amend(amendments)).await?;
-        self.await_survey(|survey| old.iter().all(|group| survey.has_left(group.at()))).await.map(drop)
+        if sabotaged(Sabotage::FenceWithoutSettling) {
+            return Ok(());
+        }
+        let fenced = |&(file, id)| Some((id, file, before.roster.group(id)?.epoch));
+        let fenced: Vec<_> = files.iter().filter_map(fenced).collect();
+        loop {
+            let roster = self.roster()?;
+            ids.iter().filter_map(|&id| roster.group(id)).for_each(|group| self.servers.learn(group.clone()));
+            let Err(error) = self.servers.await_settled(&fenced).await else { return Ok(()) };
+            let files = BTreeSet::from_iter(files.iter().map(|(file, _)| file.0).take(MAX_FILES_LOGGED));
+            tracing::warn!(%error, ?files, "locks wait until their last holder's writes are settled");
+            sleep(RETRY).await;
+        }
     }
 
     pub(super) async fn new_epoch(&self, request: NewEpoch) -> Result<Option<Group>, Deposed> {

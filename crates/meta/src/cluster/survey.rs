@@ -10,7 +10,7 @@ use layout::Seat;
 use protocol::cluster::SeatReport;
 use protocol::quorum::{Standing, Tally};
 use protocol::status::Health;
-use protocol::{At, Group, Seats, ServerId};
+use protocol::{Group, Seats, ServerId};
 use tokio::time::Instant;
 
 use super::Tuning;
@@ -114,14 +114,6 @@ impl Survey {
         self.pulses.get(&server).is_some_and(|pulse| {
             let left = pulse.report.former_seats.iter().any(|at| at.group == group.id);
             pulse.starting || left || pulse.seat(group.id).is_some()
-        })
-    }
-
-    /// Whether so many members have left an epoch that no write can be complete in it, or in an earlier one.
-    pub fn has_left(&self, at: At) -> bool {
-        self.roster.group(at.group).is_none_or(|group| {
-            let reports = group.code.seats().filter_map(|seat| self.report(group, seat));
-            reports.filter(|report| report.at.epoch > at.epoch && !report.fenced).count() >= group.code.m()
         })
     }
 

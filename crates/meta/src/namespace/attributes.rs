@@ -2,12 +2,12 @@
 
 use layout::MAX_FILE_SIZE;
 use protocol::namespace::{
-    Body, Changes, Inode, Permissions, Refusal, SetAttributes, SetStriping, SetTime, Time,
+    Body, Changes, Inode, Permissions, Refusal, SetAttributes, SetStriping, SetTime, SetUnderLock, Time,
 };
-use protocol::{Generation, Timestamp};
+use protocol::{Generation, Sabotage, Timestamp, sabotaged};
 
 use super::schema::{Detail, Directory, Node};
-use super::{Edit, Stop, make, require};
+use super::{Edit, Stop, holds, make, require};
 use crate::cluster;
 
 pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
@@ -33,6 +33,14 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
         contents.generation = generation;
     }
     Ok(inode)
+}
+
+/// The check is made here, as the change is applied, because a request may be held up anywhere before that.
+pub fn set_under_lock(edit: &mut Edit, call: SetUnderLock) -> Result<Inode, Stop> {
+    if !sabotaged(Sabotage::AcceptLateTruncate) {
+        holds::check(edit.tables, call.hold)?;
+    }
+    set(edit, call.change)
 }
 
 pub fn set_striping(edit: &mut Edit, call: SetStriping) -> Result<(), Stop> {

@@ -3,12 +3,13 @@
 //! Time is counted in ticks, each at least a second long and each ending with proof that this node still leads.
 //! So a leader that was paused or cut off blames no client for it, and one proof serves all renewals.
 //!
-//! A silent lease lapses in three steps, in this order: the groups of every file that it may have locked are
-//! fenced, its end is committed, and its locks go to others. A leader that dies between them has granted
-//! nothing, so its successor may take the client back, or start again.
+//! A silent lease lapses in three steps, in this order: every file that it may have locked is fenced and has its
+//! records settled, the lease's end is committed, and its locks go to others. A leader that dies between them has
+//! granted nothing, so its successor may take the client back, or start again.
 //!
-//! A truncate cannot be fenced, for it is certain once it is committed. So no grant is told to its client until
-//! the file's truncates that have reached this leader are complete, however the last holder came to lose the lock.
+//! A truncate under a lock is either committed before the lock passes on, or refused: it names a hold, which ends
+//! with the lease, and which a client that gives up on the truncate closes. A committed one cannot be stopped, so no
+//! grant is told to its client until the file's committed truncates are complete.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,7 +29,6 @@ use vault::Tables;
 
 use super::locks::{Decision, FileLocks};
 use super::schema::{Detail, INODES};
-use super::truncates::Truncates;
 use super::{Change, Command, holds};
 use crate::{Deposed, Leader, cluster};
 
@@ -38,11 +38,13 @@ const LAPSE_TICKS: u64 = LEASE_TIME.as_secs() / TICK.as_secs() + 1;
 /// How long a renewal waits for its reply. At least 2, so that a whole proof of leadership follows it.
 const RENEWAL_TICKS: u64 = 3;
 
+/// Files, each listed once with each of its groups.
+type ToFence = Vec<(FileId, GroupId)>;
+
 pub struct Leases {
     leader: Leader,
     cluster: Arc<cluster::Service>,
     ticks: watch::Sender<u64>,
-    pub truncates: Truncates,
     /// Taken before the tables, never after.
     memory: Mutex<Memory>,
 }
@@ -61,8 +63,8 @@ impl Leases {
         for (file, lease) in leader.peek(holds::all)? {
             memory.files.entry(file).or_default().await_claim(lease);
         }
-        let (ticks, truncates) = (watch::Sender::new(0), Truncates::default());
-        Ok(Self { leader, cluster, ticks, truncates, memory: Mutex::new(memory) })
+        let ticks = watch::Sender::new(0);
+        Ok(Self { leader, cluster, ticks, memory: Mutex::new(memory) })
     }
 
     pub async fn renew(&self, call: RenewLease) -> Result<Result<(), Setback>, Deposed> {
@@ -107,14 +109,12 @@ impl Leases {
             other => return Ok(other.map(|_| None)),
         };
         if verdict == Some(Verdict::Granted) && !is_test {
-            self.truncates.await_commits(file).await;
             self.cluster.await_cuts(file).await?;
         }
         Ok(Ok(verdict))
     }
 
-    /// Whether a lease stands. If so it has its full time again, so that a change which is made under one of its
-    /// locks is committed long before that lock can go to another.
+    /// Whether a lease stands. If so it has its full time again, as after a renewal.
     pub async fn prolong(&self, lease: LeaseId) -> Result<bool, Deposed> {
         let now = *self.ticks.borrow();
         let admitted = self.admit(lease, Term(self.leader.term()), |memory, _| {
@@ -175,9 +175,9 @@ impl Leases {
         Ok(admitted)
     }
 
-    /// Waits one tick. Returns the leases that begin to lapse, by the groups that must be fenced first, so
-    /// that a whole job's death costs each group one epoch.
-    async fn tick(&self) -> Result<BTreeMap<Vec<GroupId>, Vec<LeaseId>>, Deposed> {
+    /// Waits one tick. Returns the leases that begin to lapse, by what must be fenced first. All their fences start
+    /// from the same epochs, so a whole job's death costs each group one.
+    async fn tick(&self) -> Result<BTreeMap<ToFence, Vec<LeaseId>>, Deposed> {
         tokio::time::sleep(TICK).await;
         self.leader.confirm().await?;
         self.ticks.send_modify(|tick| *tick += 1);
@@ -193,7 +193,7 @@ impl Leases {
         })
     }
 
-    async fn lapse(&self, groups: Vec<GroupId>, leases: Vec<LeaseId>) -> Result<(), Deposed> {
+    async fn lapse(&self, groups: ToFence, leases: Vec<LeaseId>) -> Result<(), Deposed> {
         tracing::debug!(rare = "lease lapsed", ?leases, fenced = ?groups);
         if !groups.is_empty() {
             self.cluster.fence(&groups).await?;
@@ -230,19 +230,19 @@ impl Memory {
     }
 
     /// Grants a lease nothing more. Returns the groups of the files that it may have locked.
-    fn begin_lapse(&mut self, tables: &Tables, lease: LeaseId) -> Result<Vec<GroupId>, vault::Error> {
+    fn begin_lapse(&mut self, tables: &Tables, lease: LeaseId) -> Result<ToFence, vault::Error> {
         self.lapsing.insert(lease);
-        let mut groups = BTreeSet::new();
+        let mut groups = Vec::new();
         for (file, locks) in &mut self.files {
             locks.stop_granting(lease);
             if locks.may_be_held_by(lease)
                 && let Some(Detail::File { layout, .. }) =
                     tables.get(INODES, &file.0)?.map(|node| node.detail)
             {
-                groups.extend(layout.groups);
+                groups.extend(layout.groups.into_iter().map(|group| (*file, group)));
             }
         }
-        Ok(groups.into_iter().collect())
+        Ok(groups)
     }
 }
 

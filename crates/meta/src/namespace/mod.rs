@@ -19,13 +19,12 @@ mod schema;
 mod service;
 #[cfg(test)]
 mod tests;
-mod truncates;
 mod xattr;
 
 use bytes::Bytes;
 use protocol::namespace::{
     Answer, BeginLease, Close, Create, Credentials, EndLease, Link, Make, Open, Refusal, RemoveDirectory,
-    RemoveXattr, Rename, Retake, SetAttributes, SetStriping, SetXattr, Unlink,
+    RemoveXattr, Rename, Retake, SetAttributes, SetStriping, SetUnderLock, SetXattr, Unlink,
 };
 use protocol::{FileId, Timestamp, wire};
 use serde::{Deserialize, Serialize};
@@ -60,6 +59,19 @@ enum Change {
     EndLease(EndLease),
     LeaveLimbo(Vec<FileId>),
     Retake(Retake),
+    SetUnderLock(SetUnderLock),
+}
+
+impl Change {
+    fn truncates(&self) -> bool {
+        match self {
+            Self::SetAttributes(call) => call.changes.size.is_some(),
+            Self::SetUnderLock(call) => call.change.changes.size.is_some(),
+            Self::Open(call) => call.truncate,
+            Self::Create(call) => call.options.truncate,
+            _ => false,
+        }
+    }
 }
 
 /// The encoded reply to the request that a command came from. A retry gets the same.
@@ -81,6 +93,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::RemoveDirectory(call) => encode(remove::directory(edit, &call.0)),
         Change::Rename(call) => encode(rename::rename(edit, call)),
         Change::SetAttributes(call) => encode(attributes::set(edit, call)),
+        Change::SetUnderLock(call) => encode(attributes::set_under_lock(edit, call)),
         Change::SetStriping(call) => encode(attributes::set_striping(edit, call)),
         Change::SetXattr(call) => encode(xattr::set(edit, call)),
         Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),

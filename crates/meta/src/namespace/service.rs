@@ -11,7 +11,7 @@ use bytes::Bytes;
 use client::PerUser;
 use host::Task;
 use protocol::meta::RequestId;
-use protocol::namespace::{Answer, Capacity, Credentials, Inode, MAX_REQUESTS_PER_USER, Refusal, Request};
+use protocol::namespace::{Answer, Capacity, Credentials, Fence, MAX_REQUESTS_PER_USER, Refusal, Request};
 use protocol::{Timestamp, wire};
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -19,7 +19,6 @@ use vault::Tables;
 
 use super::leases::Leases;
 use super::schema::COUNTS;
-use super::truncates::Truncating;
 use super::{Change, Command, Stop, answer, find, limbo, xattr};
 use crate::{Deposed, Leader, cluster};
 
@@ -64,7 +63,6 @@ impl Service {
         caller: Credentials,
         request: Request,
     ) -> Result<Bytes, Deposed> {
-        let truncating = self.leases.truncates.note(&request);
         // Root has no limit, because leases, locks and closes are sent as root, and some of those wait for long.
         let _permit = if caller.is_root() { None } else { Some(self.in_progress.acquire(caller.uid).await) };
         let change = match request {
@@ -89,12 +87,11 @@ impl Service {
                     .await
                     .inspect(|_| self.leases.forget(lease));
             }
-            Request::SetUnderLock(call) => {
-                if !self.leases.prolong(call.lease).await? {
-                    return Ok(wire::encode(&Answer::<Inode>::Err(Refusal::Lapsed)));
-                }
-                Change::SetAttributes(call.change)
+            Request::Fence(Fence { file, groups }) => {
+                let groups = Vec::from_iter(groups.into_iter().map(|group| (file, group)));
+                return Ok(wire::encode(&self.cluster.fence(&groups).await?));
             }
+            Request::SetUnderLock(call) => Change::SetUnderLock(call),
             Request::Make(call) => Change::Make(call),
             Request::Create(call) => Change::Create(call),
             Request::Link(call) => Change::Link(call),
@@ -116,9 +113,9 @@ impl Service {
                 Change::Retake(call)
             }
         };
-        match truncating {
-            Some(truncating) => self.commit_truncate(id, caller, change, truncating).await,
-            None => self.commit(id, caller, change).await,
+        match change.truncates() {
+            true => self.commit_truncate(id, caller, change).await,
+            false => self.commit(id, caller, change).await,
         }
     }
 
@@ -140,12 +137,10 @@ impl Service {
         id: RequestId,
         caller: Credentials,
         change: Change,
-        truncating: Truncating,
     ) -> Result<Bytes, Deposed> {
         let (service, (reply, replied)) = (self.clone(), oneshot::channel());
         self.leader.host().detach(async move {
             let outcome = service.commit(id, caller, change).await;
-            drop(truncating);
             service.cluster.hasten_cuts();
             let _caller_is_gone = reply.send(outcome);
         });

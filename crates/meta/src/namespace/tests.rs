@@ -390,3 +390,20 @@ async fn extended_attributes_obey_their_modes_and_die_with_the_inode() {
     tree.unlink(at(ROOT, "a")).unwrap();
     assert_eq!(tree.vault.lock().range(super::schema::XATTRS, ..).count(), 0);
 }
+
+#[tokio::test]
+async fn a_truncate_under_a_lock_is_refused_once_it_is_cancelled_or_its_lease_has_ended() {
+    let mut tree = Tree::new().await;
+    let (id, lease) = (tree.file(ROOT, "file"), tree.lease());
+    let truncate = |tree: &mut Tree, hold| {
+        let changes = Changes { size: Some(0), ..Changes::default() };
+        let change = SetAttributes { id, changes, written: Timestamp::default(), open_for_writing: true };
+        let call = SetUnderLock { hold: Hold { lease, id: HoldId(hold) }, change };
+        tree.change::<Inode>(Change::SetUnderLock(call)).map(drop)
+    };
+    tree.change::<()>(Change::Close(Close { lease, holds: vec![HoldId(1)] })).unwrap();
+    assert_eq!(truncate(&mut tree, 1), Err(Refusal::Invalid));
+    assert_eq!(truncate(&mut tree, 2), Ok(()));
+    tree.change::<()>(Change::EndLease(EndLease(lease))).unwrap();
+    assert_eq!(truncate(&mut tree, 3), Err(Refusal::Lapsed));
+}

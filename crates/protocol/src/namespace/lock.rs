@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::{LeaseId, Term};
-use crate::FileId;
+use crate::{FileId, GroupId};
 
 /// Tells apart the holders of locks on one client: a process for fcntl, an open file for flock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,6 +119,16 @@ impl Claim {
     pub const MAX_LOCKS: usize = 4096;
     /// The most that it may have on all its files. A new leader is told of them all in one request.
     pub const MAX_LOCKS_IN_ALL: usize = 16_384;
+}
+
+/// Makes failed writes harmless, before the lock that they were made under passes on. The reply comes once the groups
+/// have new epochs, and the file's records from earlier ones are settled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fence {
+    /// The file.
+    pub file: FileId,
+    /// The groups that the writes were sent to.
+    pub groups: Vec<GroupId>,
 }
 
 /// Replaces a client's claim on a file that it has open.

@@ -15,7 +15,9 @@ pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, 
 pub use lease::{
     BeginLease, Close, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Retake, Setback, Term,
 };
-pub use lock::{Claim, Declare, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict, Wish};
+pub use lock::{
+    Claim, Declare, Fence, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict, Wish,
+};
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
 pub use refusal::{Answer, Refusal};
 
@@ -71,6 +73,7 @@ crate::calls! {
         Walk => Answer<Walked>,
         SetUnderLock => Answer<Inode>,
         Retake => Answer<()>,
+        Fence => (),
     }
 }
 
@@ -288,12 +291,12 @@ pub struct SetAttributes {
     pub open_for_writing: bool,
 }
 
-/// The same, through a descriptor that holds a lock. It is refused once the lock may have gone to another.
+/// The same, from a client that holds a lock on the file. It is refused once the lock may have gone to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetUnderLock {
-    /// The lease that the lock is held under.
-    pub lease: LeaseId,
-    /// What to do if it stands.
+    /// A new hold under the lock's lease. It is never taken: the client closes it to cancel this request.
+    pub hold: Hold,
+    /// What to do if the lease stands and the hold has not been closed.
     pub change: SetAttributes,
 }
 

@@ -8,7 +8,7 @@ use std::ops::Bound;
 
 use layout::MAX_SEATS;
 use protocol::store::{Cursor, News};
-use protocol::{Epoch, Header, Seat, Seats, Version};
+use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
 use vault::{Table, Tables};
 
 use super::schema::{CURSORS, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, UNMARKED, WANTED, log_key};
@@ -61,6 +61,20 @@ impl Book<'_, '_> {
     /// A page of the unmarked records, after one of them.
     pub(crate) fn unmarked(&self, after: Option<&Header>) -> Result<Vec<Entry>> {
         self.page_of(UNMARKED, after)
+    }
+
+    /// Whether a file has an unmarked write from this epoch or an earlier one. A compaction changes no byte.
+    pub(crate) fn has_unsettled(&self, file: FileId, epoch: Epoch) -> Result<bool> {
+        if is_buried(self.tables, file)? {
+            return Ok(false);
+        }
+        for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, file.0..=file.0)) {
+            let entry = self.tables.get(RECORDS, &row?.0)?;
+            if entry.is_some_and(|entry| entry.header.epoch <= epoch && !entry.header.compacted) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A page of the marked records whose fragments are missing, after one of them.

@@ -120,6 +120,15 @@ fn a_process_can_work_through_many_files() {
 }
 
 #[test]
+fn a_write_under_a_lock_goes_through_the_mount_whichever_descriptor_it_uses() {
+    let site = Site::new();
+    let mut locked = site.run("flock");
+    locked.args(["file", "dd", "if=/dev/zero", "of=file", "bs=1M", "count=2"]);
+    let passed = site.through_mounts(|| drop(succeed(&mut locked)));
+    assert!(passed >= 2 << 20, "only {passed} bytes went through the mounts");
+}
+
+#[test]
 fn a_holder_whose_lock_has_lapsed_cannot_write() {
     let site = Site::new();
     site.interrupt("lapsed_lock", || {

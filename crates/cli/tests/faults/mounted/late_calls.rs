@@ -1,0 +1,131 @@
+//! A lock's holder is killed while the network holds up its last call. That call must not land under the next holder.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use harness::{Node, wait_until};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use soak::Trial;
+
+use crate::scene::*;
+
+const HOLDER: Node = Node::Mount(0);
+const OLD: &[u8] = b"old!old!";
+
+const FLOCK: &str = "flock($locked, LOCK_EX) or die";
+const FCNTL: &str = r#"$all = pack("s x30", F_WRLCK); fcntl($locked, F_SETLKW, $all) or die"#;
+
+/// A process with the file open twice. It runs `lock`, and then `call` when it is told to.
+struct Holder(Child);
+
+impl Holder {
+    fn start(path: &Path, lock: &str, call: &str) -> Result<Self> {
+        fs::write(path, OLD)?;
+        let script = format!(
+            r#"open($locked, "+<", $ARGV[0]) and open($other, "+<", $ARGV[0]) or die; {lock};
+               $| = 1; print "locked\n"; <STDIN>; {call}; die "the call was not held up""#
+        );
+        let mut perl = Command::new("perl");
+        perl.args(["-MFcntl=:DEFAULT,:flock", "-e", &script]).arg(path);
+        let mut holder = Self(perl.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
+        let said = BufReader::new(holder.0.stdout.take().context("no pipe")?).lines().next();
+        ensure!(said.transpose()?.as_deref() == Some("locked"), "the holder did not get its lock");
+        Ok(holder)
+    }
+
+    /// Returns once the process is gone, which must not wait for the network.
+    fn kill_in(mut self, syscall: i64) -> Result<()> {
+        writeln!(self.0.stdin.as_ref().context("no pipe")?)?;
+        let proc = format!("/proc/{}/syscall", self.0.id());
+        // The mount has long read a request by the second time that its caller is seen waiting.
+        let mut seen = 0;
+        wait_until("the holder to be in its call", || {
+            seen += usize::from(
+                fs::read_to_string(&proc).is_ok_and(|call| call.starts_with(&format!("{syscall} "))),
+            );
+            Ok(seen > 1)
+        })?;
+        self.0.kill()?;
+        Ok(wait_until("the holder to die", || Ok(self.0.try_wait().is_ok_and(|status| status.is_some())))?)
+    }
+}
+
+fn open(path: &Path) -> Result<File> {
+    Ok(File::options().read(true).write(true).open(path)?)
+}
+
+fn head(file: &File) -> Result<String> {
+    let mut bytes = [0; OLD.len()];
+    let length = file.read_at(&mut bytes, 0)?;
+    Ok(String::from_utf8_lossy(&bytes[..length]).into())
+}
+
+#[test]
+fn a_killed_holders_write_does_not_land_under_the_next_holder_as_root() -> Result<()> {
+    let trial = Trial::idle(binary(), plan(&[PATIENT]), LINKS)?;
+    voters_and_others(&trial)?;
+    for (name, lock, descriptor) in [("flock", FLOCK, "$locked"), ("fcntl", FCNTL, "$other")] {
+        let [here, there] = [0, 1].map(|mount| trial.dir(mount).join(name));
+        let holder = Holder::start(&here, lock, &format!(r#"syswrite({descriptor}, "DEADDEAD")"#))?;
+        let (bystander, next) = (open(&here)?, open(&there)?);
+        (0..trial.cluster.plan().servers)
+            .try_for_each(|server| trial.wiring().hold_up(HOLDER, Node::Store(server)))?;
+        holder.kill_in(libc::SYS_write)?;
+
+        match lock {
+            FLOCK => next.lock()?,
+            _ => fcntl_lock(&next, FlockOperation::LockExclusive)?,
+        }
+        let found = head(&next)?;
+        trial.wiring().mend()?;
+        // This goes down the same connections, behind the write that was held up.
+        bystander.write_all_at(b"!", 100)?;
+        let later = head(&next)?;
+        ensure!(later == found, "under {name}, the file went from {found:?} to {later:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_holder_dies_though_its_lock_must_wait_for_servers_that_are_frozen() -> Result<()> {
+    let trial = Trial::idle(binary(), plan(&[PATIENT]), PLAIN)?;
+    let [here, there] = [0, 1].map(|mount| trial.dir(mount).join("file"));
+    let holder = Holder::start(&here, FCNTL, r#"syswrite($locked, "DEADDEAD")"#)?;
+    let next = open(&there)?;
+    let servers = (0..trial.cluster.plan().servers).map(Node::Store);
+    servers.clone().try_for_each(|server| trial.cluster.pause(server))?;
+    holder.kill_in(libc::SYS_write)?;
+
+    servers.for_each(|server| trial.cluster.resume(server));
+    fcntl_lock(&next, FlockOperation::LockExclusive)?;
+    let found = head(&next)?;
+    trial.cluster.wait_healthy()?;
+    ensure!(head(&next)? == found, "the file changed under its lock");
+    Ok(())
+}
+
+/// The unlock goes to a new leader, and the truncate reaches the old one when that leads again.
+#[test]
+fn a_killed_holders_truncate_does_not_land_under_the_next_holder_as_root() -> Result<()> {
+    let trial = Trial::idle(binary(), plan(&[PATIENT]), LINKS)?;
+    voters_and_others(&trial)?;
+    let [here, there] = [0, 1].map(|mount| trial.dir(mount).join("file"));
+    let holder = Holder::start(&here, FLOCK, "truncate($locked, 0)")?;
+    let (_bystander, next) = (open(&here)?, open(&there)?);
+    trial.wiring().hold_up(HOLDER, META)?;
+    holder.kill_in(libc::SYS_ftruncate)?;
+
+    trial.cluster.pause(META)?;
+    next.lock()?;
+    trial.cluster.resume(META);
+    next.write_all_at(b"NEXTNEXT", 0)?;
+    voters_and_others(&trial)?;
+    trial.wiring().mend()?;
+    fs::write(here.with_file_name("behind"), "")?;
+    ensure!(head(&next)? == "NEXTNEXT", "the next holder's write was cut off");
+    Ok(())
+}

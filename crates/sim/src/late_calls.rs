@@ -1,0 +1,295 @@
+//! Staged troubles in which a lock passes on while its holder's last call is held up.
+//!
+//! In each, the next holder reads the file, the call is let go, and the next holder must find the same again.
+
+use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode};
+use futures::future::join;
+use simhost::{Dice, Node};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, Role};
+use crate::traps::{SECOND, servers, set_paths};
+use crate::workload::{Edit, LOCKED, Worker, Workload};
+use crate::{Failure, Plan};
+
+/// The data fragments of the plan's code.
+const K: usize = 3;
+const SIZE: u64 = 100;
+const OVERWRITE: Edit = Edit::Write { offset: 0, len: SIZE };
+
+/// Every server is in every group, and there are enough of them for the metadata node to lead.
+pub(crate) fn plan(dice: &Dice) -> Plan {
+    Plan::quiet(dice, "3+2", 5)
+}
+
+/// A holder with its lock and its turn, and one who has the file open on another machine.
+struct Scene<'a> {
+    cluster: &'a Cluster,
+    holder: Worker,
+    machine: Node,
+    #[cfg_attr(not(test), expect(dead_code, reason = "only tests release it in other ways than by closing"))]
+    lock: Lock,
+    turn: checker::Turn,
+    next: Worker,
+}
+
+impl<'a> Scene<'a> {
+    async fn set(cluster: &'a Cluster, workload: &Workload, family: LockFamily) -> Self {
+        let machine = cluster.world.node("holder");
+        let (mut holder, mut next) =
+            (workload.worker_on(cluster, &machine).await, workload.worker(cluster).await);
+        holder.create(LOCKED, false).await.expect("all is well");
+        next.create(LOCKED, false).await.expect("all is well");
+        // By then the metadata node leads.
+        sleep(SECOND * 30).await;
+        let lock = holder.new_lock(family, LockMode::Exclusive, Lock::EVERYTHING);
+        let turn = holder.begin_turn(&lock).await.expect("all is well");
+        holder.edit_in_turn(turn, OVERWRITE).await.expect("all is well");
+        Self { cluster, holder, machine, lock, turn, next }
+    }
+
+    fn leader(&self) -> Vec<Node> {
+        vec![self.cluster.with_role(Role::Meta)[0].node.clone()]
+    }
+
+    fn hold_up(&self, receivers: &[Node]) {
+        receivers.iter().for_each(|receiver| self.cluster.world.cut(&self.machine, receiver));
+    }
+
+    async fn kill_in(&self, edit: Edit) {
+        assert!(
+            timeout(SECOND / 4, self.holder.edit_in_turn(self.turn, edit)).await.is_err(),
+            "it is held up"
+        );
+    }
+}
+
+/// Takes a shared lock on the first bytes, and reads before and after `meanwhile`.
+async fn watch(next: &Worker, family: LockFamily, meanwhile: impl Future<Output = ()>) {
+    let range = if family == LockFamily::Range { 0..=9 } else { Lock::EVERYTHING };
+    let turn = next.begin_turn(&next.new_lock(family, LockMode::Shared, range)).await.expect("it waits");
+    next.read_in_turn(turn).await.expect("the servers are up");
+    meanwhile.await;
+    sleep(SECOND * 60).await;
+    next.read_in_turn(turn).await.expect("the servers are up");
+}
+
+async fn let_go(cluster: &Cluster, machine: &Node, receivers: &[Node]) {
+    receivers.iter().for_each(|receiver| cluster.world.mend(machine, receiver));
+}
+
+/// The holder is killed while its write is in the network.
+pub(crate) async fn write_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (mut scene, servers) = (Scene::set(cluster, workload, LockFamily::Whole).await, servers(cluster));
+    scene.hold_up(&servers);
+    scene.kill_in(OVERWRITE).await;
+    scene.holder.open = None;
+    watch(&scene.next, LockFamily::Whole, let_go(cluster, &scene.machine, &servers)).await;
+    Ok(())
+}
+
+/// The killed holder's record is on k members. A reader that hears both others passes over it, and a settler that
+/// hears only one of them fills it in.
+pub(crate) async fn fill_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (mut scene, servers) = (Scene::set(cluster, workload, LockFamily::Range).await, servers(cluster));
+    scene.hold_up(&servers[K..]);
+    scene.kill_in(OVERWRITE).await;
+    scene.machine.reset_connections(1.0);
+    (1..5).for_each(|last| set_paths(cluster, false, &servers[..last], &servers[last..=last]));
+    scene.holder.open = None;
+    let mend = async {
+        for last in 1..5 {
+            sleep(SECOND * [0, 2, 0, 0, 55][last]).await;
+            set_paths(cluster, true, &servers[..last], &servers[last..=last]);
+        }
+    };
+    join(watch(&scene.next, LockFamily::Range, async {}), mend).await;
+    Ok(())
+}
+
+/// The holder's lease lapses while its truncate is on the way to the service.
+pub(crate) async fn truncate_after_lapse(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let scene = Scene::set(cluster, workload, LockFamily::Range).await;
+    let leader = scene.leader();
+    scene.hold_up(&leader);
+    let late = timeout(LEASE_TIME * 4, scene.holder.edit_in_turn(scene.turn, Edit::Truncate(0)));
+    let (late, ()) =
+        join(late, watch(&scene.next, LockFamily::Range, let_go(cluster, &scene.machine, &leader))).await;
+    late.map(drop).map_err(|_| Failure::Stalled("the late truncate never returned".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::regressions::passes;
+
+    #[test]
+    fn a_killed_holders_write_does_not_land_under_the_next_holder() {
+        passes(3, plan, write_after_unlock);
+    }
+
+    #[test]
+    fn a_killed_holders_half_sent_write_is_not_filled_in_under_the_next_holder() {
+        passes(6, plan, fill_after_unlock);
+    }
+
+    #[test]
+    fn a_truncate_does_not_land_after_its_lease_has_lapsed() {
+        passes(3, plan, truncate_after_lapse);
+    }
+
+    #[test]
+    fn a_downgrade_and_a_partial_unlock_wait_for_a_killed_write_too() {
+        for downgrades in [true, false] {
+            passes(2, plan, async |cluster, workload| {
+                let (scene, servers) =
+                    (Scene::set(cluster, workload, LockFamily::Range).await, servers(cluster));
+                scene.hold_up(&servers);
+                scene.kill_in(OVERWRITE).await;
+                let part = Lock { range: 0..=9, ..scene.lock.clone() };
+                let released = if downgrades {
+                    scene.holder.downgrade(&part).await
+                } else {
+                    scene.holder.unlock(&part).await
+                };
+                released.expect("the service is up");
+                watch(&scene.next, LockFamily::Range, let_go(cluster, &scene.machine, &servers)).await;
+                Ok(())
+            });
+        }
+    }
+
+    #[test]
+    fn a_write_that_timed_out_does_not_land_under_the_next_holder_though_the_leader_changes() {
+        let impatient = |dice: &Dice| Plan { deadline: SECOND * 5, ..plan(dice) };
+        passes(4, impatient, async |cluster, workload| {
+            let (mut scene, servers) =
+                (Scene::set(cluster, workload, LockFamily::Range).await, servers(cluster));
+            // Its record is on k members, and it can still reach whoever leads.
+            scene.hold_up(&servers[K..]);
+            assert!(scene.holder.edit_in_turn(scene.turn, OVERWRITE).await.is_none());
+            scene.holder.open = None;
+            cluster.world.next_rare("groups fenced for a lock").await.expect("the leader logs that").kill();
+            watch(&scene.next, LockFamily::Range, let_go(cluster, &scene.machine, &servers[K..])).await;
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn an_fallocate_does_not_land_under_the_next_holder() {
+        passes(2, plan, async |cluster, workload| {
+            let (mut scene, servers) =
+                (Scene::set(cluster, workload, LockFamily::Range).await, servers(cluster));
+            sleep(SECOND).await;
+            // Three members give it the size, and then none gets its record in time.
+            let slow = simhost::Latency { usual: 200, slow_share: 0.0, slow: 0 };
+            scene.machine.set_link_latency(Some(slow));
+            let mut allocating = Box::pin(scene.holder.edit_in_turn(scene.turn, Edit::Allocate(SIZE + 50)));
+            let killed_after = cluster.world.dice().millis(200..=400);
+            drop(timeout(killed_after, &mut allocating).await);
+            scene.hold_up(&servers);
+            drop(timeout(SECOND, allocating).await);
+            scene.machine.set_link_latency(None);
+            scene.holder.open = None;
+            watch(&scene.next, LockFamily::Range, let_go(cluster, &scene.machine, &servers)).await;
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn the_next_holder_on_the_same_client_waits_even_with_the_same_owner_id() {
+        passes(2, plan, async |cluster, workload| {
+            let (mut scene, servers) =
+                (Scene::set(cluster, workload, LockFamily::Whole).await, servers(cluster));
+            scene.hold_up(&servers[K..]);
+            scene.kill_in(OVERWRITE).await;
+            let file = scene.holder.open.as_ref().expect("it is open").id();
+            scene.holder.open = scene.holder.client.open(file).await.ok();
+            let turn = scene.holder.begin_turn(&scene.lock).await.expect("it waits");
+            let settled =
+                ["settled by dropping", "settled by filling in"].map(|path| cluster.world.count_rare(path));
+            assert_ne!(settled, [0, 0], "it was granted with the record undecided");
+            scene.next.read_in_turn(turn).await.expect("the servers are up");
+            let_go(cluster, &scene.machine, &servers[K..]).await;
+            sleep(SECOND * 30).await;
+            scene.holder.read_in_turn(turn).await.expect("the servers are up");
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn a_holder_whose_lease_has_lapsed_cannot_write_through_another_descriptor() {
+        passes(2, plan, async |cluster, workload| {
+            let mut scene = Scene::set(cluster, workload, LockFamily::Whole).await;
+            let _locked_through = scene.holder.open.take();
+            scene.holder.create(LOCKED, false).await.expect("all is well");
+            let daemons = [servers(cluster), scene.leader()].concat();
+            scene.hold_up(&daemons);
+            let writes = async {
+                assert!(scene.holder.edit_in_turn(scene.turn, OVERWRITE).await.is_none(), "it was under way");
+                assert!(scene.holder.edit_in_turn(scene.turn, OVERWRITE).await.is_none(), "it began later");
+            };
+            join(writes, watch(&scene.next, LockFamily::Whole, let_go(cluster, &scene.machine, &daemons)))
+                .await;
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn a_client_that_shuts_down_with_a_write_in_doubt_does_not_give_its_lock_away() {
+        passes(2, plan, async |cluster, workload| {
+            let (scene, servers) = (Scene::set(cluster, workload, LockFamily::Whole).await, servers(cluster));
+            scene.hold_up(&servers[K..]);
+            scene.kill_in(OVERWRITE).await;
+            scene.holder.client.shutdown().await;
+            let fenced = async { assert_ne!(cluster.world.count_rare("groups fenced for a lock"), 0) };
+            watch(&scene.next, LockFamily::Whole, fenced).await;
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn an_append_that_timed_out_is_not_mixed_with_the_next() {
+        let impatient = |dice: &Dice| Plan { deadline: SECOND * 5, ..plan(dice) };
+        passes(2, impatient, async |cluster, workload| {
+            let (machine, servers) = (cluster.world.node("holder"), servers(cluster));
+            let (first, second) =
+                (workload.worker_on(cluster, &machine).await, workload.worker(cluster).await);
+            let open = async |worker: &Worker| {
+                worker.client.create_path("log", Default::default()).await.expect("all is well")
+            };
+            let (late, next) = (open(&first).await, open(&second).await);
+            sleep(SECOND * 30).await;
+            // The clock would put its record above the next one. It gets the size, but only k members take the write.
+            machine.set_clock_error(60_000);
+            late.append(b"one ").await.expect("all is well");
+            cluster.world.cut(&machine, &servers[4]);
+            servers[3].set_disk_latency(simhost::Latency { usual: 1_000_000, slow_share: 0.0, slow: 0 });
+            assert!(late.append(b"lost").await.is_err());
+            servers[3].kill();
+            servers[3].set_disk_latency(cluster.plan.disk_latency);
+            while next.append(b"two ").await.is_err() {}
+            assert_ne!(cluster.world.count_rare("write fenced for an unlock"), 0);
+            let before = next.read(0, 100).await.expect("the servers are up");
+            cluster.world.mend(&machine, &servers[4]);
+            sleep(SECOND * 60).await;
+            assert_eq!(next.read(0, 100).await.expect("the servers are up"), before);
+            assert!(before.ends_with(b"two "), "{before:?}");
+            second.client.unlink(client::namespace::ROOT, b"log").await.expect("all is well");
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn an_unlock_after_calls_that_succeeded_waits_for_nothing() {
+        passes(1, plan, async |cluster, workload| {
+            let scene = Scene::set(cluster, workload, LockFamily::Range).await;
+            for edit in [Edit::Truncate(10), Edit::Allocate(SIZE), OVERWRITE] {
+                scene.holder.edit_in_turn(scene.turn, edit).await.expect("all is well");
+            }
+            scene.holder.unlock(&scene.lock).await.expect("all is well");
+            assert_eq!(cluster.world.count_rare("lock waits for its changes"), 0);
+            Ok(())
+        });
+    }
+}
