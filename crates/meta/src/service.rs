@@ -98,6 +98,11 @@ impl MetaService {
         move || context.requests()
     }
 
+    /// Why this node's voter cannot run, for as long as it cannot.
+    pub fn voter_fault(&self) -> tokio::sync::watch::Receiver<Option<String>> {
+        self.front.replica.fault()
+    }
+
     /// Resolves if the node turns out to have been started among strangers.
     pub async fn failed(&mut self) -> WrongCluster {
         (&mut self.duties).await

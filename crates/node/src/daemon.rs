@@ -17,7 +17,7 @@ use vault::Vault;
 use crate::identity::Home;
 use crate::keeper::{Door, Keeper};
 use crate::own_runtime::handle_on;
-use crate::{Config, Counters, Error, RECORDS, Role, VOTER};
+use crate::{Config, Counters, Error, RECORDS, Role, VOTER, faults};
 
 /// The pause after the identity could not be written.
 const RETRY: Duration = Duration::from_secs(2);
@@ -31,6 +31,7 @@ pub struct Daemon {
     scribe: Task,
     stop_scribe: oneshot::Sender<()>,
     door: Arc<Door>,
+    _fault_reports: Task,
     /// Only a storage server has one.
     keeper: Option<Keeper>,
     /// The last reason for which the metadata service refused a storage server's address.
@@ -113,9 +114,12 @@ impl Daemon {
             }
         };
         tracing::info!(%id, "{role} listening on {}", config.listen);
+        let (records, voter) = (door.fault.subscribe(), meta.voter_fault());
+        let _fault_reports =
+            host.spawn(faults::report(link.clone(), config.advertise.clone(), config.dir, records, voter));
         let (stop_scribe, stop) = oneshot::channel();
         let scribe = host.spawn(remember_voters(home, config.advertise, link, stop));
-        Ok(Self { id, port, meta, scribe, stop_scribe, door, keeper: None, refused })
+        Ok(Self { id, port, meta, scribe, stop_scribe, door, _fault_reports, keeper: None, refused })
     }
 
     /// Which node it is.

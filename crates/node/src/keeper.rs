@@ -22,6 +22,8 @@ const BACK_OFF: (Duration, Duration) = (Duration::from_millis(250), Duration::fr
 pub(crate) struct Door {
     handler: Mutex<Option<Arc<dyn Handler>>>,
     pub meter: Mutex<store::Meter>,
+    /// Why there is none.
+    pub fault: watch::Sender<Option<String>>,
 }
 
 impl Handler for Door {
@@ -73,9 +75,15 @@ async fn keep(
         let began = Instant::now();
         let failure = match opened {
             Ok(store) => serve(store, &door, &mut stop).await,
-            Err(error) => Some(error),
+            Err(error) => {
+                if matches!(error, store::Error::Corrupt(_)) {
+                    tracing::debug!(rare = "records refused");
+                }
+                Some(error)
+            }
         };
         let Some(error) = failure else { return };
+        door.fault.send_replace(Some(error.to_string()));
         pause = if began.elapsed() > BACK_OFF.1 { BACK_OFF.0 } else { BACK_OFF.1.min(pause * 2) };
         tracing::error!(dir = %config.dir.display(), "the store failed, and will open again in {pause:?}: {error}");
         if timeout(pause, stop.changed()).await.is_ok() {
@@ -90,6 +98,7 @@ async fn keep(
 async fn serve(store: Store, door: &Door, stop: &mut watch::Receiver<()>) -> Option<store::Error> {
     *door.handler.lock() = Some(store.handler());
     *door.meter.lock() = store.meter();
+    door.fault.send_replace(None);
     let failure = tokio::select! {
         biased;
         _ = stop.changed() => None,

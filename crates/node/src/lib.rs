@@ -11,6 +11,7 @@
 //! Dropping a [`Daemon`] is like killing its process. `stop` is the clean way.
 
 mod daemon;
+mod faults;
 mod identity;
 mod keeper;
 mod own_runtime;

@@ -18,6 +18,7 @@ crate::calls! {
         NewEpoch => Option<Group>,
         FetchGroups => Vec<Group>,
         GetStatus => Status,
+        ReportFaults => (),
         Retire => Result<(), Objection>,
     }
 }
@@ -214,6 +215,21 @@ pub struct NewEpoch {
 /// Asks for groups as they are now. Unknown ids are left out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchGroups(pub Vec<GroupId>);
+
+/// Why a node's records or its voter cannot be opened, for [`GetStatus`] to show. Such a node sends no heartbeats. It
+/// repeats this every [`ReportFaults::EVERY`], and sends an empty list when all is well again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportFaults {
+    /// The node's address.
+    pub address: String,
+    /// Each says what cannot be used, and why.
+    pub faults: Vec<String>,
+}
+
+impl ReportFaults {
+    /// How often it is repeated.
+    pub const EVERY: std::time::Duration = std::time::Duration::from_secs(2);
+}
 
 /// Asks how the cluster is doing. The answer rests on reports that servers made after the request arrived.
 #[derive(Clone, Debug, Serialize, Deserialize)]

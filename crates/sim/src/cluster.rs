@@ -31,6 +31,9 @@ pub(crate) struct Daemon {
     pub(crate) role: Role,
     /// How many faults are keeping it down.
     holds: Cell<u32>,
+    /// Whether bits flip on its disk, without limit.
+    pub(crate) rots: Cell<bool>,
+    pub(crate) has_bad_sector: Cell<bool>,
     /// Its `SIGTERM`.
     pub(crate) terminate: Arc<Notify>,
 }
@@ -80,6 +83,8 @@ impl Cluster {
             node,
             role,
             holds: Cell::new(0),
+            rots: Cell::new(false),
+            has_bad_sector: Cell::new(false),
             terminate: Arc::default(),
         }));
     }
@@ -120,9 +125,26 @@ impl Cluster {
     }
 
     pub(crate) async fn supervise(&self) -> std::convert::Infallible {
+        let restart = async {
+            loop {
+                sleep(SUPERVISOR_PAUSE).await;
+                self.restart_stopped();
+            }
+        };
+        tokio::select! {
+            biased;
+            never = restart => never,
+            never = self.replace_rotten_disks() => never,
+        }
+    }
+
+    /// Rot can take both copies of something. The server then refuses its directory, and the administrator gives it
+    /// a new disk. Without rot a refusal is a bug, and the cluster is left to fail its checks.
+    async fn replace_rotten_disks(&self) -> std::convert::Infallible {
         loop {
-            sleep(SUPERVISOR_PAUSE).await;
-            self.restart_stopped();
+            let node = self.world.next_rare("records refused").await;
+            let is_it = |daemon: &Rc<Daemon>| daemon.rots.get() && Some(&daemon.node) == node.as_ref();
+            self.daemons().into_iter().filter(is_it).for_each(|daemon| daemon.node.wipe());
         }
     }
 

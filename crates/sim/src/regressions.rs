@@ -52,7 +52,7 @@ pub(crate) async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unre
 }
 
 #[test]
-fn an_index_that_rots_under_a_running_server_is_erased_and_rebuilt() {
+fn an_index_that_rots_under_a_running_server_is_rebuilt() {
     passes(
         40,
         |dice| Plan::quiet(dice, "1+2", 3),
@@ -66,7 +66,7 @@ fn an_index_that_rots_under_a_running_server_is_erased_and_rebuilt() {
 }
 
 #[test]
-fn an_index_that_rots_under_a_stopped_server_is_erased_and_rebuilt() {
+fn an_index_that_rots_under_a_stopped_server_is_rebuilt() {
     passes(
         40,
         |dice| Plan::quiet(dice, "1+2", 3),

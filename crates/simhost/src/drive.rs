@@ -179,6 +179,11 @@ impl Drive {
         found.is_some_and(|(_, inode)| self.file(inode).make_unreadable(offset))
     }
 
+    pub(crate) fn overwrite_block(&mut self, path: &str, offset: u64, bytes: &[u8; host::BLOCK]) {
+        let found = self.image.paths().find(|(candidate, _)| candidate == path);
+        self.file(found.expect("there is such a file").1).overwrite_block(offset, bytes);
+    }
+
     pub(crate) fn unreadable_blocks(&self) -> Vec<(String, u64)> {
         let of_file = |(path, inode): (String, Inode)| {
             self.image.files[&inode].unreadable_offsets().map(move |offset| (path.clone(), offset))

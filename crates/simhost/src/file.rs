@@ -149,6 +149,14 @@ impl File {
         (!offsets.is_empty()).then(|| dice.pick(&offsets))
     }
 
+    /// Replaces the block at `offset`, as the medium might: the file's length stays, and no sync is needed.
+    pub(crate) fn overwrite_block(&mut self, offset: u64, bytes: &[u8; BLOCK]) {
+        if let Some(block) = self.blocks.get_mut(&(offset / BLOCK_BYTES)) {
+            let within = (self.length.saturating_sub(offset) as usize).min(BLOCK);
+            Arc::make_mut(block)[..within].copy_from_slice(&bytes[..within]);
+        }
+    }
+
     /// Returns false if `offset` is in a hole, which has no sector to go bad.
     pub(crate) fn make_unreadable(&mut self, offset: u64) -> bool {
         let number = offset / BLOCK_BYTES;

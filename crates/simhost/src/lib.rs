@@ -28,6 +28,6 @@ mod world;
 
 pub use dice::{Dice, Latency};
 pub use drive::Image;
-pub use node::{Node, Stop};
+pub use node::{Node, Spoil, Stop};
 pub use trace::Tracing;
 pub use world::{Abort, Run, World, run};

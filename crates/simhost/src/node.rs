@@ -30,6 +30,22 @@ pub enum Stop {
     PowerOff,
 }
 
+/// What a bad sector reads as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spoil {
+    /// Zeros.
+    Zeros,
+    /// Random bytes.
+    Garbage,
+    /// See [`Node::make_unreadable`].
+    Unreadable,
+}
+
+impl Spoil {
+    /// Every one.
+    pub const ALL: [Self; 3] = [Self::Zeros, Self::Garbage, Self::Unreadable];
+}
+
 struct Hardware {
     name: Arc<str>,
     station: Station,
@@ -206,6 +222,25 @@ impl Node {
     /// [`Self::make_unreadable`] for a random block of a file whose path is `eligible`. Says where.
     pub fn make_random_block_unreadable(&self, eligible: impl Fn(&str) -> bool) -> Option<(String, u64)> {
         self.drive().make_random_block_unreadable(eligible)
+    }
+
+    /// Spoils the 4 KiB block that begins at `offset` of a file, unless it is a hole.
+    pub fn spoil(&self, path: &str, offset: u64, how: Spoil) {
+        match how {
+            Spoil::Zeros => self.drive().overwrite_block(path, offset, &[0; host::BLOCK]),
+            Spoil::Garbage => {
+                let garbage = std::array::from_fn(|_| self.0.dice.word() as u8);
+                self.drive().overwrite_block(path, offset, &garbage);
+            }
+            Spoil::Unreadable => _ = self.make_unreadable(path, offset),
+        }
+    }
+
+    /// The offsets of a file's blocks that hold something other than zeros.
+    pub fn used_blocks(&self, path: &str) -> Vec<u64> {
+        let bytes = self.contents(path).unwrap_or_default();
+        let blocks = (0..).step_by(host::BLOCK).zip(bytes.chunks(host::BLOCK));
+        blocks.filter(|(_, block)| block.iter().any(|&byte| byte != 0)).map(|(offset, _)| offset).collect()
     }
 
     /// The path and offset of every block that is still unreadable.

@@ -105,15 +105,14 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens the records, and starts to register. If they are corrupt it sets them aside, and rejoins blank.
+    /// Opens the records, and starts to register. Records that cannot be trusted are refused, and left as they are.
     pub async fn open(host: &Host, config: Config) -> Result<Self, Error> {
-        let server = Arc::new(match load(host, &config).await {
-            Err(Error::Corrupt(damage)) => {
-                set_aside(host, &config, &damage).await?;
-                load(host, &config).await?
-            }
-            loaded => loaded?,
-        });
+        let vault = Vault::salvage(host, &config.dir, config.tuning.vault.clone()).await?;
+        let loaded = record_any_loss(&vault).await.and_then(|()| Server::new(host, config, vault.clone()));
+        if loaded.is_err() {
+            close(&vault).await;
+        }
+        let server = Arc::new(loaded?);
         Ok(Self { _chores: chores::start_for_server(&server), server })
     }
 
@@ -132,35 +131,28 @@ impl Store {
         self.server.vault.failed().await
     }
 
-    /// Stops, and releases the directory. Records that were found corrupt are set aside, because opening them
-    /// again might not meet the damage.
+    /// Stops, and releases the directory.
     pub async fn close(self) {
-        let server = self.server.clone();
+        let vault = self.server.vault.clone();
         drop(self);
-        let closed = match server.vault.close().await {
-            Err(Error::Corrupt(damage)) => set_aside(&server.host, &server.config, &damage).await,
-            closed => closed,
-        };
-        if let Err(error) = closed {
-            tracing::debug!(%error, "the records were not closed cleanly");
-        }
+        close(&vault).await;
     }
 }
 
-/// Leaves the directory free if it fails.
-async fn load(host: &Host, config: &Config) -> Result<Server, Error> {
-    let vault = Vault::open(host, &config.dir, config.tuning.vault.clone()).await?;
-    let server = Server::new(host, config.clone(), vault.clone());
-    if server.is_err() {
-        drop(vault.close().await);
+/// A server that has lost changes still serves the fragments that it has, but must not deny those that it lacks.
+async fn record_any_loss(vault: &Vault) -> Result<(), Error> {
+    if vault.is_incomplete().await? {
+        tracing::warn!("some acknowledged writes were lost; rejoining every group as a blank member");
+        book::distrust_all(&mut vault.lock())?;
+        vault.accept_loss().await?;
     }
-    server
-}
-
-async fn set_aside(host: &Host, config: &Config, damage: &str) -> Result<(), Error> {
-    let prefix = Vault::set_aside(host, &config.dir).await?;
-    tracing::error!(rare = "corrupt index", damage, prefix, "set the records aside, to be rebuilt by peers");
     Ok(())
+}
+
+async fn close(vault: &Vault) {
+    if let Err(error) = vault.close().await {
+        tracing::debug!(%error, "the records were not closed cleanly");
+    }
 }
 
 impl Drop for Store {

@@ -289,7 +289,11 @@ impl Server {
     /// A former whose records were erased must not pass for one that never took up its seat.
     fn note_lost_book(&self, seats: &mut Seats, tables: &mut Tables, group: &Group) -> Result<()> {
         let had = |&seat: &Seat| group.member(seat).formers.iter().any(|it| it.server == self.config.server);
-        if let Some(seat) = group.code.seats().find(had) {
+        if let Some(seat) = group.code.seats().find(had)
+            // A book that survived is still a source, and says itself that it is blank.
+            && seats.tenure(group.id).is_none_or(|kept| kept.seat != seat)
+        {
+            self.give_up(seats, tables, group.id);
             let tenure = Tenure { group: group.id, since: Epoch::default(), seat };
             book::open(tables, tenure, Trust { blank: true, fenced: true, heir: false })?;
             seats.tenures.insert(group.id, tenure);

@@ -1,25 +1,28 @@
 //! A batch: what one write and one sync add to the log.
 //!
 //! ```text
-//! | header | blob | blob | ... | table changes | zeros, to a whole block |
+//! | header | blob | blob | ... | table changes | zeros, to a whole block | header | table changes |
 //! ```
 //!
 //! Blobs come first, so that each has its address as soon as it is appended. The header names the vault,
 //! its own position and its sequence number, so it is valid nowhere else. Blobs and changes have separate
 //! checksums, because damage to a blob is its owner's business.
+//!
+//! The header and the changes are stored twice, and the two copies never share a block, so one bad sector cannot
+//! take both. The next batch begins right after the second copy, and rewrites that block with the same first bytes.
+//! So the copy costs one more block of writing, but only its own length in space.
 
 use std::ops::Range;
 
-use bytes::BufMut;
 use crc_fast::{CrcAlgorithm, Digest};
-use host::BLOCK;
 use serde::{Deserialize, Serialize};
 
+use crate::blocks::{block_ceiling, block_floor};
 use crate::key::Key;
 use crate::segments::{Position, SegmentId};
 use crate::slate::Slate;
 
-pub(crate) const HEADER_BYTES: u64 = 65;
+pub(crate) const HEADER_BYTES: u64 = 73;
 
 /// A point in the order of changes: the sequence number of a batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,7 +52,7 @@ impl Blob {
 pub(crate) struct Identity(pub u64);
 
 /// The state of the log between two batches.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Boundary {
     /// The batch before.
     pub lsn: Lsn,
@@ -80,6 +83,11 @@ pub(crate) struct Outline {
 }
 
 impl Outline {
+    /// A batch that has nothing in it.
+    pub(crate) fn empty(start: Boundary) -> Self {
+        Self { start, blob_bytes: 0, change_bytes: 0, live_bytes: start.live_bytes, ends_segment: false }
+    }
+
     pub(crate) fn segment(&self) -> SegmentId {
         self.start.next.segment
     }
@@ -93,12 +101,27 @@ impl Outline {
         self.blobs().end..self.blobs().end + self.change_bytes
     }
 
+    /// Where the second copy of the header begins.
+    pub(crate) fn copy_offset(&self) -> u64 {
+        block_ceiling(self.changes().end)
+    }
+
+    pub(crate) fn copied_changes(&self) -> Range<u64> {
+        let start = self.copy_offset() + HEADER_BYTES;
+        start..start + self.change_bytes
+    }
+
     pub(crate) fn length(&self) -> u64 {
-        (HEADER_BYTES + self.blob_bytes + self.change_bytes).next_multiple_of(BLOCK as u64)
+        self.end_offset() - self.start.next.offset
     }
 
     pub(crate) fn end_offset(&self) -> u64 {
-        self.start.next.offset + self.length()
+        self.copied_changes().end
+    }
+
+    /// Where an offset of the segment lies in a buffer that begins with the batch's first block.
+    fn in_buffer(&self, offset: u64) -> usize {
+        (offset - block_floor(self.start.next.offset)) as usize
     }
 
     pub(crate) fn end(&self) -> Boundary {
@@ -114,41 +137,55 @@ impl Outline {
 
 pub(crate) struct Header {
     pub outline: Outline,
+    /// The last checkpoint when this was written. The log before it may have been swept, so tables that are older
+    /// cannot be brought up to date.
+    pub indexed: Lsn,
     pub blob_sum: u32,
     pub change_sum: u32,
 }
 
 impl Header {
-    fn encode(&self, identity: Identity) -> Vec<u8> {
+    /// A header with no batch, which the next batch overwrites. It shows that the batch before was synced.
+    pub(crate) fn end_marker(end: Boundary, indexed: Lsn) -> Self {
+        Self { outline: Outline::empty(end), indexed, blob_sum: 0, change_sum: 0 }
+    }
+
+    pub(crate) fn is_end_marker(&self) -> bool {
+        self.outline.change_bytes == 0
+    }
+
+    pub(crate) fn encode(&self, identity: Identity) -> Vec<u8> {
         let Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment } = self.outline;
         let mut bytes = Vec::with_capacity(HEADER_BYTES as usize);
-        (identity.0, start.next, start.lsn.0).encode(&mut bytes);
+        (identity.0, start.next, start.lsn.0, self.indexed.0).encode(&mut bytes);
         (blob_bytes, change_bytes, live_bytes, ends_segment).encode(&mut bytes);
         (self.blob_sum, self.change_sum).encode(&mut bytes);
         checksum(&bytes).encode(&mut bytes);
+        assert_eq!(bytes.len() as u64, HEADER_BYTES);
         bytes
     }
 
-    /// The header of the batch that follows `start`, if that is what `bytes` begin with.
-    pub(crate) fn decode(bytes: &[u8], identity: Identity, start: Boundary) -> Option<Self> {
-        let mut fields = Self::fields(bytes, identity, start.next)?;
-        let (after, blob_bytes, change_bytes, live_bytes, ends_segment, blob_sum, change_sum) =
-            Key::decode(&mut fields)?;
-        let outline = Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment };
-        let plausible = (blob_bytes | change_bytes | live_bytes) < 1 << 60;
-        (Lsn(after) == start.lsn && plausible).then_some(Self { outline, blob_sum, change_sum })
-    }
-
-    /// Whether `bytes` begin with any header that this vault wrote at `position`.
-    pub(crate) fn is_at(bytes: &[u8], identity: Identity, position: Position) -> bool {
-        Self::fields(bytes, identity, position).is_some()
-    }
-
-    fn fields(bytes: &[u8], identity: Identity, position: Position) -> Option<&[u8]> {
+    /// The header that `bytes` begin with, if this vault wrote either copy of it at `found_at`. A header does not
+    /// store the running totals of its `outline.start`: see [`Self::following`].
+    pub(crate) fn decode(bytes: &[u8], identity: Identity, found_at: Position) -> Option<Self> {
         let (body, sum) = bytes.get(..HEADER_BYTES as usize)?.split_last_chunk()?;
-        let mut fields = body;
-        let belongs = Key::decode(&mut fields) == Some((identity.0, position));
-        (belongs && checksum(body) == u32::from_be_bytes(*sum)).then_some(fields)
+        let mut fields = body.strip_prefix(&identity.0.to_be_bytes())?;
+        let (next, lsn, indexed): (Position, _, _) = Key::decode(&mut fields)?;
+        let (blob_bytes, change_bytes, live_bytes, ends_segment, blob_sum, change_sum) =
+            Key::decode(&mut fields)?;
+        let start = Boundary { lsn: Lsn(lsn), next, ..Boundary::default() };
+        let outline = Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment };
+        let is_valid = checksum(body) == u32::from_be_bytes(*sum)
+            && (next.offset | blob_bytes | change_bytes | live_bytes) < 1 << 60
+            && (found_at == next || found_at == next.segment.at(outline.copy_offset()));
+        is_valid.then_some(Self { outline, indexed: Lsn(indexed), blob_sum, change_sum })
+    }
+
+    /// This header, if it is that of the batch after `start`.
+    pub(crate) fn following(self, start: Boundary) -> Option<Self> {
+        let follows = (self.outline.start.lsn, self.outline.start.next) == (start.lsn, start.next);
+        (follows && !self.is_end_marker())
+            .then_some(Self { outline: Outline { start, ..self.outline }, ..self })
     }
 }
 
@@ -163,8 +200,7 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub(crate) fn after(start: Boundary, slate: Slate) -> Self {
-        let live_bytes = start.live_bytes;
-        let outline = Outline { start, blob_bytes: 0, change_bytes: 0, live_bytes, ends_segment: false };
+        let outline = Outline::empty(start);
         Self { outline, slate, blob_sum: Digest::new(CrcAlgorithm::Crc32Iscsi), changes: Vec::new() }
     }
 
@@ -175,7 +211,7 @@ impl Batch {
 
     /// This is the one copy that is made of a blob. It is made now, while the bytes are still in this core's cache.
     pub(crate) fn push_blob(&mut self, bytes: &[u8]) -> Blob {
-        let start = self.after_blobs();
+        let start = self.outline.in_buffer(self.outline.blobs().end);
         self.slate.part(start..start + bytes.len()).copy_from_slice(bytes);
         self.blob_sum.update(bytes);
         let blob = Blob { at: self.outline.segment().at(self.outline.blobs().end), len: bytes.len() as u64 };
@@ -184,41 +220,49 @@ impl Batch {
         blob
     }
 
-    pub(crate) fn push_change(&mut self, (key, value): Change) {
-        (key.len() as u32, value.is_some()).encode(&mut self.changes);
-        self.changes.extend_from_slice(key);
-        if let Some(value) = value {
-            (value.len() as u32).encode(&mut self.changes);
-            self.changes.extend_from_slice(value);
-        }
+    pub(crate) fn push_change(&mut self, change: Change) {
+        put_change(&mut self.changes, change);
         self.outline.change_bytes = self.changes.len() as u64;
     }
 
-    /// Lays out the rest of the batch, as it goes to disk.
-    pub(crate) fn render(&mut self, identity: Identity) -> &[u8] {
-        let (blob_sum, change_sum) = (self.blob_sum.finalize() as u32, checksum(&self.changes));
-        let header = Header { outline: self.outline, blob_sum, change_sum }.encode(identity);
-        let after_blobs = self.after_blobs();
-        let bytes = self.slate.part(0..self.outline.length() as usize);
-        bytes[..header.len()].copy_from_slice(&header);
-        let mut rest = &mut bytes[after_blobs..];
-        rest.put_slice(&self.changes);
-        rest.fill(0);
+    /// Lays out the batch's whole blocks, as they go to disk. `lead` is what its first block holds before it.
+    pub(crate) fn render(&mut self, identity: Identity, indexed: Lsn, lead: &[u8]) -> &[u8] {
+        let (outline, changes) = (self.outline, &self.changes[..]);
+        assert_eq!(lead.len(), outline.in_buffer(outline.start.next.offset));
+        let (blob_sum, change_sum) = (self.blob_sum.finalize() as u32, checksum(changes));
+        let header = Header { outline, indexed, blob_sum, change_sum }.encode(identity);
+        let bytes = self.slate.part(0..outline.in_buffer(block_ceiling(outline.end_offset())));
+        let (front, rest) = bytes.split_at_mut(outline.in_buffer(outline.blobs().start));
+        let (first, second) = rest[outline.blob_bytes as usize..]
+            .split_at_mut((outline.copy_offset() - outline.changes().start) as usize);
+        fill(front, &[lead, &header]);
+        fill(first, &[changes]);
+        fill(second, &[&header, changes]);
         bytes
-    }
-
-    fn after_blobs(&self) -> usize {
-        (HEADER_BYTES + self.outline.blob_bytes) as usize
     }
 }
 
-/// Takes a change off the front of a batch's changes.
+/// Writes `parts` one after another, and then zeros.
+pub(crate) fn fill(mut out: &mut [u8], parts: &[&[u8]]) {
+    parts.iter().for_each(|part| bytes::BufMut::put_slice(&mut out, part));
+    out.fill(0);
+}
+
+/// Appends a change: the length of its key, that of its value plus one (zero for a delete), and their bytes.
+pub(crate) fn put_change(out: &mut Vec<u8>, (key, value): Change) {
+    let lengths = (key.len() as u32, value.map_or(0, |value| value.len() as u32 + 1));
+    out.extend_from_slice(postcard::to_slice(&lengths, &mut [0; 10]).expect("two varints fit"));
+    out.extend_from_slice(key);
+    out.extend_from_slice(value.unwrap_or_default());
+}
+
+/// Takes a change off the front of a run of changes.
 pub(crate) fn take_change<'a>(input: &mut &'a [u8]) -> Option<Change<'a>> {
-    let (key_length, is_put) = <(u32, bool)>::decode(input)?;
+    let (key_length, value_length): (u32, u32);
+    ((key_length, value_length), *input) = postcard::take_from_bytes(input).ok()?;
     let key = input.split_off(..key_length as usize)?;
-    if !is_put {
-        return Some((key, None));
+    match value_length.checked_sub(1) {
+        Some(length) => Some((key, Some(input.split_off(..length as usize)?))),
+        None => Some((key, None)),
     }
-    let value_length = u32::decode(input)?;
-    Some((key, Some(input.split_off(..value_length as usize)?)))
 }

@@ -1,4 +1,5 @@
-//! The task that moves the overlay into the index, and lets `shrink` take a step after each time.
+//! The task that moves the overlay into the row log and then the index, and lets the copying of either into a smaller
+//! file take a step after each time.
 //!
 //! Only changes that are durable in the log go into the index. The tables stay unlocked meanwhile: readers
 //! see the frozen overlay over the old snapshot until both give way to the new one, in one step.
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use crate::batch::Boundary;
 use crate::error::Result;
 use crate::overlay::Overlay;
+use crate::row_log::{Checkpoint, RowLog};
 use crate::shrink::{self, Draft};
 use crate::state::Shared;
 use crate::sweep::Litter;
@@ -21,9 +23,9 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 
 async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
     let urgency = || shared.checkpoint_urgency(&shared.state.lock());
-    let (indexer, mut draft) = (shared.host.with_own_thread(), None);
+    let (indexer, mut draft, mut is_copying) = (shared.host.with_own_thread(), None, false);
     loop {
-        if draft.is_none() {
+        if !is_copying {
             let due = shared.checkpoint_due.until_due(shared.options.checkpoint_delay, urgency);
             shared.unless_stopped(due).await?;
         }
@@ -33,22 +35,33 @@ async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
             shared.durable(boundary.lsn).await?;
         }
         let job = shared.clone();
-        draft = indexer.unblock(move || update_index(&job, frozen, draft)).await?;
+        (draft, is_copying) = indexer.unblock(move || update_index(&job, frozen, draft)).await?;
         if is_last {
             return Ok(());
         }
     }
 }
 
+/// Checkpoints what recovery has replayed, before any task runs.
+pub(crate) fn after_replay(shared: &Shared) -> Result<()> {
+    let Some((overlay, boundary)) = freeze(shared) else { return Ok(()) };
+    checkpoint(shared, &mut shared.indexing.lock(), &overlay, boundary)
+}
+
+/// Returns the index's draft, and whether either file is still being copied.
 fn update_index(
     shared: &Shared,
     frozen: Option<(Arc<Overlay>, Boundary)>,
     draft: Option<Draft>,
-) -> Result<Option<Draft>> {
-    let _indexing = shared.indexing.lock();
-    let Some((overlay, boundary)) = frozen else { return shrink::step(shared, draft, &Overlay::default()) };
-    checkpoint(shared, &overlay, boundary)?;
-    shrink::step(shared, draft, &overlay)
+) -> Result<(Option<Draft>, bool)> {
+    let mut row_log = shared.indexing.lock();
+    if let Some((overlay, boundary)) = &frozen {
+        checkpoint(shared, &mut row_log, overlay, *boundary)?;
+    }
+    let draft = shrink::step(shared, draft, &frozen.unwrap_or_default().0)?;
+    row_log.step(shared)?;
+    let is_copying = draft.is_some() || row_log.is_rewriting();
+    Ok((draft, is_copying))
 }
 
 fn freeze(shared: &Shared) -> Option<(Arc<Overlay>, Boundary)> {
@@ -64,14 +77,17 @@ fn freeze(shared: &Shared) -> Option<(Arc<Overlay>, Boundary)> {
     Some((overlay, state.head()))
 }
 
-fn checkpoint(shared: &Shared, overlay: &Overlay, boundary: Boundary) -> Result<()> {
-    let (old, mut unswept) = {
+fn checkpoint(shared: &Shared, row_log: &mut RowLog, overlay: &Overlay, boundary: Boundary) -> Result<()> {
+    assert!(boundary.lsn <= shared.committed().lsn, "only durable changes are checkpointed");
+    let (old, unswept) = {
         let state = shared.state.lock();
         (state.index.clone(), state.litter.clone().with(&state.sweeping))
     };
     let fresh = Litter::left_by(overlay, old.summary.boundary.next..boundary.next, &shared.segments)?;
-    unswept = unswept.with(&fresh);
-    let new = Arc::new(old.absorb(overlay, boundary, unswept)?);
+    let checkpoint = Checkpoint { start: old.summary.boundary, end: boundary, litter: unswept.with(&fresh) };
+    assert!(checkpoint.start.lsn < checkpoint.end.lsn, "checkpoints move forward");
+    row_log.append(shared, &checkpoint, overlay)?;
+    let new = Arc::new(old.absorb(overlay, boundary, checkpoint.litter)?);
     {
         let mut state = shared.state.lock();
         state.index = new;

@@ -2,15 +2,20 @@
 //!
 //! Recovery leans on two orderings. No byte of a batch is written until the batch before is durable. And
 //! the next segment exists, durably, before the batch that points to it is written.
+//!
+//! So a header shows that the batch before it was synced. When no batch follows soon, an *end marker* is written in
+//! its place. Without one, recovery could not tell a bad sector in the last batch's blobs from a torn write.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use host::DiskFile;
+use host::{BLOCK, DiskFile};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::batch::Batch;
+use crate::aligned::AlignedBuffer;
+use crate::batch::{Batch, Header, Lsn, fill};
+use crate::blocks::{BLOCK_BYTES, block_floor};
 use crate::error::{Error, Result};
 use crate::runway::Runway;
 use crate::signal::Urgency;
@@ -20,14 +25,17 @@ use crate::state::Shared;
 const BATCHES_PER_JOB: usize = 64;
 /// Slates are given up after this long without a change.
 const SLATE_LIFE: Duration = Duration::from_secs(1);
+/// The log is idle for this long before it gets an end marker, so that a busy log never pays for one.
+const END_MARKER_DELAY: Duration = Duration::from_millis(2);
 /// How often, and for how long, a batch that finds no room is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(250);
 const FULL_PATIENCE: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
-struct Writer {
+pub(crate) struct Writer {
     /// The segment that the next batch goes in.
     file: Option<Arc<dyn DiskFile>>,
+    /// What the block in which the next batch begins holds before it.
+    lead: Vec<u8>,
     runway: Runway,
 }
 
@@ -37,7 +45,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 }
 
 async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
-    let mut writer = Writer::default();
+    let mut writer = Writer::new(shared);
     let urgency = || shared.commit_urgency(&shared.state.lock());
     loop {
         let changed = timeout(SLATE_LIFE, shared.commit_due.until(|| urgency() != Urgency::Idle));
@@ -46,6 +54,11 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
         writer = commit_patiently(shared, writer).await?;
+        let next = timeout(END_MARKER_DELAY, shared.commit_due.until(|| urgency() == Urgency::Now));
+        if shared.unless_stopped(next).await?.is_err() {
+            let job = shared.clone();
+            writer = shared.host.unblock(move || writer.mark_end(&job).map(|()| writer)).await?;
+        }
     }
 }
 
@@ -69,11 +82,33 @@ async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Wr
 }
 
 impl Writer {
+    /// For a vault whose batches are all checkpointed, so that the last one's second copy is of no more use.
+    pub(crate) fn new(shared: &Shared) -> Self {
+        let lead = vec![0; (shared.committed().next.offset % BLOCK_BYTES) as usize];
+        Self { file: None, lead, runway: Runway::default() }
+    }
+
+    /// Writes an end marker, and returns without a sync: nothing is promised on the strength of it.
+    pub(crate) fn mark_end(&mut self, shared: &Shared) -> Result<()> {
+        shared.directory.check()?;
+        let (end, indexed) = (shared.committed(), shared.state.lock().index.summary.boundary.lsn);
+        let marker = Header::end_marker(end, indexed).encode(shared.identity);
+        let mut buffer = AlignedBuffer::default();
+        let bytes = buffer.get((self.lead.len() + marker.len()).next_multiple_of(BLOCK));
+        fill(bytes, &[&self.lead, &marker]);
+        let file = self.file.take().map_or_else(|| shared.segments.writer(end.next.segment), Ok)?;
+        match self.file.insert(file).write_at(block_floor(end.next.offset), bytes).map_err(Error::from) {
+            Err(Error::Full) => tracing::debug!("no room for the log's end marker"),
+            written => written?,
+        }
+        Ok(())
+    }
+
     /// Commits one batch, and more for as long as they are urgent.
     fn commit(&mut self, shared: &Shared) -> Result<()> {
         for round in 0..BATCHES_PER_JOB {
-            let Some(mut batch) = next_batch(shared, round == 0) else { break };
-            if let Err(error) = self.append(shared, &mut batch) {
+            let Some((mut batch, indexed)) = next_batch(shared, round == 0) else { break };
+            if let Err(error) = self.append(shared, &mut batch, indexed) {
                 shared.state.lock().sealed.push_front(batch);
                 return Err(error);
             }
@@ -84,9 +119,10 @@ impl Writer {
         Ok(())
     }
 
-    fn append(&mut self, shared: &Shared, batch: &mut Batch) -> Result<()> {
+    fn append(&mut self, shared: &Shared, batch: &mut Batch, indexed: Lsn) -> Result<()> {
         shared.directory.check()?;
         let outline = batch.outline;
+        assert_eq!(outline.start, shared.committed(), "batches are written in order");
         let file = match self.file.take() {
             Some(file) => file,
             None => shared.segments.writer(outline.segment())?,
@@ -94,19 +130,22 @@ impl Writer {
         if outline.ends_segment {
             shared.segments.create(outline.segment().next())?;
         }
-        let bytes = batch.render(shared.identity);
-        shared.directory.with_room(|| file.write_at(outline.start.next.offset, bytes))?;
+        let bytes = batch.render(shared.identity, indexed, &self.lead);
+        shared.directory.with_room(|| file.write_at(block_floor(outline.start.next.offset), bytes))?;
         self.runway.extend(shared, &*file, &outline)?;
         file.sync().map_err(Error::failed_sync)?;
+        let lead_bytes = (outline.end().next.offset % BLOCK_BYTES) as usize;
+        bytes[bytes.len() - BLOCK..][..lead_bytes].clone_into(&mut self.lead);
         self.file = (!outline.ends_segment).then_some(file);
         shared.directory.check()
     }
 }
 
-fn next_batch(shared: &Shared, is_due: bool) -> Option<Batch> {
+/// Also says where the last checkpoint is.
+fn next_batch(shared: &Shared, is_due: bool) -> Option<(Batch, Lsn)> {
     let mut state = shared.state.lock();
     if state.sealed.is_empty() && (is_due || shared.commit_urgency(&state) == Urgency::Now) {
         state.seal(&shared.options);
     }
-    state.sealed.pop_front()
+    Some((state.sealed.pop_front()?, state.index.summary.boundary.lsn))
 }

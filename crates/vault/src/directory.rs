@@ -5,6 +5,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use host::{Access, Disk, DiskFile, Host, Space};
@@ -15,6 +16,8 @@ use crate::signal::Signal;
 use crate::watchdog::Watchdog;
 
 pub(crate) const BALLAST: &str = "ballast";
+/// While this empty file exists, the next opening rebuilds the index.
+pub(crate) const INDEX_SUSPECT: &str = "index.suspect";
 
 pub(crate) struct Directory {
     /// Holds the lock, until it is released.
@@ -25,6 +28,7 @@ pub(crate) struct Directory {
     stop: OnceLock<Error>,
     stopping: Signal,
     pub(crate) watchdog: Arc<Watchdog>,
+    index_failed: AtomicBool,
 }
 
 impl Directory {
@@ -42,11 +46,30 @@ impl Directory {
             ballast: Mutex::default(),
             stop: OnceLock::new(),
             stopping: Signal::default(),
+            index_failed: AtomicBool::new(false),
         }))
     }
 
     pub(crate) fn release(&self) {
         self.disk.lock().take();
+    }
+
+    /// Notes that the index could not be read or written, unless for want of room. Returns the error.
+    pub(crate) fn blame_index(&self, error: Error) -> Error {
+        if matches!(error, Error::Corrupt(_) | Error::Io(_)) {
+            self.index_failed.store(true, Ordering::SeqCst);
+        }
+        error
+    }
+
+    /// Has the next opening rebuild the index, if it has failed: opening alone might not meet the damage. Returns
+    /// whether it will.
+    pub(crate) fn request_rebuild(&self) -> bool {
+        self.index_failed.swap(false, Ordering::SeqCst)
+            && self
+                .file(INDEX_SUSPECT, Access::Cached)
+                .inspect_err(|error| tracing::warn!(%error, "cannot note that the index has failed"))
+                .is_ok()
     }
 
     fn disk(&self) -> Result<Arc<dyn Disk>> {
@@ -55,7 +78,9 @@ impl Directory {
 
     pub(crate) fn file(&self, name: &str, access: Access) -> Result<Arc<dyn DiskFile>> {
         let disk = self.disk()?;
-        self.with_room(|| disk.open(name, access))
+        let name_it =
+            |error: io::Error| io::Error::new(error.kind(), format!("cannot open `{name}`: {error}"));
+        self.with_room(|| disk.open(name, access).map_err(name_it))
     }
 
     /// A scratch file that is removed at once, and so lasts only as long as its handle.
@@ -68,6 +93,10 @@ impl Directory {
 
     pub(crate) fn list(&self) -> Result<Vec<String>> {
         Ok(self.disk()?.list()?)
+    }
+
+    pub(crate) fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.list()?.iter().any(|found| found == name))
     }
 
     pub(crate) fn rename(&self, from: &str, to: &str) -> Result<()> {
@@ -94,8 +123,9 @@ impl Directory {
 
     /// Measures the room again. If that fails, the last figures stand.
     pub(crate) fn measure(&self) {
-        if let Some(space) = self.disk().ok().and_then(|disk| disk.space().ok()) {
-            *self.space.lock() = space;
+        match self.disk().and_then(|disk| Ok(disk.space()?)) {
+            Ok(space) => *self.space.lock() = space,
+            Err(error) => tracing::debug!(%error, "cannot measure the free space"),
         }
     }
 

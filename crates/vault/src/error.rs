@@ -18,7 +18,7 @@ pub enum Error {
         /// Ours.
         supported: u32,
     },
-    /// The index or the log is damaged, or a file is missing.
+    /// A file is damaged, missing or out of place.
     #[error("the stored data is corrupt: {0}")]
     Corrupt(String),
     /// An intact row is not of the types that its table was declared with.

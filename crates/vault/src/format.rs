@@ -1,123 +1,166 @@
 //! Making, recognising and erasing a vault.
 //!
-//! While the file `void` exists, the vault's other files mean nothing: that makes creation and wiping
-//! atomic. Without it, a directory that has any of the vault's files must have them all.
+//! The vault's identity is in two files, `format` and `format.spare`, and either is enough. Making a vault deletes
+//! nothing. Only [`wipe`] does, which no damage leads to: it renames `format` to `void`, and that stays until the
+//! other files are gone.
 //!
 //! In every release, the file `format` begins with the magic and the version and ends with its checksum.
-
-use std::sync::Arc;
 
 use host::{Access, BLOCK};
 
 use crate::batch::{Identity, checksum};
-use crate::directory::{BALLAST, Directory};
+use crate::directory::{BALLAST, Directory, INDEX_SUSPECT};
 use crate::error::{Error, Result};
-use crate::index::{self, Index};
 use crate::key::Key;
 use crate::segments::SegmentId;
+use crate::{index, recover, row_log};
 
 const FORMAT: &str = "format";
+const SPARE: &str = "format.spare";
+const DRAFT: &str = "format.new";
 const VOID: &str = "void";
 const MAGIC: u64 = u64::from_be_bytes(*b"SLVAULT\n");
 const VERSION: u32 = 1;
 
-/// Checks the vault's format, making an empty vault first if there is none.
-pub(crate) fn establish(directory: &Arc<Directory>, fresh: Identity) -> Result<Identity> {
-    let names = directory.list()?;
-    let has = |wanted: &str| names.iter().any(|name| name == wanted);
-    if has(VOID) || !names.iter().any(|name| is_ours(name)) {
-        create(directory, fresh)?;
-        return Ok(fresh);
+/// Checks the vault's format, beginning an empty vault first if there is none.
+pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identity> {
+    match identify(directory) {
+        Ok(Some(identity)) => return Ok(identity),
+        Ok(None) => {}
+        Err(error @ (Error::Corrupt(_) | Error::Io(_))) if is_unused(directory)? => {
+            tracing::warn!("beginning an unfinished vault again: {error}");
+        }
+        Err(error) => return Err(error),
     }
-    let missing = |name| Error::Corrupt(format!("the file `{name}` is missing"));
-    if !has(FORMAT) {
-        return Err(missing(FORMAT));
+    if directory.has(VOID)? && read(directory, VOID).is_ok() {
+        finish_wipe(directory)?;
     }
-    let identity = read(directory)?;
-    if has(index::FILE) { Ok(identity) } else { Err(missing(index::FILE)) }
+    if !is_unused(directory)? {
+        return Err(Error::Corrupt(format!("the files `{FORMAT}` and `{SPARE}` are missing")));
+    }
+    directory.file(&SegmentId::default().name(), Access::Direct)?;
+    directory.sync()?;
+    [FORMAT, SPARE].into_iter().try_for_each(|name| write(directory, name, fresh))?;
+    Ok(fresh)
 }
 
-/// The version in the file `format`, if it is later than ours.
+/// Whether the directory holds no more than the making of a vault puts there before the row log.
+pub(crate) fn is_unused(directory: &Directory) -> Result<bool> {
+    let first = SegmentId::default().name();
+    for name in directory.list()?.iter().filter(|name| is_ours(name)) {
+        let is_empty_log = *name == first && directory.file(name, Access::Direct)?.length()? == 0;
+        if !is_empty_log && ![FORMAT, SPARE, DRAFT, row_log::DRAFT].contains(&name.as_str()) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// The identity in whichever copies are sound, unless neither exists.
+fn identify(directory: &Directory) -> Result<Option<Identity>> {
+    let (mut identity, mut failure) = (None, None);
+    for name in directory.list()?.iter().filter(|name| [FORMAT, SPARE].contains(&name.as_str())) {
+        match read(directory, name) {
+            Ok(found) if *identity.get_or_insert(found) == found => {}
+            Ok(_) => {
+                return Err(Error::Corrupt(format!(
+                    "`{FORMAT}` and `{SPARE}` are from different directories"
+                )));
+            }
+            Err(error @ (Error::Corrupt(_) | Error::Io(_))) => failure = Some(error),
+            Err(error) => return Err(error),
+        }
+    }
+    failure.filter(|_| identity.is_none()).map_or(Ok(identity), Err)
+}
+
+/// The vault's version, if it is later than ours.
 pub(crate) fn newer(directory: &Directory) -> Option<u32> {
-    let exists = directory.list().ok()?.iter().any(|name| name == FORMAT);
-    match exists.then(|| read(directory))? {
+    match identify(directory) {
         Err(Error::NewerFormat { found, .. }) => Some(found),
         _ => None,
     }
 }
 
 pub(crate) fn wipe(directory: &Directory) -> Result<()> {
-    erase(directory)?;
-    lift_void(directory)
+    let Some(identity) = identify(directory)? else { return Ok(()) };
+    mend(directory, identity)?;
+    directory.remove(SPARE)?;
+    directory.sync()?;
+    directory.rename(FORMAT, VOID)?;
+    finish_wipe(directory)
 }
 
-/// Renames the vault's files, and returns the prefix that their names now have.
-pub(crate) fn set_aside(directory: &Directory) -> Result<String> {
-    let names = directory.list()?;
-    let mut ours: Vec<_> = names.iter().filter(|name| is_ours(name)).collect();
-    // Without its format the rest cannot be opened, so a crash leaves no vault with half of its files.
-    ours.sort_by_key(|name| !name.starts_with(FORMAT));
-    let prefix = |number: u32| format!("damaged-{number}.");
-    let is_used = |number| names.iter().any(|name| name.starts_with(&prefix(number)));
-    let last = (2..).take_while(|&number| is_used(number)).last().unwrap_or(1);
-    let collides = ours.iter().any(|name| names.contains(&(prefix(last) + name)));
-    let prefix = prefix(last + u32::from(collides));
-    for name in ours {
-        directory.rename(name, &format!("{prefix}{name}"))?;
-        directory.sync()?;
-    }
-    Ok(prefix)
-}
-
-fn is_ours(name: &str) -> bool {
-    [FORMAT, BALLAST, index::FILE, index::DRAFT].contains(&name) || SegmentId::from_name(name).is_some()
-}
-
-fn erase(directory: &Directory) -> Result<()> {
-    directory.file(VOID, Access::Cached)?;
+fn finish_wipe(directory: &Directory) -> Result<()> {
     directory.sync()?;
     directory.list()?.iter().filter(|name| is_ours(name)).try_for_each(|name| directory.remove(name))?;
-    directory.sync()
-}
-
-fn lift_void(directory: &Directory) -> Result<()> {
     directory.sync()?;
     directory.remove(VOID)?;
     directory.sync()
 }
 
-fn create(directory: &Arc<Directory>, identity: Identity) -> Result<()> {
-    erase(directory)?;
-    Index::create(directory, identity)?;
-    directory.file(&SegmentId::default().name(), Access::Direct)?;
-    write(directory, identity)?;
-    lift_void(directory)
-}
-
-/// Writes the file `format` again if it has rotted. It is read only at opening, which may be months away.
-pub(crate) fn mend(directory: &Directory, identity: Identity) -> Result<()> {
-    match read(directory) {
-        Err(Error::Corrupt(_)) => {
-            tracing::warn!(rare = "format file mended", "the file `{FORMAT}` was damaged");
-            write(directory, identity)
-        }
-        outcome => outcome.map(drop),
+/// Renames the vault's files, and returns the prefix that their names now have.
+pub(crate) fn set_aside(directory: &Directory) -> Result<String> {
+    let mut ours = directory.list()?;
+    ours.retain(|name| is_ours(name));
+    // Without its format the rest cannot be opened, so a crash leaves no vault with half of its files.
+    ours.sort_by_key(|name| !name.starts_with(FORMAT));
+    let prefix = prefix_for(directory, &ours)?;
+    for name in ours {
+        directory.rename(&name, &format!("{prefix}{name}"))?;
+        directory.sync()?;
     }
+    Ok(prefix)
 }
 
-fn write(directory: &Directory, identity: Identity) -> Result<()> {
+/// A prefix such as `damaged-1.`, under which these files can be kept without replacing any.
+pub(crate) fn prefix_for(directory: &Directory, files: &[String]) -> Result<String> {
+    let names = directory.list()?;
+    let prefix = |number: u32| format!("damaged-{number}.");
+    let number_of = |name: &String| name.strip_prefix("damaged-")?.split_once('.')?.0.parse::<u16>().ok();
+    let last = names.iter().filter_map(number_of).max().map_or(1, u32::from);
+    let collides = files.iter().any(|name| names.contains(&(prefix(last) + name)));
+    Ok(prefix(last + u32::from(collides)))
+}
+
+fn is_ours(name: &str) -> bool {
+    let tables = [index::FILE, index::DRAFT, INDEX_SUSPECT, row_log::FILE, row_log::DRAFT];
+    [FORMAT, SPARE, DRAFT, BALLAST, recover::INCOMPLETE].contains(&name)
+        || tables.contains(&name)
+        || SegmentId::from_name(name).is_some()
+}
+
+/// Replaces a copy that is damaged or missing. The copies are needed only at opening, which may be months away.
+pub(crate) fn mend(directory: &Directory, identity: Identity) -> Result<()> {
+    for name in [FORMAT, SPARE] {
+        let problem = match directory.has(name)?.then(|| read(directory, name)) {
+            Some(Ok(_)) => continue,
+            Some(Err(error @ (Error::Corrupt(_) | Error::Io(_)))) => error.to_string(),
+            Some(Err(error)) => return Err(error),
+            None => "it is missing".to_owned(),
+        };
+        tracing::warn!(rare = "format file mended", "writing the file `{name}` again: {problem}");
+        write(directory, name, identity)?;
+    }
+    Ok(())
+}
+
+fn write(directory: &Directory, name: &str, identity: Identity) -> Result<()> {
     let mut bytes = Vec::new();
     (MAGIC, VERSION, identity.0).encode(&mut bytes);
     checksum(&bytes).encode(&mut bytes);
-    let file = directory.file(FORMAT, Access::Cached)?;
-    file.write_at(0, &bytes)?;
-    file.sync().map_err(Error::failed_sync)
+    directory.remove(DRAFT)?;
+    let file = directory.file(DRAFT, Access::Cached)?;
+    directory.with_room(|| file.write_at(0, &bytes))?;
+    file.sync().map_err(Error::failed_sync)?;
+    directory.rename(DRAFT, name)?;
+    directory.sync()
 }
 
-fn read(directory: &Directory) -> Result<Identity> {
-    let damaged = || Error::Corrupt(format!("the file `{FORMAT}` is damaged"));
+fn read(directory: &Directory, name: &str) -> Result<Identity> {
+    let damaged = || Error::Corrupt(format!("the file `{name}` is damaged"));
     let mut bytes = [0; BLOCK];
-    let length = directory.file(FORMAT, Access::Cached)?.read_at(0, &mut bytes)?;
+    let length = directory.file(name, Access::Cached)?.read_at(0, &mut bytes)?;
     let (mut body, sum) = bytes[..length].split_last_chunk().ok_or_else(damaged)?;
     if checksum(body) != u32::from_be_bytes(*sum) {
         return Err(damaged());

@@ -1,5 +1,7 @@
 //! The tables on disk, as of the last checkpoint: one B-tree in redb, and a summary beside it.
 //!
+//! It is only a cache: whenever it fails, is missing or is out of date, it is rebuilt from the `row_log`.
+//!
 //! Every commit is durable and saves redb's allocator, so opening never walks the tree. The index is never
 //! shut down cleanly: there is one way to open it, and dropping it touches no file.
 
@@ -18,7 +20,7 @@ use crate::scan::{Cursor, Direction, Slice, Span, View};
 use crate::sweep::Litter;
 
 pub(crate) const FILE: &str = "index";
-/// A smaller copy in the making.
+/// A smaller copy, or a rebuilt one, in the making.
 pub(crate) const DRAFT: &str = "index.new";
 
 type Raw = &'static [u8];
@@ -50,43 +52,34 @@ impl Drop for Index {
 }
 
 impl Index {
-    pub(crate) fn create(directory: &Arc<Directory>, identity: Identity) -> Result<()> {
-        let index = Self::open_file(directory, FILE, identity, 0)?;
-        index.commit(Summary::default(), |_, _| Ok(())).map(drop)
-    }
-
     /// An empty index in the file [`DRAFT`].
     pub(crate) fn draft(
         directory: &Arc<Directory>,
         identity: Identity,
         cache_bytes: u64,
     ) -> Result<Snapshot> {
-        Self::open_file(directory, DRAFT, identity, cache_bytes)?.commit(Summary::default(), |_, _| Ok(()))
+        directory.remove(DRAFT)?;
+        let pages = Pages::new(directory.clone(), directory.file(DRAFT, Access::Cached)?, identity);
+        Self::over(pages, directory, cache_bytes)?.commit(Summary::default(), |_, _| Ok(()))
     }
 
     pub(crate) fn open(directory: &Arc<Directory>, identity: Identity, cache_bytes: u64) -> Result<Snapshot> {
+        // A file that cannot be opened is the operator's business, and no reason to replace it.
         let file = directory.file(FILE, Access::Cached)?;
-        // Given an empty file, redb would start afresh.
-        if file.length()? < 2 * host::BLOCK as u64 {
-            return Err(cut_short());
-        }
-        file.sync().map_err(Error::failed_sync)?;
         directory.remove(DRAFT)?;
-        let pages = Pages::new(directory.clone(), file, identity);
-        pages.check_length()?;
-        let index = Self::over(pages, directory, cache_bytes)?;
-        index.pages.mirror()?;
-        index.snapshot()
-    }
-
-    fn open_file(
-        directory: &Arc<Directory>,
-        name: &str,
-        identity: Identity,
-        cache: u64,
-    ) -> Result<Arc<Self>> {
-        let pages = Pages::new(directory.clone(), directory.file(name, Access::Cached)?, identity);
-        Self::over(pages, directory, cache)
+        let open = || {
+            // Given an empty file, redb would start afresh.
+            if file.length()? < 3 * host::BLOCK as u64 {
+                return Err(cut_short());
+            }
+            file.sync().map_err(Error::failed_sync)?;
+            let pages = Pages::new(directory.clone(), file, identity);
+            pages.check_length()?;
+            let index = Self::over(pages, directory, cache_bytes)?;
+            index.pages.mirror()?;
+            index.snapshot()
+        };
+        open().map_err(|error| directory.blame_index(error))
     }
 
     fn over(pages: Pages, directory: &Arc<Directory>, cache_bytes: u64) -> Result<Arc<Self>> {
@@ -181,7 +174,13 @@ impl Snapshot {
     }
 
     fn fail(&self, error: redb::StorageError) -> Error {
-        self.index.directory.stop(translate(error))
+        let directory = &self.index.directory;
+        match translate(error) {
+            damage @ Error::Corrupt(_) if directory.check().is_ok() => {
+                directory.stop(directory.blame_index(damage))
+            }
+            error => directory.stop(error),
+        }
     }
 
     /// Adds an overlay to the index, of which this must be the latest snapshot.

@@ -5,19 +5,25 @@
 //!
 //! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting. It is now
 //!    durable, and blobs never move again. Small batches land on a `runway` of zeros.
-//! 2. `checkpoint` moves table changes from the `overlay` in memory to the `index` on disk, which `shrink`
-//!    copies afresh once it is mostly empty.
+//! 2. `checkpoint` moves table changes from the `overlay` in memory to the `row_log` and the `index` on disk.
+//!    `shrink` copies the index afresh once it is mostly empty.
 //! 3. `sweep` gives back the parts of the log that hold no live blob and that `recover` no longer needs.
 //!
 //! After a crash the vault holds the changes of a prefix of the guards, which includes every durable one.
+//!
+//! All but blobs is on disk twice, so one bad sector anywhere costs at most the blob bytes in it. A change is in both
+//! copies of its batch until it is in both the row log and the index, either of which can be made from the other. Damage
+//! beyond that makes opening fail and say why. It never makes the vault delete anything.
 
 mod aligned;
 mod batch;
+mod blocks;
 mod checkpoint;
 mod commit;
 mod directory;
 mod error;
 mod format;
+mod frames;
 mod index;
 mod key;
 mod options;
@@ -25,6 +31,8 @@ mod overlay;
 mod pages;
 mod raw;
 mod recover;
+mod replay;
+mod row_log;
 mod runway;
 mod scan;
 mod scrub;
@@ -53,6 +61,7 @@ pub use state::Usage;
 pub use tables::{Table, Tables};
 
 use directory::Directory;
+use recover::OnLoss;
 use state::Shared;
 
 /// A handle on an open vault. Dropping the last one without [`Vault::close`] is like a crash.
@@ -71,8 +80,34 @@ struct Workers {
 impl Vault {
     /// Opens the vault in `path`, or makes an empty one. All that it then holds is durable.
     pub async fn open(host: &Host, path: &Path, options: Options) -> Result<Self, Error> {
+        Self::start(host, path, options, OnLoss::Refuse).await
+    }
+
+    /// Like [`Vault::open`], but if a batch is damaged beyond repair, opens with the changes before it. The rest of the
+    /// log is kept in other files. The owner must then ask [`Vault::is_incomplete`].
+    pub async fn salvage(host: &Host, path: &Path, options: Options) -> Result<Self, Error> {
+        Self::start(host, path, options, OnLoss::Salvage).await
+    }
+
+    /// Whether durable changes were lost, at this opening or any other since [`Vault::accept_loss`].
+    pub async fn is_incomplete(&self) -> Result<bool, Error> {
+        let directory = self.shared.directory.clone();
+        self.shared.host.unblock(move || directory.has(recover::INCOMPLETE)).await
+    }
+
+    /// Makes every change durable, among them the owner's record of the loss, and then stops reporting it.
+    pub async fn accept_loss(&self) -> Result<(), Error> {
+        let (lsn, directory) = (self.lock().lsn(), self.shared.directory.clone());
+        self.durable(lsn).await?;
+        self.shared
+            .host
+            .unblock(move || directory.remove(recover::INCOMPLETE).and_then(|()| directory.sync()))
+            .await
+    }
+
+    async fn start(host: &Host, path: &Path, options: Options, on_loss: OnLoss) -> Result<Self, Error> {
         let (machine, path) = (host.clone(), path.to_owned());
-        let shared = Arc::new(host.unblock(move || recover::open(machine, &path, options)).await?);
+        let shared = Arc::new(host.unblock(move || recover::open(&machine, &path, &options, on_loss)).await?);
         let workers = Workers {
             commit: host.spawn(commit::run(shared.clone())),
             checkpoint: host.spawn(checkpoint::run(shared.clone())),
@@ -146,7 +181,7 @@ impl Vault {
     }
 
     /// Resolves at the first failed write or sync, or when the index or the log is found corrupt.
-    /// Nothing becomes durable after that.
+    /// Nothing becomes durable after that. Closing and opening again repairs what can be repaired.
     pub async fn failed(&self) -> Error {
         match self.shared.directory.stopped().await {
             Error::Closed => std::future::pending().await,
@@ -170,7 +205,8 @@ impl Vault {
         self.shared.usage(&self.shared.state.lock())
     }
 
-    /// Reads the whole index from its file and checks it. Damage also resolves [`Vault::failed`].
+    /// Reads and checks all but the log, and repairs it. Damage to the index resolves [`Vault::failed`] instead, because
+    /// only opening rebuilds that.
     pub async fn scrub(&self) -> Result<(), Error> {
         scrub::run(&self.shared).await
     }
@@ -184,6 +220,8 @@ impl Vault {
             sweep.await;
             self.shared.stop(Error::Closed);
             commit.await;
+            let directory = self.shared.directory.clone();
+            self.shared.host.unblock(move || directory.request_rebuild()).await;
         }
         self.shared.directory.release();
         match self.shared.directory.stop(Error::Closed) {

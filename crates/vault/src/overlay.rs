@@ -10,7 +10,7 @@ use std::ops::Bound::{Included, Unbounded};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::batch::Change;
+use crate::batch::{Change, take_change};
 
 /// About what an entry costs in memory, besides its bytes.
 const ENTRY_BYTES: usize = 96;
@@ -54,6 +54,20 @@ impl Overlay {
         }
         self.bytes += value.map_or(0, <[u8]>::len);
         self.bytes -= old_value.map_or(0, |old| old.len());
+    }
+
+    /// Applies a run of encoded changes. Returns false if it is malformed.
+    pub(crate) fn apply_all(&mut self, mut changes: &[u8]) -> bool {
+        while !changes.is_empty() {
+            let Some(change) = take_change(&mut changes) else { return false };
+            self.apply(change);
+        }
+        true
+    }
+
+    pub(crate) fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        let deletes = self.deleted.iter().map(|key| (&key[..], None));
+        deletes.chain(self.rows.iter().map(|(key, value)| (&key[..], Some(&value[..]))))
     }
 
     /// The key's value or its absence, if this overlay decides it.

@@ -4,7 +4,7 @@
 //! A crash may tear a page, but redb copies on write and commits in two phases, so it never reads one
 //! that was torn.
 //!
-//! Only redb's header is overwritten, so page 0 holds two numbered copies of it. A write never touches the
+//! Only redb's header is overwritten, so the file begins with two numbered copies of it, a block each. A write never touches the
 //! newest durable copy, and [`Pages::mirror`] makes the two alike before anything relies on a commit. So
 //! falling back from a bad copy, torn or rotten, never undoes a checkpoint that was acted on.
 
@@ -13,13 +13,15 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use host::DiskFile;
+use host::{BLOCK, DiskFile};
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
 use crate::batch::{Identity, checksum};
+use crate::blocks::read_or_zeros;
 use crate::directory::Directory;
 use crate::error::{Error, Result};
+use crate::index;
 use crate::key::Key;
 
 const PAGE: usize = 4096;
@@ -30,6 +32,11 @@ const HEADER: usize = 500;
 /// Where a mirrored header notes the file's length. redb's own writes clear that, and it shrinks only after one.
 const LENGTH_AT: usize = HEADER - 8;
 const COPY: usize = 8 + HEADER + SUM;
+
+/// Where a page begins in the file. Page 0 is only the header, and lends its room to the second copy of that.
+fn slot_offset(page: u64) -> u64 {
+    BLOCK as u64 + page * SLOT as u64
+}
 
 #[derive(Clone)]
 pub(crate) struct Pages(Arc<PageFile>);
@@ -105,10 +112,8 @@ impl PageFile {
     }
 
     fn read_slots(&self, first: u64, length: usize) -> Result<Vec<u8>> {
-        // Once this vault has stopped, another may open the file and reuse any page.
-        self.directory.check()?;
         let mut slots = vec![0; length];
-        if self.file.read_at(first * SLOT as u64, &mut slots)? < length {
+        if self.file.read_at(slot_offset(first), &mut slots)? < length {
             return Err(cut_short());
         }
         Ok(slots)
@@ -136,14 +141,14 @@ impl PageFile {
             slots.extend_from_slice(page);
             slots.extend(self.sum(number, page));
         }
-        self.change(|| self.file.write_at(first * SLOT as u64, &slots))
+        self.change(|| self.file.write_at(slot_offset(first), &slots))
     }
 
     fn read_header(&self, out: &mut [u8]) -> Result<()> {
         let mut header = self.header.lock();
         if header.bytes.is_empty() {
-            let page = self.read_slots(0, PAGE)?;
-            let copies = page.chunks(PAGE / 2).filter_map(|half| self.verify(0, &half[..COPY]).ok());
+            let (blocks, _) = read_or_zeros(&*self.file, index::FILE, 0..2 * BLOCK as u64)?;
+            let copies = blocks.chunks(BLOCK).filter_map(|block| self.verify(0, &block[..COPY]).ok());
             let newest = copies.filter_map(|mut copy| Some((u64::decode(&mut copy)?, copy))).max();
             let (serial, bytes) = newest.ok_or_else(|| Error::Corrupt("the index has no header".into()))?;
             *header = Header { bytes: bytes.to_vec(), written: serial, durable: serial };
@@ -162,11 +167,13 @@ impl PageFile {
         header.written = header.durable + 1;
         let mut copy = [&header.written.to_be_bytes()[..], &header.bytes].concat();
         copy.extend(self.sum(0, &copy));
-        self.change(|| self.file.write_at(header.written % 2 * (PAGE / 2) as u64, &copy))
+        // A whole block, because writing part of an unreadable one fails.
+        copy.resize(BLOCK, 0);
+        self.change(|| self.file.write_at(header.written % 2 * BLOCK as u64, &copy))
     }
 
     fn set_length(&self, length: u64) -> Result<()> {
-        self.change(|| self.file.set_length(length / PAGE as u64 * SLOT as u64))?;
+        self.change(|| self.file.set_length(slot_offset(length / PAGE as u64)))?;
         // Otherwise a crash could keep a later write but not the length, which redb would call corrupt.
         self.sync()
     }
@@ -176,7 +183,9 @@ impl PageFile {
             return Ok(());
         }
         let mut header = self.header.lock();
-        self.file.sync().map_err(|error| self.directory.stop(Error::failed_sync(error)))?;
+        self.file
+            .sync()
+            .map_err(|error| self.directory.stop(self.directory.blame_index(Error::failed_sync(error))))?;
         header.durable = header.written;
         Ok(())
     }
@@ -186,7 +195,7 @@ impl PageFile {
             return Err(Error::Closed);
         }
         self.directory.check()?;
-        self.directory.with_room(write)
+        self.directory.with_room(write).map_err(|error| self.directory.blame_index(error))
     }
 }
 
@@ -208,12 +217,15 @@ fn wrap(error: Error) -> BackendError {
 
 impl StorageBackend for Pages {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.file.length()? / SLOT as u64 * PAGE as u64)
+        Ok(self.0.file.length()?.saturating_sub(slot_offset(0)) / SLOT as u64 * PAGE as u64)
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        let directory = &self.0.directory;
+        // Once this vault has stopped, another may open the file and reuse any page.
+        directory.check().map_err(wrap)?;
         // After one failure redb tells other callers only that there was one, so the cause is kept here.
-        self.0.read(offset, out).map_err(|error| wrap(self.0.directory.stop(error)))
+        self.0.read(offset, out).map_err(|error| wrap(directory.stop(directory.blame_index(error))))
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {

@@ -1,177 +1,237 @@
-//! Opening a vault: the index, then the log from the index's boundary on.
+//! Opening a vault: the index, or a new one from the row log; then the log from the last checkpoint on.
 //!
-//! Nothing but zeros is written after a batch until that batch is durable. So a batch with anything else after it was
-//! once whole, and damage to it is corruption; only the very last can be torn, and is then cut off. The
-//! last is also the only one whose blobs are checked, or even read.
+//! Opening first reads, and changes the log and the row log only once it knows that it will succeed. So a directory that is
+//! refused is right again when its files have been put back. Opening ends with a checkpoint, because a batch that was
+//! replayed may have only one sound copy left.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use bytes::Bytes;
-use host::{BLOCK, Host};
+use host::{Access, Host};
 
-use crate::batch::{Boundary, HEADER_BYTES, Header, Identity, Outline, checksum, take_change};
-use crate::directory::Directory;
+use crate::aligned::AlignedBuffer;
+use crate::batch::{Boundary, HEADER_BYTES, Identity};
+use crate::blocks::{block_ceiling, block_floor, read_or_zeros};
+use crate::commit::Writer;
+use crate::directory::{Directory, INDEX_SUSPECT};
 use crate::error::{Error, Result};
-use crate::format;
-use crate::index::Index;
+use crate::index::{self, Index, Snapshot};
 use crate::options::Options;
-use crate::overlay::Overlay;
+use crate::replay::{self, Replayed};
+use crate::row_log::{self, Found, RowLog};
+use crate::scan::Span;
 use crate::segments::{Position, SegmentId, Segments};
 use crate::state::{Shared, State};
 use crate::tables::BLOBS;
+use crate::{checkpoint, format};
 
-/// How much is read at once when looking for a header.
-const SEARCH_BYTES: u64 = 1 << 20;
+/// While this empty file exists, the vault has lost durable changes, and its owner has not yet acted on that.
+pub(crate) const INCOMPLETE: &str = "incomplete";
 
-pub(crate) fn open(host: Host, path: &Path, options: Options) -> Result<Shared> {
-    let directory = Directory::open(&host, path)?;
-    let identity = format::establish(&directory, Identity(host.random()))?;
+/// What to do about a durable batch of which neither copy is left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OnLoss {
+    Refuse,
+    /// Open with the batches before it, and set the rest of the log aside.
+    Salvage,
+}
+
+pub(crate) fn open(host: &Host, path: &Path, options: &Options, on_loss: OnLoss) -> Result<Shared> {
+    let directory = Directory::open(host, path)?;
+    match load(host, &directory, options, on_loss) {
+        Err(error) if directory.request_rebuild() => {
+            tracing::warn!(dir = %path.display(), "the index cannot be used: {error}");
+            // A failure is final for a `Directory`.
+            directory.release();
+            load(host, &Directory::open(host, path)?, options, on_loss)
+        }
+        loaded => loaded,
+    }
+}
+
+fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnLoss) -> Result<Shared> {
+    let identity = format::establish(directory, Identity(host.random()))?;
     // After a kill, names that we are about to rely on may be only in a cache.
     directory.sync()?;
-    let index = Index::open(&directory, identity, options.cache_bytes)?;
     let segments = Segments::find(directory.clone())?;
-    let indexed = index.summary.boundary;
-    let (replayed, head) = Log::new(&segments, identity, indexed.next)?.replay(indexed)?;
-    let state = State::new(index, replayed, head);
-    check_none_missing(&state, &segments)?;
-    let shared = Shared::new(host, options, identity, directory, segments, state);
-    shared.trim_ballast();
+    if !segments.list().is_empty() && format::is_unused(directory)? {
+        Found::create(directory, identity)?;
+    }
+    let mut rows = Found::open(directory, identity)?;
+    let (index, is_rebuilt) = load_index(directory, identity, options, rows.as_mut())?;
+    let rows = rows.filter(|rows| rows.last.end == index.summary.boundary);
+
+    let Replayed { changes, end, is_next_lost } =
+        replay::replay(&segments, identity, index.summary.boundary)?;
+    // Without the row log's word for it, the index may be an old copy, and the gap in the log may have been swept.
+    if is_next_lost && (on_loss == OnLoss::Refuse || rows.is_none()) {
+        return Err(end.next.segment.corrupt(&format!("has lost the batch at offset {}", end.next.offset)));
+    }
+    let state = State::new(index, changes, end);
+    check_blobs_exist(&state, &segments, options)?;
+
+    if is_rebuilt {
+        directory.rename(index::DRAFT, index::FILE)?;
+        directory.sync()?;
+    }
+    directory.remove(INDEX_SUSPECT)?;
+    if is_next_lost {
+        set_rest_aside(directory, &segments, end.next)?;
+    }
+    let shared = Shared::new(host.clone(), options.clone(), identity, directory.clone(), segments, state);
+    resume(&shared, rows, end)?;
     Ok(shared)
 }
 
-/// Checks that no live blob lies in a gap between the segments that exist. Only a gap costs a look at the index.
-fn check_none_missing(state: &State, segments: &Segments) -> Result<()> {
+/// The index as of the last checkpoint, and whether it is a new one that is still called [`index::DRAFT`].
+fn load_index(
+    directory: &Arc<Directory>,
+    identity: Identity,
+    options: &Options,
+    rows: Option<&mut Found>,
+) -> Result<(Snapshot, bool)> {
+    let open = || Index::open(directory, identity, options.cache_bytes);
+    let (exists, is_suspect) = (directory.has(index::FILE)?, directory.has(INDEX_SUSPECT)?);
+    if exists && !is_suspect {
+        let index = open()?;
+        let indexed = index.summary.boundary;
+        match &rows {
+            Some(Found { last, .. }) if last.end == indexed => return Ok((index, false)),
+            // A crash came between the two halves of a checkpoint.
+            Some(Found { last, last_changes, .. }) if last.start == indexed => {
+                return Ok((index.absorb(last_changes, last.end, last.litter.clone())?, false));
+            }
+            Some(Found { last, .. }) if last.end.lsn >= indexed.lsn => {
+                tracing::warn!("the index is an old copy")
+            }
+            _ => return Ok((index, false)),
+        }
+    }
+    let no_rows = || Error::Corrupt(format!("the file `{}` is missing or damaged", row_log::FILE));
+    match rows.ok_or_else(no_rows).and_then(|rows| rebuild(directory, identity, options, rows)) {
+        Ok(index) => Ok((index, true)),
+        // The index may have been blamed for a failure that has passed.
+        Err(error @ (Error::Corrupt(_) | Error::Full)) if exists && is_suspect => {
+            tracing::warn!("cannot rebuild the index: {error}");
+            open()
+                .and_then(read_through)
+                .map(|index| (index, false))
+                .map_err(|cause| both_failed(&cause, error))
+        }
+        Err(error) => Err(both_failed(&"it is missing or old", error)),
+    }
+}
+
+fn both_failed(index: &dyn std::fmt::Display, rebuilding: Error) -> Error {
+    match rebuilding {
+        Error::Corrupt(problem) => {
+            Error::Corrupt(format!("{problem}, and the index cannot be used ({index})"))
+        }
+        other => other,
+    }
+}
+
+fn read_through(index: Snapshot) -> Result<Snapshot> {
+    index.view().scan(Span { start: Vec::new(), end: vec![u8::MAX] }).try_for_each(|row| row.map(drop))?;
+    Ok(index)
+}
+
+fn rebuild(
+    directory: &Arc<Directory>,
+    identity: Identity,
+    options: &Options,
+    rows: &mut Found,
+) -> Result<Snapshot> {
+    let index = rows.replay(Index::draft(directory, identity, options.cache_bytes)?, options)?;
+    let mut blobs = BLOBS.rows(index.view(), BLOBS.span(..));
+    let live_bytes = blobs.try_fold(0u64, |sum, row| row.map(|(_, length)| sum.saturating_add(length)))?;
+    drop(blobs);
+    if live_bytes != index.summary.boundary.live_bytes {
+        return Err(Error::Corrupt(format!("the blobs in the file `{}` do not add up", row_log::FILE)));
+    }
+    if index.summary.boundary != Boundary::default() {
+        let row_bytes = index.summary.row_bytes;
+        tracing::warn!(
+            rare = "index rebuilt",
+            row_bytes,
+            "rebuilt the index from the file `{}`",
+            row_log::FILE
+        );
+    }
+    Ok(index)
+}
+
+/// Checks that no live blob lies in a segment that is missing, or beyond the end of one. Only a gap between segments, or
+/// a short segment, costs a look at the index.
+fn check_blobs_exist(state: &State, segments: &Segments, options: &Options) -> Result<()> {
+    let last_in = |range| BLOBS.rows(state.view(), BLOBS.span(range)).next_back().transpose();
     let mut expected = SegmentId::default();
     for segment in segments.list() {
-        let gap = BLOBS.span(expected.at(0)..segment.at(0));
         if expected < segment
-            && let Some(row) = BLOBS.rows(state.view(), gap).next()
+            && let Some((blob, _)) = last_in(expected.at(0)..segment.at(0))?
         {
-            return Err(row?.0.segment.corrupt("is missing"));
+            return Err(blob.segment.corrupt("is missing"));
         }
         expected = segment.next();
+        let length = segments.reader(segment)?.length()?;
+        if length < options.segment_bytes
+            && last_in(segment.at(0)..expected.at(0))?
+                .is_some_and(|(blob, bytes)| blob.offset + bytes > length)
+        {
+            return Err(segment.corrupt("is cut short"));
+        }
     }
     Ok(())
 }
 
-struct Log<'a> {
-    segments: &'a Segments,
-    identity: Identity,
-    /// The latest place at which a batch is known to have been begun.
-    last: Position,
+/// Keeps the log from `end` on under other names, so that the vault can go on from there.
+fn set_rest_aside(directory: &Directory, segments: &Segments, end: Position) -> Result<()> {
+    let mut rest = segments.list();
+    rest.retain(|&segment| segment >= end.segment);
+    let prefix = format::prefix_for(directory, &Vec::from_iter(rest.iter().map(|segment| segment.name())))?;
+    let (name, source) = (end.segment.name(), segments.reader(end.segment)?);
+    tracing::error!(
+        rare = "log salvaged",
+        "both copies of the batch at offset {} of `{name}` are damaged; going on without it and the changes after it, \
+         whose bytes are kept as `{prefix}*`",
+        end.offset
+    );
+    directory.file(INCOMPLETE, Access::Cached)?;
+    let (copy, mut buffer) =
+        (directory.file(&format!("{prefix}{name}"), Access::Direct)?, AlignedBuffer::default());
+    for piece in replay::pieces(block_floor(end.offset)..block_ceiling(source.length()?)) {
+        let (bytes, _) = read_or_zeros(&*source, &name, piece.clone())?;
+        let blocks = buffer.get(bytes.len());
+        blocks.copy_from_slice(&bytes);
+        directory.with_room(|| copy.write_at(piece.start, blocks))?;
+    }
+    copy.sync().map_err(Error::failed_sync)?;
+    directory.sync()?;
+    rest[1..].iter().rev().try_for_each(|&segment| segments.set_aside(segment, &prefix))
 }
 
-impl<'a> Log<'a> {
-    /// The log from `start` on.
-    fn new(segments: &'a Segments, identity: Identity, start: Position) -> Result<Self> {
-        let mut log = Self { segments, identity, last: start };
-        for segment in segments.list().into_iter().rev().take_while(|&segment| segment >= start.segment) {
-            let (from, length) = (start.max(segment.at(0)), log.length(segment)?);
-            if length > 0 {
-                log.last = log.last_header(from, length)?.unwrap_or(from);
-                break;
-            }
-        }
-        Ok(log)
+/// Makes all that was replayed durable twice over, and readies the log for its next batch.
+fn resume(shared: &Shared, rows: Option<Found>, end: Boundary) -> Result<()> {
+    let file = shared.segments.writer(end.next.segment)?;
+    // A tear may have taken the last batch's second copy with the file's length, which must not seem cut short later.
+    if file.length()? < end.next.offset {
+        file.set_length(block_ceiling(end.next.offset))?;
     }
-
-    fn length(&self, segment: SegmentId) -> Result<u64> {
-        match self.segments.reader(segment) {
-            Err(Error::Gone) => Err(segment.corrupt("is missing")),
-            file => Ok(file?.length()?),
-        }
+    // After a kill, the last batch may be only in a cache. If it ended its segment, it lies in the one before.
+    let tail = shared.segments.list().into_iter().rev().filter(|&segment| segment <= end.next.segment);
+    for segment in tail.take(2) {
+        shared.segments.writer(segment)?.sync().map_err(Error::failed_sync)?;
     }
-
-    /// Returns the changes after `boundary`, and the boundary at which the log ends.
-    fn replay(&self, mut boundary: Boundary) -> Result<(Overlay, Boundary)> {
-        let mut overlay = Overlay::default();
-        let mut last_segment = None;
-        while let Some((outline, changes)) = self.batch_after(boundary)? {
-            let mut changes = &changes[..];
-            while !changes.is_empty() {
-                let change = take_change(&mut changes);
-                overlay.apply(change.ok_or_else(|| outline.segment().corrupt("has a malformed batch"))?);
-            }
-            last_segment = Some(outline.segment());
-            boundary = outline.end();
-        }
-        // After a kill, the last batch may be only in a cache.
-        if let Some(segment) = last_segment {
-            self.segments.writer(segment)?.sync().map_err(Error::failed_sync)?;
-        }
-        self.cut(boundary.next)?;
-        Ok((overlay, boundary))
+    RowLog::start(shared, rows)?;
+    checkpoint::after_replay(shared)?;
+    // A torn tail goes for good, so that nothing of it can ever seem to follow a later batch.
+    let kept = block_ceiling(end.next.offset + HEADER_BYTES);
+    if file.length()? > kept {
+        file.set_length(kept)?;
     }
-
-    /// The next batch and its changes, unless the log ends here.
-    fn batch_after(&self, boundary: Boundary) -> Result<Option<(Outline, Bytes)>> {
-        let Position { segment, offset } = boundary.next;
-        let length = self.length(segment)?;
-        if length < offset {
-            return Err(segment.corrupt("is cut short"));
-        }
-        let head = self.segments.read(segment, offset..offset + HEADER_BYTES)?;
-        let header = head.and_then(|head| Header::decode(&head, self.identity, boundary));
-        // The next batch may have been torn, and have lost its header.
-        let end = header.as_ref().map_or(length, |header| header.outline.end_offset());
-        let is_last = self.last <= boundary.next && self.has_only_zeros(segment.at(end), length)?;
-        if let Some(header) = header
-            && let Some(changes) = self.intact_changes(&header, length, is_last)?
-        {
-            return Ok(Some((header.outline, changes)));
-        }
-        if is_last {
-            Ok(None)
-        } else {
-            Err(segment.corrupt(&format!("has a damaged batch at offset {offset}")))
-        }
-    }
-
-    fn intact_changes(&self, header: &Header, file_length: u64, is_last: bool) -> Result<Option<Bytes>> {
-        let outline = &header.outline;
-        let read = |range, sum| -> Result<_> {
-            Ok(self.segments.read(outline.segment(), range)?.filter(|bytes| checksum(bytes) == sum))
-        };
-        if outline.end_offset() > file_length {
-            return Ok(None);
-        }
-        if is_last && read(outline.blobs(), header.blob_sum)?.is_none() {
-            return Ok(None);
-        }
-        read(outline.changes(), header.change_sum)
-    }
-
-    fn has_only_zeros(&self, Position { segment, offset }: Position, length: u64) -> Result<bool> {
-        for start in (offset..length).step_by(SEARCH_BYTES as usize) {
-            let bytes = self.segments.read(segment, start..length.min(start + SEARCH_BYTES))?;
-            if bytes.unwrap_or_default().iter().any(|&byte| byte != 0) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// Searches a segment backwards, from its `length` down to a position.
-    fn last_header(&self, Position { segment, offset }: Position, length: u64) -> Result<Option<Position>> {
-        for start in (offset as usize..length as usize).step_by(SEARCH_BYTES as usize).rev() {
-            let start = start as u64;
-            let bytes = self.segments.read(segment, start..length.min(start + SEARCH_BYTES))?;
-            let bytes = bytes.unwrap_or_default();
-            let place = |nth: usize| segment.at(start + (nth * BLOCK) as u64);
-            let mut blocks = bytes.chunks(BLOCK).enumerate().map(|(nth, block)| (block, place(nth)));
-            if let Some((_, found)) = blocks.rfind(|&(block, at)| Header::is_at(block, self.identity, at)) {
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Removes a torn tail for good, so that nothing of it can ever seem to follow a later batch.
-    fn cut(&self, end: Position) -> Result<()> {
-        let file = self.segments.writer(end.segment)?;
-        if file.length()? > end.offset {
-            file.set_length(end.offset)?;
-        }
-        file.sync().map_err(Error::failed_sync)
-    }
+    Writer::new(shared).mark_end(shared)?;
+    file.sync().map_err(Error::failed_sync)?;
+    format::mend(&shared.directory, shared.identity)?;
+    shared.trim_ballast();
+    Ok(())
 }

@@ -7,6 +7,7 @@ use host::{BLOCK, DiskFile};
 
 use crate::aligned::AlignedBuffer;
 use crate::batch::Outline;
+use crate::blocks::block_ceiling;
 use crate::error::{Error, Result};
 use crate::segments::Position;
 use crate::state::Shared;
@@ -26,7 +27,7 @@ impl Runway {
     pub(crate) fn extend(&mut self, shared: &Shared, file: &dyn DiskFile, batch: &Outline) -> Result<()> {
         let is_small = batch.length() <= SMALL_BATCH;
         self.small_batches = if is_small { self.small_batches.saturating_add(1) } else { 0 };
-        let (start, options) = (batch.segment().at(batch.end_offset()), &shared.options);
+        let (start, options) = (batch.segment().at(block_ceiling(batch.end_offset())), &shared.options);
         let has_room = shared.directory.space().free > options.reserve_bytes + options.runway_bytes;
         if self.small_batches < RUN || start < self.end || batch.ends_segment || !has_room {
             return Ok(());
@@ -38,8 +39,9 @@ impl Runway {
         let zeros = memory.get(length as usize);
         zeros.fill(0);
         match file.write_at(start.offset, zeros).map_err(Error::from) {
-            Err(Error::Full) => Ok(()),
-            outcome => outcome,
+            Err(Error::Full) => tracing::debug!("no room for zeros ahead of the log"),
+            written => written?,
         }
+        Ok(())
     }
 }

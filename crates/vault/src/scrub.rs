@@ -1,4 +1,5 @@
-//! Reads every row of the latest checkpoint from the file, so that rot is found before the row is needed.
+//! Reads every row of the latest checkpoint from the index, and every block of the row log, so that damage to one is
+//! repaired while the other is sound.
 //!
 //! Later checkpoints go on meanwhile. The one that is read is pinned, so its pages are not reused.
 
@@ -7,6 +8,7 @@ use std::sync::Arc;
 use crate::error::Result;
 use crate::format;
 use crate::index::Snapshot;
+use crate::row_log;
 use crate::scan::Span;
 use crate::state::Shared;
 
@@ -20,6 +22,10 @@ struct Pinned {
 
 pub(crate) async fn run(shared: &Arc<Shared>) -> Result<()> {
     let job = shared.clone();
+    if !shared.host.unblock(move || is_row_log_sound(&job)).await? {
+        shared.request_row_log_rewrite();
+    }
+    let job = shared.clone();
     let pinned = shared.host.unblock(move || pin(&job)).await.map_err(|error| shared.stop(error))?;
     let mut next = Some(Vec::new());
     while let Some(start) = next {
@@ -27,6 +33,23 @@ pub(crate) async fn run(shared: &Arc<Shared>) -> Result<()> {
         next = shared.host.unblock(move || read_from(&pinned.uncached, start)).await?;
     }
     Ok(())
+}
+
+fn is_row_log_sound(shared: &Shared) -> Result<bool> {
+    let Some(frames) = shared.indexing.lock().frames() else { return Ok(false) };
+    let mut offset = 0;
+    while offset < frames.end {
+        shared.directory.check()?;
+        match frames.check(offset) {
+            Ok(Some(next)) => offset = next,
+            Ok(None) => return Ok(false),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the file `{}`", row_log::FILE);
+                return Ok(false);
+            }
+        }
+    }
+    shared.directory.has(row_log::FILE).map_err(|error| shared.stop(error))
 }
 
 fn pin(shared: &Shared) -> Result<Arc<Pinned>> {

@@ -99,12 +99,22 @@ impl Segments {
     }
 
     pub(crate) fn remove(&self, id: SegmentId) -> Result<()> {
+        self.forget(id);
+        self.directory.remove(&id.name())?;
+        self.directory.sync()
+    }
+
+    /// Takes a segment out of the log, and keeps its file under another name.
+    pub(crate) fn set_aside(&self, id: SegmentId, prefix: &str) -> Result<()> {
+        self.forget(id);
+        self.directory.rename(&id.name(), &format!("{prefix}{}", id.name()))?;
+        self.directory.sync()
+    }
+
+    fn forget(&self, id: SegmentId) {
         let mut files = self.files.lock();
         files.existing.remove(&id);
         files.open.retain(|(open, _)| *open != id);
-        drop(files);
-        self.directory.remove(&id.name())?;
-        self.directory.sync()
     }
 
     /// A handle of the caller's own: a failed sync is reported only once to each handle.
@@ -130,12 +140,7 @@ impl Segments {
         self.directory.file(&id.name(), Access::Direct)
     }
 
-    /// Reads any range of a segment. Gives nothing if the file ends first.
-    pub(crate) fn read(&self, id: SegmentId, range: Range<u64>) -> Result<Option<Bytes>> {
-        self.read_into(id, range, AlignedBuffer::default())
-    }
-
-    /// Like [`Self::read`], into memory of the caller's.
+    /// Reads any range of a segment into memory of the caller's. Gives nothing if the file ends first.
     pub(crate) fn read_into(
         &self,
         id: SegmentId,

@@ -32,7 +32,10 @@ pub(crate) fn step(shared: &Shared, draft: Option<Draft>, overlay: &Overlay) -> 
     match draft.and_then(|draft| draft.rows.copy_from(&index, &draft.next, piece)) {
         Ok((rows, Some(next))) => Ok(Some(Draft { rows, next })),
         Ok((rows, None)) => install(shared, rows).map(|()| None),
-        Err(Error::Full) => shared.directory.remove(index::DRAFT).map(|()| None),
+        Err(Error::Full) => {
+            tracing::info!("no room to copy the index into a smaller file");
+            shared.directory.remove(index::DRAFT).map(|()| None)
+        }
         Err(error) => Err(error),
     }
 }

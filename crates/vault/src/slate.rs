@@ -27,8 +27,10 @@ impl Slate {
 fn grow(old: &[u8], needed: usize) -> MmapMut {
     let length = if needed <= FIRST_BYTES { FIRST_BYTES } else { needed.next_power_of_two().max(HUGE_PAGE) };
     let mut map = MmapMut::map_anon(length).expect("there is memory for a batch");
-    if length >= HUGE_PAGE {
-        _ = map.advise(Advice::HugePage);
+    if length >= HUGE_PAGE
+        && let Err(error) = map.advise(Advice::HugePage)
+    {
+        tracing::debug!(%error, "no huge pages for a batch");
     }
     map[..old.len()].copy_from_slice(old);
     map

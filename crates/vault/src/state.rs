@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use host::{BLOCK, Host};
@@ -20,6 +20,7 @@ use crate::error::{Error, Result};
 use crate::index::Snapshot;
 use crate::options::Options;
 use crate::overlay::Overlay;
+use crate::row_log::{self, RowLog};
 use crate::scan::View;
 use crate::segments::Segments;
 use crate::signal::{Signal, Urgency};
@@ -110,8 +111,11 @@ pub(crate) struct Shared {
     pub directory: Arc<Directory>,
     pub segments: Segments,
     pub state: Mutex<State>,
-    /// Held while the index file changes. Taken before `state`.
-    pub indexing: Mutex<()>,
+    /// Held while the row log or the index changes. Taken before `state`.
+    pub indexing: Mutex<RowLog>,
+    /// The row log's length, and whether it is waiting to be told that it is damaged.
+    pub row_log_bytes: AtomicU64,
+    pub row_log_suspect: AtomicBool,
     /// Apart from `state`, so that those who wait for a commit do not contend for the tables.
     committed: Mutex<Boundary>,
     /// The highest [`Lsn`] that anyone has waited for.
@@ -141,6 +145,8 @@ impl Shared {
             committed: Mutex::new(state.head()),
             state: Mutex::new(state),
             indexing: Mutex::default(),
+            row_log_bytes: AtomicU64::default(),
+            row_log_suspect: AtomicBool::default(),
             wanted: AtomicU64::default(),
             progress: Signal::default(),
             commit_due: Signal::default(),
@@ -154,7 +160,8 @@ impl Shared {
     }
 
     pub(crate) fn note_committed(&self, boundary: Boundary) {
-        *self.committed.lock() = boundary;
+        let before = mem::replace(&mut *self.committed.lock(), boundary);
+        assert_eq!(boundary.lsn.0, before.lsn.0 + 1, "no batch is skipped");
         self.progress.raise();
     }
 
@@ -186,7 +193,7 @@ impl Shared {
         // On a disk that is nearly full, the log must be given back before it takes what is left.
         let affordable = (self.directory.space().free / BACKLOG).max(8 * BLOCK as u64);
         let log_is_long = state.unindexed_bytes() >= self.options.replay_bytes.min(affordable);
-        if state.closing {
+        if state.closing || self.row_log_suspect.load(Ordering::SeqCst) {
             Urgency::Now
         } else if state.live.bytes() == 0 {
             Urgency::Idle
@@ -212,7 +219,9 @@ impl Shared {
         let space = self.directory.space();
         let used = state.head().live_bytes + state.index.summary.row_bytes;
         let total = self.options.capacity.map_or(space.total, |capacity| capacity.min(space.total));
-        let spoken_for = self.options.reserve_bytes.min(space.total / 8) + self.uncommitted_bytes(state);
+        let spoken_for = self.options.reserve_bytes.min(space.total / 8)
+            + self.uncommitted_bytes(state)
+            + self.row_log_reserve(state);
         Usage { used, total, free: space.free.saturating_sub(spoken_for).min(total.saturating_sub(used)) }
     }
 
@@ -235,6 +244,16 @@ impl Shared {
         let (shared, buffer) = (self.clone(), AlignedBuffer::for_reading(range.len()));
         let bytes = self.host.unblock(move || shared.segments.read_into(segment, span, buffer)).await?;
         bytes.ok_or_else(|| self.stop(segment.corrupt("is cut short")))
+    }
+
+    pub(crate) fn request_row_log_rewrite(&self) {
+        self.row_log_suspect.store(true, Ordering::SeqCst);
+        self.checkpoint_due.raise();
+    }
+
+    /// The room that must stay free for the row log.
+    fn row_log_reserve(&self, state: &State) -> u64 {
+        row_log::room_needed(state.index.summary.row_bytes, self.row_log_bytes.load(Ordering::Relaxed))
     }
 
     pub(crate) fn begin_closing(&self) {

@@ -118,6 +118,7 @@ fn sweep_next(shared: &Shared, turn: SegmentId) -> Result<SegmentId> {
     drop(state);
     match sweep(shared, index, segment, &mut zones) {
         Ok(()) => {}
+        // An earlier turn removed the whole segment.
         Err(Error::Gone) => zones.clear(),
         Err(error) => return Err(error),
     }
@@ -140,6 +141,10 @@ fn sweep(shared: &Shared, index: Arc<Snapshot>, segment: SegmentId, zones: &mut 
     let file = shared.segments.writer(segment)?;
     let holes = take_holes(&index, segment, zones, if is_active { indexed.offset } else { file.length()? })?;
     drop(index);
+    assert!(
+        holes.iter().all(|hole| segment.at(hole.end) <= indexed),
+        "recovery needs the log after the index"
+    );
     if holes.is_empty() {
         return Ok(());
     }

@@ -154,7 +154,7 @@ impl<'a> Tables<'a> {
         // A failed read of the index stops the vault, so it needs no handling here.
         if let Ok(Some(length)) = self.get(BLOBS, &blob.at) {
             let live_bytes = &mut self.state.filling.outline.live_bytes;
-            *live_bytes = live_bytes.saturating_sub(length);
+            *live_bytes = live_bytes.checked_sub(length).expect("a live blob is counted");
             self.delete(BLOBS, &blob.at);
         }
     }

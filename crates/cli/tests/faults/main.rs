@@ -8,6 +8,7 @@ mod bad_drive;
 mod mounted {
     mod bad_sectors;
     mod clients;
+    mod damaged_directories;
     mod disks;
     mod endurance;
     mod hung_disks;

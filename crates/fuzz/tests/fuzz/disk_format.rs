@@ -91,6 +91,8 @@ fn a_cluster_runs_on_the_disks_that_the_first_release_wrote() {
         }
         let client = connect(&world.node("client").boot()).await.expect("the service is back");
         recall(&client).await.expect("all is there");
-        assert_eq!(world.count_rare("corrupt index"), 0);
+        for damage in ["index rebuilt", "row log damaged", "log salvaged", "records refused"] {
+            assert_eq!(world.count_rare(damage), 0, "{damage}");
+        }
     });
 }

@@ -19,6 +19,7 @@ mod command;
 mod cuts;
 mod delivery;
 mod epochs;
+mod faults;
 mod findings;
 mod founding;
 mod graves;

@@ -87,6 +87,10 @@ impl Service {
                 let ids = Vec::from_iter(BTreeSet::from_iter(ids));
                 encode(&self.leader.read(|tables| tables::groups(tables, &ids)).await?)
             }
+            Request::ReportFaults(report) => {
+                self.chronicle.lock().faults.note(report);
+                encode(&())
+            }
             Request::GetStatus(_) => encode(&self.status().await?),
             Request::Retire(request) => encode(&self.retire(id, request).await?),
         })

@@ -14,6 +14,7 @@ use protocol::status::{Bandwidth, ClientStatus, Health, Rates, Rebuild, ServerSt
 use tokio::time::Instant;
 
 use super::Service;
+use super::faults::Faults;
 use super::findings::{self, Laggards};
 use super::misconfiguration::{Refused, is_unreachable};
 use super::placement::Move;
@@ -37,6 +38,7 @@ pub struct Chronicle {
     healed_before: u64,
     laggards: Laggards,
     pub refused: Refused,
+    pub faults: Faults,
 }
 
 impl Chronicle {
@@ -120,6 +122,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
         status.health = status.health.max(Health::Degraded);
     }
     status.findings = findings::of(&status, survey, &chronicle.laggards);
+    status.findings.splice(0..0, chronicle.faults.findings());
     status.findings.extend(chronicle.refused.findings());
     status
 }

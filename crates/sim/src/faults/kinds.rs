@@ -9,6 +9,8 @@ pub(crate) enum Fault {
     PowerLoss,
     /// Every machine loses power at once.
     Blackout,
+    /// A blackout that also spoils one sector on most daemons. Nothing may be lost by it, so it is no loss.
+    BadSectors,
     Pause,
     /// One machine is cut off from all others, one way or both. If for long, it is replaced and lives on.
     Isolation,
@@ -41,12 +43,13 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub(crate) const ALL: [(u32, Self); 23] = [
+    pub(crate) const ALL: [(u32, Self); 24] = [
         (2, Self::CleanStop),
         (4, Self::BlindSpot),
         (4, Self::Crash),
         (4, Self::PowerLoss),
         (1, Self::Blackout),
+        (2, Self::BadSectors),
         (3, Self::Pause),
         (4, Self::Isolation),
         (4, Self::Partition),
@@ -69,7 +72,10 @@ impl Fault {
 
     /// Whether the design promises that applications ride it out.
     pub(crate) fn is_single(self) -> bool {
-        !matches!(self, Self::Blackout | Self::Partition | Self::BlindSpot | Self::FullDisk)
+        !matches!(
+            self,
+            Self::Blackout | Self::BadSectors | Self::Partition | Self::BlindSpot | Self::FullDisk
+        )
     }
 
     pub(crate) fn is_loss(self) -> bool {

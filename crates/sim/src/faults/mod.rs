@@ -5,6 +5,7 @@
 //! the first has healed, so each waits for the cluster to say that it is whole.
 
 mod kinds;
+mod sectors;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
@@ -146,6 +147,13 @@ impl<'a> Faults<'a> {
             }
             Fault::PowerLoss => self.stop(&daemon, Stop::PowerOff).await,
             Fault::Blackout => self.black_out().await,
+            Fault::BadSectors => {
+                self.cluster
+                    .daemons()
+                    .iter()
+                    .for_each(|daemon| sectors::cut_power_and_spoil(daemon, &self.dice));
+                self.black_out().await;
+            }
             Fault::Pause => during(fault, &machine, time, Node::pause, Node::resume).await,
             Fault::Isolation => self.isolate(&machine).await,
             Fault::Partition => self.partition().await,
@@ -357,6 +365,7 @@ impl<'a> Faults<'a> {
     /// Always on the same disk, so that however often it strikes, it is one loss.
     pub(crate) fn rot(&self) {
         let daemon = self.rotting.get_or_init(|| self.daemon());
+        daemon.rots.set(true);
         // Most of a log is dead, so it takes many flips to hit a fragment.
         let (flips, suffix) = self.dice.pick(&[(8, ""), (8, "index"), (300, ".log")]);
         for _ in 0..self.dice.range(1..=flips) {

@@ -106,6 +106,15 @@ pub(crate) fn has_registered(tables: &Tables) -> Result<bool> {
     Ok(tables.get(REGISTERED, &())?.is_some())
 }
 
+/// Makes the server blank in every seat that it has a book for, and in any whose book it has lost.
+pub(crate) fn distrust_all(tables: &mut Tables) -> Result<()> {
+    for (tenure, trust) in tables.range(TENURES, ..).collect::<Result<Vec<_>>>()? {
+        tables.put(TENURES, &tenure, &Trust { blank: true, heir: false, ..trust });
+    }
+    tables.delete(REGISTERED, &());
+    Ok(())
+}
+
 pub(crate) fn note_registered(tables: &mut Tables) {
     tables.put(REGISTERED, &(), &());
 }

@@ -21,7 +21,7 @@ const READS: usize = 16;
 pub(super) async fn run(server: Arc<Server>) {
     loop {
         sleep(server.config.tuning.scrub_rest).await;
-        // Damage to the index stops the vault. The server then starts over, blank.
+        // Damage to the index stops the vault. The server then opens it again, which rebuilds the index.
         if server.vault.scrub().await.is_err() || pass(&server).await.is_err() {
             return;
         }

@@ -1,14 +1,25 @@
-//! Damage is reported, or is harmless. It never gives a wrong row or a missing one.
+//! One bad sector costs at most the blob bytes in it. Worse damage is repaired or refused, and nothing is deleted for it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use host::{BLOCK, DiskFile};
-use simhost::Node;
-use stripeline_vault::{Error, Vault};
+use rand::Rng;
+use simhost::{Node, Spoil, Stop};
+use stripeline_vault::{Error, Options, Vault};
 
-use crate::machine::{commit, disk, file, open, settle, simulate};
+use crate::machine::{DIRECTORY, commit, disk, file, open, open_with, settle, simulate, while_running};
 use crate::model::{Contents, FILES, Model, ROWS};
 
 const FIRST_SEGMENT: &str = "0000000000.log";
+/// Longer than the log waits before it writes an end marker, and shorter than a checkpoint's delay.
+const MOMENT: Duration = Duration::from_millis(100);
+
+fn path(name: &str) -> String {
+    format!("{DIRECTORY}/{name}")
+}
 
 fn flip(file: &dyn DiskFile, offset: u64) {
     let mut byte = [0];
@@ -16,164 +27,388 @@ fn flip(file: &dyn DiskFile, offset: u64) {
     file.write_at(offset, &[byte[0] ^ 1 << (offset % 8)]).unwrap();
 }
 
-/// Leaves rows in the index, and in batches after it. The last batch changes nothing.
-async fn populate(node: &Node) -> Contents {
-    let (vault, mut model) = (open(node).await.unwrap(), Model::new(5));
+fn replace(node: &Node, name: &str, bytes: &[u8]) {
+    let file = file(node, name);
+    file.set_length(0).and_then(|()| file.write_at(0, bytes)).unwrap();
+}
+
+/// The bytes of every file that holds what nothing else does.
+fn originals(node: &Node) -> BTreeMap<String, Vec<u8>> {
+    let paths = node.files().into_iter().map(|(path, _)| path);
+    let paths = paths.filter(|path| path.ends_with(".log") || path.ends_with("rows"));
+    paths.map(|path| (path.clone(), node.contents(&path).unwrap())).collect()
+}
+
+/// Leaves rows in the index, most of whose log has been swept, and batches with rows and blobs after it.
+async fn populate(node: &Node, seed: u64) -> Contents {
+    let (vault, mut model) = (open(node).await.unwrap(), Model::new(seed));
     model.run(&vault, 60).await.unwrap();
     settle().await;
-    // The last checkpoint gives back a segment, so that the one before it is of no more use.
     let filler = vault.lock().append_blob(Bytes::from(vec![0; 100_000])).unwrap();
     vault.lock().free_blob(filler);
     settle().await;
     let mut contents = model.latest().clone();
-    for key in 1000..1003 {
-        vault.lock().put(ROWS, &key, &vec![7; 50]);
-        contents.rows.insert(key, vec![7; 50]);
+    for (key, blob_bytes, row_bytes) in [(1000, 10, 50), (1001, 9000, 9000), (1002, 0, 50), (1003, 5000, 50)]
+    {
+        let bytes = Bytes::from(vec![key as u8; blob_bytes]);
+        let blob = vault.lock().append_blob(bytes.clone()).unwrap();
+        vault.lock().put(FILES, &key, &blob);
+        vault.lock().put(ROWS, &key, &vec![7; row_bytes]);
+        contents.files.insert(key, bytes);
+        contents.rows.insert(key, vec![7; row_bytes]);
         commit(&vault).await.unwrap();
     }
-    vault.lock().delete(ROWS, &u16::MAX);
-    commit(&vault).await.unwrap();
+    tokio::time::sleep(MOMENT).await;
     node.kill();
     contents
 }
 
-/// Returns whether damage was reported. Blobs may differ, for their owners check them.
-async fn is_reported(node: &Node, expected: &Contents) -> bool {
-    let vault = match open(node).await {
-        Err(Error::Corrupt(_)) => return true,
-        vault => vault.unwrap(),
-    };
-    match Contents::of(&vault).await {
-        Err(Error::Corrupt(_)) => assert!(matches!(vault.failed().await, Error::Corrupt(_))),
-        found => {
-            let found = found.unwrap();
-            assert!(found.guards == expected.guards && found.rows == expected.rows);
-            assert!(found.files.keys().eq(expected.files.keys()));
-            return false;
+/// Opens the vault as its owners do: if the scrubber stops it, it is closed and opened again.
+async fn open_and_scrub(node: &Node) -> Result<Vault, Error> {
+    let vault = open(node).await?;
+    if vault.scrub().await.is_ok() && vault.close().await.is_ok() {
+        return open(node).await;
+    }
+    vault.close().await.unwrap_err();
+    let vault = open(node).await?;
+    vault.scrub().await.map(|()| vault)
+}
+
+/// Checks every row, and returns how many bytes of blobs are wrong or unreadable.
+async fn bytes_lost(vault: &Vault, expected: &Contents) -> usize {
+    let rows: BTreeMap<_, _> = vault.lock().range(ROWS, ..).map(Result::unwrap).collect();
+    let blobs: BTreeMap<_, _> = vault.lock().range(FILES, ..).map(Result::unwrap).collect();
+    assert!(rows == expected.rows && blobs.keys().eq(expected.files.keys()));
+    let mut lost = 0;
+    for (blob, bytes) in blobs.into_values().zip(expected.files.values()) {
+        let differences =
+            |found: Bytes, bytes: &[u8]| found.iter().zip(bytes).filter(|(a, b)| a != b).count();
+        match vault.read_blob(blob, 0..blob.len()).await {
+            Ok(found) => lost += differences(found, bytes),
+            Err(_) => {
+                for at in (0..blob.len()).step_by(64) {
+                    let found = vault.read_blob(blob, at..at + 1).await;
+                    lost += found.map_or(1, |found| differences(found, &bytes[at..]));
+                }
+            }
         }
     }
-    true
+    lost
+}
+
+async fn assert_whole(node: &Node, expected: &Contents) {
+    assert!(Contents::of(&open_and_scrub(node).await.unwrap()).await.unwrap() == *expected);
 }
 
 #[test]
-fn a_flipped_bit_in_any_file_is_reported_or_harmless() {
+fn any_one_bad_sector_costs_at_most_the_blob_bytes_in_it() {
+    for (seed, how) in (5..).zip(Spoil::ALL) {
+        simulate(seed, async |node| {
+            let expected = populate(&node, seed).await;
+            sync_every_file(&node);
+            let image = node.snapshot();
+            for (path, _) in node.files() {
+                node.restore(image.clone());
+                for offset in (0..node.contents(&path).unwrap().len() as u64).step_by(BLOCK) {
+                    node.restore(image.clone());
+                    node.spoil(&path, offset, how);
+                    let opened = open_and_scrub(&node).await;
+                    let vault =
+                        opened.unwrap_or_else(|error| panic!("{how:?} at {offset} of {path}: {error}"));
+                    let allowed = if path.ends_with(".log") { BLOCK } else { 0 };
+                    assert!(bytes_lost(&vault, &expected).await <= allowed, "{how:?} at {offset} of {path}");
+                }
+            }
+        });
+    }
+}
+
+/// Lets the disk finish writing the end marker, which nothing syncs.
+fn sync_every_file(node: &Node) {
+    let names = disk(node).list().unwrap();
+    names.iter().for_each(|name| file(node, name).sync().unwrap());
+}
+
+#[test]
+fn a_flipped_bit_in_any_file_is_harmless() {
     simulate(0, async |node| {
-        let expected = populate(&node).await;
+        let expected = populate(&node, 5).await;
+        sync_every_file(&node);
         let image = node.snapshot();
-        for suffix in ["format", "index", ".log"] {
-            let mut reports = 0;
-            for _ in 0..600 {
+        for suffix in ["format", "index", "rows", ".log"] {
+            for _ in 0..200 {
                 node.restore(image.clone());
                 node.rot(|path| path.ends_with(suffix)).unwrap();
-                reports += usize::from(is_reported(&node, &expected).await);
+                let lost = bytes_lost(&open_and_scrub(&node).await.unwrap(), &expected).await;
+                assert!(lost <= usize::from(suffix == ".log"));
             }
-            assert!(reports > 0, "no flip in {suffix} mattered");
         }
     });
+}
+
+#[test]
+fn a_lost_index_is_rebuilt_even_with_a_bad_sector_in_the_row_log() {
+    simulate(0, async |node| {
+        let expected = populate(&node, 5).await;
+        let image = node.snapshot();
+        for (offset, how) in node.used_blocks(&path("rows")).into_iter().zip(Spoil::ALL.into_iter().cycle()) {
+            node.restore(image.clone());
+            disk(&node).remove("index").unwrap();
+            node.spoil(&path("rows"), offset, how);
+            assert_whole(&node, &expected).await;
+        }
+    });
+}
+
+#[test]
+fn the_index_is_rebuilt_after_any_power_cut() {
+    for seed in 0..12 {
+        simulate(seed, async |node| {
+            let mut model = Model::new(seed);
+            for _ in 0..20 {
+                let vault = open(&node).await.unwrap();
+                model.resume(&vault).await.unwrap();
+                node.stop_after_disk_changes(model.random.random_range(0..300), Stop::PowerOff);
+                while_running(&node, model.run(&vault, 100)).await;
+                node.power_off();
+                disk(&node).remove("index").unwrap();
+            }
+        });
+    }
 }
 
 #[test]
 fn rot_in_the_index_header_never_rolls_back_a_checkpoint() {
     simulate(0, async |node| {
-        let expected = populate(&node).await;
-        let image = node.snapshot();
-        for offset in 0..512 {
-            node.restore(image.clone());
-            let copies = [offset, offset + BLOCK as u64 / 2];
+        let expected = populate(&node, 5).await;
+        // Without the row log, only the other copy of the header can help.
+        let (image, copies) = (node.snapshot(), [0, BLOCK as u64]);
+        for offset in (0..512).step_by(7) {
             for copy in copies {
-                flip(&*file(&node, "index"), copy);
-                assert!(!is_reported(&node, &expected).await);
                 node.restore(image.clone());
+                disk(&node).remove("rows").unwrap();
+                flip(&*file(&node, "index"), copy + offset);
+                assert_whole(&node, &expected).await;
             }
-            copies.into_iter().for_each(|copy| flip(&*file(&node, "index"), copy));
-            assert!(is_reported(&node, &expected).await);
+            node.restore(image.clone());
+            copies.into_iter().for_each(|copy| flip(&*file(&node, "index"), copy + offset));
+            assert_whole(&node, &expected).await;
         }
     });
 }
 
 #[test]
-fn an_index_that_has_lost_its_end_is_corruption() {
-    simulate(0, async |node| {
-        populate(&node).await;
-        let image = node.snapshot();
-        for length in (0..file(&node, "index").length().unwrap()).step_by(BLOCK) {
-            node.restore(image.clone());
-            file(&node, "index").set_length(length).unwrap();
-            assert!(matches!(open(&node).await, Err(Error::Corrupt(_))), "{length} bytes passed");
-        }
-    });
-}
-
-#[test]
-fn a_missing_file_is_corruption() {
-    simulate(0, async |node| {
-        let expected = populate(&node).await;
-        let (image, names) = (node.snapshot(), disk(&node).list().unwrap());
-        for name in names.iter().filter(|name| *name != "ballast") {
-            node.restore(image.clone());
-            disk(&node).remove(name).unwrap();
-            assert!(matches!(open(&node).await, Err(Error::Corrupt(_))), "{name} was not missed");
-        }
-        for length in [0, 100, 20_000] {
-            node.restore(image.clone());
-            file(&node, "index").set_length(length).unwrap();
-            assert!(is_reported(&node, &expected).await);
-        }
-    });
-}
-
-#[test]
-fn the_scrubber_finds_rot_behind_the_cache() {
-    let is_found = |seed: &u64| {
-        simulate(*seed, async |node| {
+fn an_index_or_a_row_log_that_is_cut_short_or_old_or_foreign_is_made_from_the_other() {
+    for (name, other) in [("index", "rows"), ("rows", "index")] {
+        simulate(0, async |node| {
+            populate(&node, 6).await;
+            let foreign = node.contents(&path(name)).unwrap();
+            node.wipe();
+            populate(&node, 5).await;
+            let mut versions = vec![foreign, node.contents(&path(name)).unwrap()];
             let vault = open(&node).await.unwrap();
-            (0..100).for_each(|key| vault.lock().put(ROWS, &key, &vec![7; 300]));
-            settle().await;
-            let expected = Contents::of(&vault).await.unwrap();
-            node.rot(|path| path.ends_with("index")).unwrap();
-            if vault.scrub().await.is_err() {
-                assert!(matches!(vault.failed().await, Error::Corrupt(_)));
-                return true;
+            for key in 0..3 {
+                let blob = vault.lock().get(FILES, &key).unwrap().unwrap();
+                vault.lock().free_blob(blob);
+                vault.lock().delete(FILES, &key);
+                settle().await;
+                versions.push(node.contents(&path(name)).unwrap());
             }
-            assert!(!is_reported(&node, &expected).await, "the scrubber missed rot that matters");
-            false
-        })
-    };
-    assert!((0..60).filter(is_found).count() > 10);
-}
-
-/// Three batches of one block, each with a blob from its byte 65 and changes from its byte 1065.
-async fn flip_in_three_batches(node: &Node, batch: usize, byte: usize) -> Result<Vault, Error> {
-    node.wipe();
-    let vault = open(node).await?;
-    for key in 0..3 {
-        let blob = vault.lock().append_blob(Bytes::from(vec![9; 1000]))?;
-        vault.lock().put(FILES, &key, &blob);
-        commit(&vault).await?;
+            let (expected, image) = (Contents::of(&vault).await.unwrap(), node.snapshot());
+            let latest = versions.pop().unwrap();
+            versions
+                .extend((0..latest.len()).step_by(3 * BLOCK + 100).map(|length| latest[..length].to_vec()));
+            for version in versions {
+                node.restore(image.clone());
+                replace(&node, name, &version);
+                assert_whole(&node, &expected).await;
+                settle().await;
+                disk(&node).remove(other).unwrap();
+                assert_whole(&node, &expected).await;
+            }
+        });
     }
-    flip(&*file(node, FIRST_SEGMENT), (batch * BLOCK + byte) as u64);
-    open(node).await
 }
 
 #[test]
-fn only_the_last_batch_can_be_torn() {
+fn a_missing_file_is_made_again_or_refused_until_it_is_put_back() {
     simulate(0, async |node| {
-        for byte in (0..65).chain(1065..1090) {
-            assert!(matches!(flip_in_three_batches(&node, 1, byte).await, Err(Error::Corrupt(_))));
+        let expected = populate(&node, 5).await;
+        let (image, names) = (node.snapshot(), disk(&node).list().unwrap());
+        let pairs = [vec!["index", "rows"], vec!["format", "format.spare"]];
+        for lost in names.iter().map(|name| vec![name.as_str()]).chain(pairs) {
+            node.restore(image.clone());
+            lost.iter().for_each(|name| disk(&node).rename(name, &format!("moved-{name}")).unwrap());
+            if lost.len() == 2 || lost[0].ends_with(".log") {
+                assert_refused_untouched(&node, lost[0]).await;
+                lost.iter().for_each(|name| disk(&node).rename(&format!("moved-{name}"), name).unwrap());
+            }
+            assert_whole(&node, &expected).await;
         }
-        for byte in [10, 500, 1070] {
-            let vault = flip_in_three_batches(&node, 2, byte).await.unwrap();
-            assert_eq!(Contents::of(&vault).await.unwrap().files.len(), 2);
+    });
+}
+
+async fn salvage(node: &Node) -> Result<Vault, Error> {
+    Vault::salvage(&node.boot(), Path::new(DIRECTORY), Options::tiny()).await
+}
+
+async fn assert_refused_untouched(node: &Node, culprit: &str) {
+    let before = originals(node);
+    let Err(error) = salvage(node).await else { panic!("`{culprit}` was not missed") };
+    assert!(error.to_string().contains(culprit), "`{culprit}` is not named in: {error}");
+    assert!(originals(node) == before);
+}
+
+#[test]
+fn a_segment_that_has_lost_a_blob_with_its_end_is_refused_until_it_is_put_back() {
+    simulate(0, async |node| {
+        let expected = populate(&node, 5).await;
+        let name = disk(&node).list().unwrap().remove(0);
+        let bytes = node.contents(&path(&name)).unwrap();
+        replace(&node, &name, &bytes[..100]);
+        assert_refused_untouched(&node, &name).await;
+        replace(&node, &name, &bytes);
+        assert_whole(&node, &expected).await;
+    });
+}
+
+#[test]
+fn old_copies_of_both_the_index_and_the_row_log_are_refused_until_the_new_are_put_back() {
+    simulate(0, async |node| {
+        let options = Options { segment_bytes: 1 << 30, ..Options::tiny() };
+        let vault = open_with(&node, options).await.unwrap();
+        let copies = || ["index", "rows"].map(|name| (name, node.contents(&path(name)).unwrap()));
+        let mut model = Model::new(0);
+        model.run(&vault, 20).await.unwrap();
+        settle().await;
+        let old = copies();
+        model.run(&vault, 60).await.unwrap();
+        settle().await;
+        let new = copies();
+        old.iter().for_each(|(name, bytes)| replace(&node, name, bytes));
+        assert_refused_untouched(&node, "older than the log").await;
+        new.iter().for_each(|(name, bytes)| replace(&node, name, bytes));
+        assert_whole(&node, model.latest()).await;
+    });
+}
+
+#[test]
+fn a_stray_file_called_void_erases_nothing() {
+    simulate(0, async |node| {
+        let expected = populate(&node, 5).await;
+        replace(&node, "void", &node.contents(&path("format")).unwrap());
+        assert_whole(&node, &expected).await;
+    });
+}
+
+#[test]
+fn the_scrubber_has_damage_to_one_copy_of_the_tables_repaired_before_the_other_is_lost() {
+    for (name, other) in [("index", "rows"), ("rows", "index")] {
+        simulate(0, async |node| {
+            let expected = populate(&node, 5).await;
+            let vault = open(&node).await.unwrap();
+            settle().await;
+            for (offset, how) in node.used_blocks(&path(name)).into_iter().zip(Spoil::ALL.into_iter().cycle())
+            {
+                node.spoil(&path(name), offset, how);
+            }
+            assert_eq!(vault.scrub().await.is_err(), name == "index");
+            settle().await;
+            if vault.close().await.is_err() {
+                open(&node).await.unwrap();
+            }
+            disk(&node).remove(other).unwrap();
+            assert_whole(&node, &expected).await;
+        });
+    }
+}
+
+/// Three batches, each with a blob of three blocks. Returns the blocks that hold the headers: batch n has its first copy
+/// in the nth, and its second in the next.
+async fn three_batches(node: &Node, pause: Duration) -> Vec<u64> {
+    node.wipe();
+    let vault = open(node).await.unwrap();
+    for key in 0..3 {
+        let blob = vault.lock().append_blob(Bytes::from(vec![9; 3 * BLOCK])).unwrap();
+        vault.lock().put(FILES, &key, &blob);
+        commit(&vault).await.unwrap();
+    }
+    if !pause.is_zero() {
+        tokio::time::sleep(pause).await;
+    }
+    node.kill();
+    (0..4).map(|batch| batch * 4 * BLOCK as u64).collect()
+}
+
+fn count_files(vault: &Vault) -> usize {
+    vault.lock().range(FILES, ..).count()
+}
+
+#[test]
+fn a_bad_blob_makes_a_batch_torn_only_if_nothing_shows_that_it_was_synced() {
+    simulate(0, async |node| {
+        for (batch, pause, kept) in [(2, Duration::ZERO, 2), (2, MOMENT, 3), (1, Duration::ZERO, 3)] {
+            let headers = three_batches(&node, pause).await;
+            node.spoil(&path(FIRST_SEGMENT), headers[batch] + BLOCK as u64, Spoil::Zeros);
+            assert_eq!(count_files(&open(&node).await.unwrap()), kept);
         }
     });
 }
 
 #[test]
-fn rot_in_an_earlier_blob_is_left_to_its_owner() {
+fn a_batch_that_has_lost_both_copies_is_refused_or_salvaged_with_every_byte_kept() {
     simulate(0, async |node| {
-        let vault = flip_in_three_batches(&node, 1, 500).await.unwrap();
-        let files = Contents::of(&vault).await.unwrap().files;
-        assert!(files[&0] == files[&2] && files[&0] != files[&1]);
+        let headers = three_batches(&node, MOMENT).await;
+        headers[1..3].iter().for_each(|&offset| node.spoil(&path(FIRST_SEGMENT), offset, Spoil::Garbage));
+        let before = originals(&node);
+        assert!(matches!(open(&node).await, Err(Error::Corrupt(_))));
+        assert!(originals(&node) == before);
+
+        sync_every_file(&node);
+        let image = node.snapshot();
+        for changes in 0..100 {
+            node.restore(image.clone());
+            let host = node.boot();
+            node.stop_after_disk_changes(changes, Stop::PowerOff);
+            let interrupted = Vault::salvage(&host, Path::new(DIRECTORY), Options::tiny());
+            while_running(&node, interrupted).await;
+            let vault = salvage(&node).await.unwrap();
+            assert!(count_files(&vault) == 1 && vault.is_incomplete().await.unwrap());
+            let (log, from) = (&before[&path(FIRST_SEGMENT)], headers[1] as usize);
+            let mut kept = originals(&node).into_iter().filter(|(path, _)| path.contains("damaged-"));
+            assert!(kept.any(|(_, bytes)| bytes.get(from..) == Some(&log[from..])));
+            vault.accept_loss().await.unwrap();
+            node.power_off();
+            assert!(!open(&node).await.unwrap().is_incomplete().await.unwrap());
+        }
+    });
+}
+
+#[test]
+fn a_last_batch_that_has_lost_its_second_copy_with_the_end_of_the_file_is_kept_through_further_crashes() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        vault.lock().put(ROWS, &0, &vec![1; 2 * BLOCK]);
+        commit(&vault).await.unwrap();
+        file(&node, FIRST_SEGMENT).set_length(3 * BLOCK as u64).unwrap();
+        sync_every_file(&node);
+        let image = node.snapshot();
+        for changes in 0..80 {
+            node.restore(image.clone());
+            let host = node.boot();
+            node.stop_after_disk_changes(changes, Stop::PowerOff);
+            while_running(&node, Vault::open(&host, Path::new(DIRECTORY), Options::tiny())).await;
+            assert_eq!(open(&node).await.unwrap().lock().get(ROWS, &0).unwrap(), Some(vec![1; 2 * BLOCK]));
+        }
+    });
+}
+
+#[test]
+fn a_log_whose_end_cannot_be_read_is_not_cut_off() {
+    simulate(0, async |node| {
+        let headers = three_batches(&node, MOMENT).await;
+        headers[2..].iter().for_each(|&offset| node.spoil(&path(FIRST_SEGMENT), offset, Spoil::Unreadable));
+        assert_refused_untouched(&node, FIRST_SEGMENT).await;
     });
 }
 
@@ -185,9 +420,9 @@ fn a_copy_of_a_batch_in_another_place_is_not_replayed() {
             vault.lock().put(ROWS, &0, &vec![value]);
             commit(&vault).await.unwrap();
         }
-        let (segment, mut first) = (file(&node, FIRST_SEGMENT), [0; BLOCK]);
+        let (segment, mut first) = (file(&node, FIRST_SEGMENT), [0; 2 * BLOCK]);
         segment.read_at(0, &mut first).unwrap();
-        segment.write_at(2 * BLOCK as u64, &first).unwrap();
+        segment.write_at(3 * BLOCK as u64, &first).unwrap();
         assert_eq!(open(&node).await.unwrap().lock().get(ROWS, &0).unwrap(), Some(vec![1]));
     });
 }
@@ -195,7 +430,7 @@ fn a_copy_of_a_batch_in_another_place_is_not_replayed() {
 #[test]
 fn a_newer_format_is_refused_untouched() {
     simulate(0, async |node| {
-        populate(&node).await;
+        populate(&node, 5).await;
         let mut format = b"SLVAULT\n\0\0\0\x02 and whatever a later release puts here".to_vec();
         format.extend((crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &format) as u32).to_be_bytes());
         file(&node, "format").write_at(0, &format).unwrap();

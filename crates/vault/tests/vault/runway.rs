@@ -1,5 +1,7 @@
 //! The zeros ahead of small batches spare most of them a change of length, and never mislead recovery.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use host::BLOCK;
 use simhost::{Node, Stop};
@@ -14,7 +16,7 @@ async fn open(node: &Node) -> Result<Vault, Error> {
     open_with(node, Options { runway_bytes: 8 * BLOCK as u64, ..Options::default() }).await
 }
 
-/// Commits a batch with one blob, which begins at its byte 65.
+/// Commits a batch with one blob, which begins at its byte 73.
 async fn add(vault: &Vault, key: u16, length: usize) -> Result<(), Error> {
     let blob = vault.lock().append_blob(Bytes::from(vec![9; length]))?;
     vault.lock().put(FILES, &key, &blob);
@@ -34,42 +36,38 @@ async fn blocks_after(node: &Node, batches: u16, length: usize) -> u64 {
 #[test]
 fn only_a_run_of_small_batches_gets_zeros_ahead_of_it() {
     simulate(0, async |node| {
-        assert_eq!(blocks_after(&node, 15, 1000).await, 15);
-        assert_eq!(blocks_after(&node, 16, 1000).await, 24);
-        assert_eq!(blocks_after(&node, 23, 1000).await, 24);
-        assert_eq!(blocks_after(&node, 20, 9 * BLOCK).await, 200);
+        assert_eq!(blocks_after(&node, 15, 1000).await, 16);
+        assert_eq!(blocks_after(&node, 16, 1000).await, 25);
+        assert_eq!(blocks_after(&node, 23, 1000).await, 25);
+        assert_eq!(blocks_after(&node, 20, 9 * BLOCK).await, 201);
     });
+}
+
+/// How many of twenty small batches are left after damage to these bytes of these blocks. Block n holds the second
+/// copy of batch n - 1 in its first hundred bytes or so, and then batch n.
+async fn left_after(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usize, Error> {
+    blocks_after(node, 20, 1000).await;
+    for (block, bytes) in damage {
+        let fill = if bytes.len() > 3 { 0 } else { b'x' };
+        file(node, SEGMENT).write_at((block * BLOCK + bytes.start) as u64, &vec![fill; bytes.len()]).unwrap();
+    }
+    Ok(Contents::of(&open(node).await?).await?.files.len())
 }
 
 #[test]
 fn zeros_after_it_make_no_torn_batch_corrupt_and_excuse_no_earlier_one() {
     simulate(0, async |node| {
-        let damage = async |batch: usize, byte: usize| {
-            blocks_after(&node, 20, 1000).await;
-            file(&node, SEGMENT).write_at((batch * BLOCK + byte) as u64, b"rot").unwrap();
-            Ok(Contents::of(&open(&node).await?).await?.files.len())
-        };
-        for byte in [10, 500, 1070] {
-            assert!(matches!(damage(19, byte).await, Ok(19)));
-        }
-        for byte in [10, 1070] {
-            assert!(matches!(damage(18, byte).await, Err(Error::Corrupt(_))));
-        }
+        assert!(matches!(left_after(&node, &[(19, 500..503)]).await, Ok(19)));
+        assert!(matches!(left_after(&node, &[(19, 100..BLOCK), (20, 0..BLOCK)]).await, Ok(19)));
+        assert!(matches!(left_after(&node, &[(18, 100..BLOCK), (19, 0..100)]).await, Err(Error::Corrupt(_))));
     });
 }
 
 #[test]
 fn a_batch_was_once_whole_if_anything_is_left_of_the_next() {
     simulate(0, async |node| {
-        let damage = async |byte: usize| {
-            blocks_after(&node, 20, 1000).await;
-            let segment = file(&node, SEGMENT);
-            segment.write_at((18 * BLOCK + byte) as u64, b"rot").unwrap();
-            segment.write_at(19 * BLOCK as u64, &[0; 512]).unwrap();
-            Ok(Contents::of(&open(&node).await?).await?.files.len())
-        };
-        assert!(matches!(damage(1070).await, Err(Error::Corrupt(_))));
-        assert!(matches!(damage(500).await, Ok(19)), "rot in a blob is its owner's business");
+        let left = left_after(&node, &[(18, 500..503), (19, 100..512), (20, 0..70)]).await;
+        assert!(matches!(left, Ok(19)), "rot in a blob is its owner's business");
     });
 }
 

@@ -62,7 +62,11 @@ fn freed_blobs_give_their_space_back() {
             settle().await;
             assert!(allocated(&node, ".log") < 16 * BLOCK as u64, "more is left than is not worth a hole");
             assert_eq!(vault.space().used, 0);
-            assert_eq!(node.files().len(), 4, "only the format, index, ballast and one segment remain");
+            assert_eq!(
+                node.files().len(),
+                6,
+                "only two formats, the index, rows, ballast and one segment remain"
+            );
             assert!(!keeps_a_block_of_a_blob(&node), "what is left could hide a whole blob");
         });
     }
@@ -82,7 +86,8 @@ fn a_crash_leaks_no_freed_space() {
             node.power_off();
             let _vault = open(&node).await.unwrap();
             settle().await;
-            assert!(allocated(&node, ".log") <= (BLOB + 2 * BLOCK) as u64);
+            // The live blob's blocks, and one for each copy of the last batch.
+            assert!(allocated(&node, ".log") <= (BLOB.next_multiple_of(BLOCK) + 2 * BLOCK) as u64);
         });
     }
 }

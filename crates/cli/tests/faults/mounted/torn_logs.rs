@@ -98,7 +98,8 @@ fn small_writes_survive_power_cuts_that_tear_every_log_as_root() -> Result<()> {
     }
     for node in servers {
         ensure!(
-            !trial.cluster.log(node).contains("erasing the records"),
+            !trial.cluster.log(node).contains("is corrupt")
+                && !trial.cluster.log(node).contains("both copies of the batch"),
             "{node}: {}",
             trial.cluster.log(node)
         );

@@ -1,0 +1,44 @@
+//! Tells the leader why this node's records or voter cannot be opened, so that `stripeline status` can show it.
+
+use std::path::PathBuf;
+
+use client::MetaLink;
+use protocol::cluster::ReportFaults;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::{RECORDS, VOTER};
+
+/// Why a directory cannot be used, for as long as it cannot.
+pub(crate) type Fault = watch::Receiver<Option<String>>;
+
+pub(crate) async fn report(
+    link: MetaLink,
+    address: String,
+    dir: PathBuf,
+    mut records: Fault,
+    mut voter: Fault,
+) {
+    let mut is_shown = false;
+    loop {
+        let describe = |(name, fault): (&str, &mut Fault)| {
+            let why = fault.borrow_and_update().clone()?;
+            Some(format!("cannot use {}, and keeps trying: {why}", dir.join(name).display()))
+        };
+        let faults: Vec<_> =
+            [(RECORDS, &mut records), (VOTER, &mut voter)].into_iter().filter_map(describe).collect();
+        let was_shown = std::mem::replace(&mut is_shown, !faults.is_empty());
+        if (is_shown || was_shown)
+            && let Err(error) = link.call(ReportFaults { address: address.clone(), faults }).await
+        {
+            tracing::debug!(%error, "cannot report the state of the directory");
+        }
+        tokio::select! {
+            biased;
+            Ok(()) = records.changed() => {}
+            Ok(()) = voter.changed() => {}
+            () = sleep(ReportFaults::EVERY), if is_shown => {}
+            else => return,
+        }
+    }
+}
