@@ -59,6 +59,10 @@ pub struct Store {
     /// How long the scrubber rests between passes over the disk [default: 30s]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     scrub_rest: Option<Duration>,
+    /// Serve only mounts and daemons: `stripeline run` and the C API then go through the kernel. Give every
+    /// storage server the same
+    #[arg(long)]
+    no_capabilities: bool,
     #[command(flatten)]
     daemon: Daemon,
 }
@@ -104,6 +108,7 @@ impl Store {
     pub fn run(self) -> Result<()> {
         let mut config = self.daemon.config()?;
         config.tuning.store.scrub_rest = self.scrub_rest.unwrap_or(config.tuning.store.scrub_rest);
+        config.tuning.store.takes_capabilities = !self.no_capabilities;
         self.daemon.serve(STORE_THREADS, config, async |host, config| {
             node::Daemon::storage(host, config, self.domain).await
         })

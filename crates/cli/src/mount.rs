@@ -32,6 +32,9 @@ pub struct Mount {
     /// Do not raise fs.fuse.max_pages_limit while mounting, though large calls are then slower
     #[arg(long)]
     keep_page_limit: bool,
+    /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
+    #[arg(long)]
+    no_capabilities: bool,
     #[command(flatten)]
     web: Web,
     #[command(flatten)]
@@ -77,7 +80,11 @@ impl Mount {
     }
 
     async fn serve(&self, client: &Client, terminated: impl Future<Output = ()>) -> Result<()> {
-        let options = fuse::Options { shared_maps: self.shared_maps, keep_page_limit: self.keep_page_limit };
+        let options = fuse::Options {
+            shared_maps: self.shared_maps,
+            keep_page_limit: self.keep_page_limit,
+            no_capabilities: self.no_capabilities,
+        };
         let mount = fuse::mount(client.clone(), &self.dir, options)?;
         tracing::info!("mounted on {}", self.dir.display());
         tokio::select! {

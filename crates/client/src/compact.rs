@@ -67,6 +67,7 @@ impl Servers {
         drop(bytes);
         let header = Header {
             file,
+            user: protocol::users::ROOT,
             version: floor,
             epoch: roster.group.epoch,
             time: coverage.written,
@@ -74,6 +75,6 @@ impl Servers {
             compacted: true,
         };
         tracing::debug!(rare = "compaction sent", ?header);
-        write::send(self, &roster, &header, &fragments).await.map(drop)
+        write::send(self, &roster, &header, &fragments, &Default::default()).await.map(drop)
     }
 }

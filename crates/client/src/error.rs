@@ -15,6 +15,9 @@ pub enum Error {
     /// Too many members of a group have no room.
     #[error("the storage servers are full; delete files or add servers")]
     Full,
+    /// The deadline passed while a write waited at one of its user's limits.
+    #[error("the storage servers held the write back until the deadline: {0}; see `stripeline status`")]
+    OverLimit(protocol::users::Limit),
     /// An offset is beyond the greatest size of a file.
     #[error("the file would be too large")]
     TooLarge,
@@ -40,6 +43,7 @@ impl Error {
             Self::Refused(refusal) => refusal.errno(),
             Self::Stale => libc::ESTALE,
             Self::Full => libc::ENOSPC,
+            Self::OverLimit(_) => libc::EDQUOT,
             Self::TooLarge => libc::EFBIG,
             Self::Denied => libc::EACCES,
         }

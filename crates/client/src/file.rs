@@ -10,9 +10,11 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
 use protocol::size::{Outline, Reach};
+use protocol::users::ROOT;
 use protocol::{Fact, FileId, Generation, Sabotage, Timestamp, WriterId, sabotaged};
 use tokio::sync::OnceCell;
 
+use crate::peer::READER;
 use crate::read::{self, Coverage};
 use crate::round::Attempts;
 use crate::session::Change;
@@ -46,6 +48,8 @@ impl From<Outline> for Measure {
 pub struct File {
     shared: Arc<Shared>,
     guard: Option<Arc<dyn Guard>>,
+    /// The uid whose share of the servers its calls count against.
+    user: u32,
 }
 
 /// Decides whether one descriptor may still read and write.
@@ -92,18 +96,23 @@ impl File {
             servers: servers.clone(),
             id,
             layout,
-            writer: Writer::new(id, WriterId(servers.host().random()), generation, after),
+            writer: Writer::new(id, WriterId(servers.host().random().into()), generation, after),
             spill_noted: OnceCell::new(),
             spill_seen: AtomicBool::new(false),
             reach: Mutex::default(),
             surveys: Default::default(),
         };
-        Self { shared: Arc::new(shared), guard: None }
+        Self { shared: Arc::new(shared), guard: None, user: ROOT }
+    }
+
+    /// The same file, with its calls counted against this user's share of the servers.
+    pub fn for_user(self, user: u32) -> Self {
+        Self { user, ..self }
     }
 
     /// The same file, for a descriptor whose I/O must stop when its locks are lost.
     pub(crate) fn guarded(&self, guard: Arc<dyn Guard>) -> Self {
-        Self { shared: self.shared.clone(), guard: Some(guard) }
+        Self { shared: self.shared.clone(), guard: Some(guard), user: self.user }
     }
 
     /// Takes note of a truncate or a new mtime, which spares the next write its second round.
@@ -243,7 +252,19 @@ impl File {
         let salt = self.shared.servers.host().random() as u32;
         let stripe =
             Stripe { code: self.shared.layout.code, chunk: piece.chunk, range: piece.range.clone(), salt };
-        Draft { group: piece.group, fragments: stripe.encode_in(bytes, allocate), stripe }
+        let fragments = stripe.encode_in(bytes, allocate);
+        Draft { user: self.user, group: piece.group, fragments, stripe, held_back: Mutex::default() }
+    }
+
+    /// Has the first group note that the file goes beyond it, unless it has already.
+    pub async fn note_spill(&self) -> Result<()> {
+        let Shared { servers, id, layout, spill_noted, .. } = &*self.shared;
+        let note = || servers.announce(vec![(layout.first_group(), *id, Fact::Spilled)]);
+        spill_noted.get_or_try_init(note).await.map(drop)
+    }
+
+    pub(crate) fn is_spill_noted(&self) -> bool {
+        self.shared.spill_noted.initialized()
     }
 
     fn begin_change(&self) -> Result<Option<Change>> {
@@ -251,15 +272,14 @@ impl File {
     }
 
     async fn store(&self, draft: Draft, change: Option<&Change>) -> Result<()> {
-        let Shared { servers, id, layout, writer, spill_noted, .. } = &*self.shared;
+        let Shared { servers, layout, writer, .. } = &*self.shared;
         let write = async {
-            if !spill_noted.initialized() && draft.group != layout.first_group() {
-                let note = || servers.announce(vec![(layout.first_group(), *id, Fact::Spilled)]);
-                spill_noted.get_or_try_init(note).await?;
+            if !self.is_spill_noted() && draft.group != layout.first_group() {
+                self.note_spill().await?;
             }
             writer.write(servers, &draft, change).await
         };
-        servers.in_time(write).await
+        servers.in_time(write).await.map_err(|error| draft.explain(error))
     }
 
     async fn read_pieces(&self, offset: u64, mut out: &mut [u8]) -> Result<Coverage> {
@@ -267,7 +287,7 @@ impl File {
         let mut reads = Vec::new();
         for piece in layout.pieces(offset..offset + out.len() as u64) {
             let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
-            reads.push(async move { read::read(servers, *id, &piece, out).await });
+            reads.push(READER.scope(self.user, async move { read::read(servers, *id, &piece, out).await }));
         }
         let mut reads = stream::iter(reads).buffer_unordered(PIPELINE);
         let mut all = Coverage::default();
@@ -282,7 +302,8 @@ impl File {
 
     async fn survey(&self, route: Route) -> Result<Outline> {
         let Shared { servers, surveys, reach, .. } = &*self.shared;
-        let outline = servers.in_time(surveys[route as usize].share(self.ask_groups(route))).await?;
+        let asking = READER.scope(self.user, self.ask_groups(route));
+        let outline = servers.in_time(surveys[route as usize].share(asking)).await?;
         let mut reach = reach.lock();
         *reach = outline.reach.max(*reach);
         Ok(outline)

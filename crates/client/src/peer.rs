@@ -8,6 +8,7 @@ use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::store::{Answer, Envelope, Marks, Refusal, Request};
+use protocol::users::ROOT;
 use protocol::wire::{self, Call};
 use protocol::{FileId, MAX_MARKS, Mark, ServerId};
 use tokio::sync::Notify;
@@ -19,6 +20,11 @@ use crate::gauge::{Gauge, Reading};
 
 /// How long marks wait for a write to ride on.
 const MARK_DELAY: Duration = Duration::from_millis(200);
+
+tokio::task_local! {
+    /// The uid that the present read or size query is for. A mount's users share its peers, so each request says.
+    pub(crate) static READER: u32;
+}
 
 /// Why a call to one server gave nothing.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -97,9 +103,10 @@ impl Peer {
         let bulk = if bulk.is_empty() { Vec::new() } else { vec![bulk] };
         let request = call.into();
         let link = self.link_for(&request);
+        let (to, user) = (self.server, READER.try_with(|user| *user).unwrap_or(ROOT));
         let head = match &self.wallet {
-            Some(wallet) => wire::encode(&Envelope { to: self.server, body: wallet.present(request) }),
-            None => wire::encode(&Envelope { to: self.server, body: request }),
+            Some(wallet) => wire::encode(&Envelope { to, user, body: wallet.present(request) }),
+            None => wire::encode(&Envelope { to, user, body: request }),
         };
         let pending = match urgency {
             Urgency::Ordinary => link.call(Message { head, bulk }),

@@ -1,9 +1,10 @@
 //! A guest's capabilities. Each request takes along the one that it needs, so renewing one disturbs no link.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use protocol::guest::{Capability, Need, Right, Visit};
+use protocol::guest::{Capability, LIFETIME, Need, Right, Visit};
 use protocol::store::Request;
 use protocol::{FileId, GroupId};
 
@@ -16,8 +17,18 @@ pub struct Wallet {
 
 impl Wallet {
     /// Keeps a capability, in place of an earlier one.
+    ///
+    /// Threads ask for passes at the same time, so one from before the file spilled may come last. It must not
+    /// displace the one that another thread's write needs, unless that is growing old.
     pub fn keep(&self, capability: Capability) {
-        self.capabilities.write().insert((capability.terms.file, capability.terms.right), capability);
+        let (mut held, new) = (self.capabilities.write(), &capability.terms);
+        let is_better = |Capability { terms: old, .. }: &Capability| {
+            let age = Duration::from_nanos(new.expires.0.saturating_sub(old.expires.0));
+            old.spilled && !new.spilled && age < LIFETIME / 2
+        };
+        if !held.get(&(new.file, new.right)).is_some_and(is_better) {
+            held.insert((new.file, new.right), capability);
+        }
     }
 
     /// Drops those for a file.
@@ -45,6 +56,6 @@ impl Wallet {
             }
             Need::Nothing | Need::Key => None,
         };
-        Visit { capability: capability.copied(), request }
+        Visit { capability: capability.cloned(), request }
     }
 }

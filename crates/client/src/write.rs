@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use protocol::guest::Receipt;
 use protocol::quorum::{Standing, Tally};
 use protocol::store::{Ack, Refusal, Write};
+use protocol::users::Limit;
 use protocol::{
     FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version, WriterId, sabotaged,
 };
@@ -47,9 +48,24 @@ pub(crate) struct Writer {
 
 /// A record that has no version yet.
 pub(crate) struct Draft {
+    pub(crate) user: u32,
     pub(crate) group: GroupId,
     pub(crate) stripe: Stripe,
     pub(crate) fragments: Vec<Bytes>,
+    pub(crate) held_back: HeldBack,
+}
+
+/// The limit for which a member refused a record, if any has.
+pub(crate) type HeldBack = Mutex<Option<Limit>>;
+
+impl Draft {
+    /// A write that ran out of time while it waited at a limit names the limit.
+    pub(crate) fn explain(&self, error: Error) -> Error {
+        match (error, *self.held_back.lock()) {
+            (Error::Unavailable, Some(limit)) => Error::OverLimit(limit),
+            (error, _) => error,
+        }
+    }
 }
 
 impl Writer {
@@ -104,7 +120,7 @@ impl Writer {
         let mut above = Version::default();
         for first in std::iter::once(true).chain(std::iter::repeat(false)) {
             let header = self.header(servers, roster, draft, above);
-            let heard = send(servers, roster, &header, &draft.fragments).await?;
+            let heard = send(servers, roster, &header, &draft.fragments, &draft.held_back).await?;
             // Whatever else a later round hears of is concurrent with this write, so any order will do.
             above = if first { heard.highest.max(heard.floor) } else { heard.floor };
             if above <= header.version || sabotaged(Sabotage::SkipSecondRound) {
@@ -125,6 +141,7 @@ impl Writer {
         let time = Timestamp(now.max(self.after.lock().0.saturating_add(1)));
         let mut header = Header {
             file: self.file,
+            user: draft.user,
             version: *last,
             epoch: roster.group.epoch,
             time,
@@ -150,10 +167,11 @@ pub(crate) async fn send(
     roster: &Arc<Roster>,
     header: &Header,
     fragments: &[Bytes],
+    held_back: &HeldBack,
 ) -> std::result::Result<Heard, Stop> {
     let round = Round::new(servers, roster, RETRY);
     let mut sending = Sending { servers, roster, header, fragments, round, acks: BTreeMap::new() };
-    sending.reach_quorum().await?;
+    sending.reach_quorum(held_back).await?;
     let heard = Heard {
         highest: sending.acks.values().map(|ack| ack.highest).max().unwrap_or_default(),
         floor: sending.acks.values().map(|ack| ack.floor).max().unwrap_or_default(),
@@ -172,7 +190,7 @@ struct Sending<'a> {
 }
 
 impl Sending<'_> {
-    async fn reach_quorum(&mut self) -> std::result::Result<(), Stop> {
+    async fn reach_quorum(&mut self, held_back: &HeldBack) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
         let stragglers = Stragglers::judge(self.roster);
         let mut skipped = stragglers.choose_skipped(self.servers.options().trailing_budget);
@@ -184,6 +202,10 @@ impl Sending<'_> {
                 Event::Answer(seat, ack, _) => drop(self.acks.insert(seat, ack)),
                 Event::Told(seat) => self.offer(seat, Urgency::Ordinary),
                 Event::Missed(seat, miss) => {
+                    // The record is offered again at each tick, so a limit is back-pressure and no error.
+                    if let Miss::Refused(Refusal::OverLimit(limit)) = miss {
+                        *held_back.lock() = Some(limit);
+                    }
                     if matches!(miss, Miss::Refused(Refusal::Full)) {
                         full.insert(seat);
                     }

@@ -97,6 +97,11 @@ impl<'a> Descriptor<'a> {
         groups.pop()
     }
 
+    /// The next pass shows whether this worked.
+    pub(crate) fn spill(&self) {
+        self.ask(&Question::Spill);
+    }
+
     /// Mappings, `copy_file_range` and asynchronous reads stop at the size that the kernel believes in.
     pub(crate) fn note_growth(&self, last: u64, byte: u8) {
         self.ask(&Question::Grown { last, byte });

@@ -41,6 +41,8 @@ pub struct Shortcut<'a> {
     descriptor: Descriptor<'a>,
     right: Right,
     visit: Arc<Visit>,
+    /// Whether its capability is good beyond the file's first group.
+    spilled: bool,
 }
 
 impl<'a> Shortcut<'a> {
@@ -60,8 +62,9 @@ impl<'a> Shortcut<'a> {
             return None;
         }
         let pass = ask(&descriptor, right)?;
+        let spilled = pass.capability.terms.spilled;
         let visit = Process::current()?.visit(&descriptor, pass)?;
-        Some(Self { descriptor, right, visit })
+        Some(Self { descriptor, right, visit, spilled })
     }
 
     /// Reads or writes the extents, all at once. Returns where the file ends, if that cut any of them short.
@@ -69,8 +72,13 @@ impl<'a> Shortcut<'a> {
     /// # Safety
     /// Each extent's memory must be there to be read, or for a read to be written, until this returns.
     pub unsafe fn transfer(&self, extents: &[Extent]) -> io::Result<Option<u64>> {
-        let Self { descriptor, right, visit } = self;
+        let Self { descriptor, right, visit, spilled } = self;
         let plan = transfer::Plan::new(visit, *right, extents, descriptor.cached_size())?;
+        let layout = visit.file.layout();
+        let spills = |extent: &Extent| extent.len > 0 && extent.end() > layout.chunk.into();
+        if *right == Right::Write && !spilled && layout.groups.len() > 1 && extents.iter().any(spills) {
+            visit.spill(descriptor)?;
+        }
         // The annex returns only when the last task that has these addresses is gone.
         let end = visit.annex.run(|errand| plan.carry_out(errand), || visit.tend(descriptor, *right))??;
         if *right == Right::Write {

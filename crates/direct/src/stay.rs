@@ -3,6 +3,7 @@
 //! All of this runs on the program's threads, so whatever could wake the runtime is sent into the annex.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -67,7 +68,7 @@ impl Stay {
     }
 
     fn find_or_begin(&self, descriptor: &Descriptor, pass: &Pass) -> Option<Arc<Visit>> {
-        let terms = pass.capability.terms;
+        let terms = &pass.capability.terms;
         let mut visits = lock(&self.visits);
         if let Some(visit) = visits.get(&terms.file) {
             return Some(visit.clone());
@@ -82,7 +83,8 @@ impl Stay {
             Vec::from_iter(layout.groups.iter().copied().filter(|&group| !self.servers.knows(group)));
         let visit = Arc::new(Visit {
             annex: self.annex,
-            file: File::new(&self.servers, terms.file, layout, terms.generation, pass.after),
+            file: File::new(&self.servers, terms.file, layout, terms.generation, pass.after)
+                .for_user(terms.user),
             window: Window::new(),
             credential: self.credential.clone(),
             servers: self.servers.clone(),
@@ -105,7 +107,9 @@ impl Stay {
         let probe = async move { tokio::time::timeout(FIRST_ANSWER, file.measure()).await };
         let answered = matches!(visit.annex.run(|_| probe, || {}), Ok(Ok(Ok(_) | Err(client::Error::Stale))));
         if !answered && matches!(*reach, Reach::Untried) {
-            warn("the storage servers do not answer this process, or their clocks are far from this node's");
+            warn(
+                "the storage servers do not answer this process or take no capabilities, or their clocks are far from this node's",
+            );
         }
         *reach = if answered { Reach::Proven } else { Reach::Failed(Instant::now()) };
         answered
@@ -121,6 +125,14 @@ impl Visit {
         self.learn(deserted.filter_map(|group| descriptor.deserted(group)).collect());
     }
 
+    /// Gets a capability that is good beyond the file's first group.
+    pub(crate) fn spill(&self, descriptor: &Descriptor) -> io::Result<()> {
+        descriptor.spill();
+        let pass =
+            descriptor.pass(Right::Write).filter(|pass| self.is_for(pass) && pass.capability.terms.spilled);
+        pass.map(|pass| self.renew(&pass)).ok_or(io::Error::from_raw_os_error(libc::EIO))
+    }
+
     fn is_for(&self, pass: &Pass) -> bool {
         pass.credential == self.credential && pass.capability.terms.file == self.file.id()
     }
@@ -128,7 +140,7 @@ impl Visit {
     fn renew(&self, pass: &Pass) {
         self.file.learn(pass.capability.terms.generation, pass.after);
         if let Some(wallet) = self.servers.wallet() {
-            wallet.keep(pass.capability);
+            wallet.keep(pass.capability.clone());
         }
     }
 

@@ -78,6 +78,13 @@ impl Volume {
                 self.raise_size(caller, &file, last.min(MAX_FILE_SIZE - 1), vec![byte].into()).await?;
                 Told::Noted
             }
+            Question::Spill => {
+                if !file.allows(Right::Write) {
+                    return Err(Errno::EBADF.into());
+                }
+                file.handle.note_spill().await?;
+                Told::Noted
+            }
             Question::Propose(shift) => {
                 self.trails.leave(caller, Step::Proposed(shift));
                 Told::Noted
@@ -93,7 +100,11 @@ impl Volume {
         }
         // Only the kernel keeps a mapping coherent, and asks for set-id bits to be cleared.
         let is_set_id = right == Right::Write && self.set_id.must_clear(caller, file.handle.id());
-        if self.options.shared_maps || is_set_id { Err(Errno::EOPNOTSUPP.into()) } else { Ok(()) }
+        if self.options.no_capabilities || self.options.shared_maps || is_set_id {
+            Err(Errno::EOPNOTSUPP.into())
+        } else {
+            Ok(())
+        }
     }
 
     fn groups_that_fit(&self, wanted: Vec<GroupId>) -> Vec<Group> {

@@ -68,6 +68,8 @@ pub struct Options {
     /// Leaves `fs.fuse.max_pages_limit` alone. Otherwise root raises it for the instant of mounting, so that
     /// the kernel does not cut a call of 1 MiB in two.
     pub keep_page_limit: bool,
+    /// Gives no process a capability, so that the preload library and the C API go through the kernel.
+    pub no_capabilities: bool,
 }
 
 /// Why a mount, or a question put to one, failed.

@@ -24,19 +24,22 @@ pub(crate) fn as_guest(tape: &mut Tape) {
     simulate(async |world| {
         let site = Site::new(world).await;
         site.describe(tape);
+        site.scratch.note_spill().await.expect("the cluster is healthy");
         let [read, write] =
             [Right::Read, Right::Write].map(|right| site.scratch.pass(7, right).expect("no lock is held"));
         let members = Members::new(&site, write.credential);
         while !tape.is_spent() {
             let Some(mut request) = members.forge(tape) else { continue };
             if let Request::Write(write) = &mut request {
+                write.header.user = 7;
                 (write.priority, write.header.version.writer) =
                     (Priority::Client, write.header.guest_writer());
                 write.marks.retain(|_| tape.byte() > 240);
             }
             let reads = matches!(Need::of(&request), Need::Right(_, Right::Read));
-            let capability = Some(if reads { read.capability } else { write.capability });
-            let wrap = |request: &Request| Visit { capability, request: request.clone() };
+            let capability = Some(if reads { &read.capability } else { &write.capability });
+            let wrap =
+                |request: &Request| Visit { capability: capability.cloned(), request: request.clone() };
             let replies = members.ask(tape, &request, wrap).await;
             if let Request::Write(write) = request {
                 members.ask(tape, &Marks(vec![mark(write, &replies)]).into(), wrap).await;
@@ -178,7 +181,7 @@ impl Members {
             _ => Vec::new(),
         };
         let calls = self.links.iter().enumerate().map(async |(seat, (to, link))| {
-            let head = wire::encode(&Envelope { to: *to, body: wrap(request) });
+            let head = wire::encode(&Envelope { to: *to, user: 0, body: wrap(request) });
             let message = Message { head, bulk: fragments.get(seat).cloned().into_iter().collect() };
             if left_out >> seat & 1 == 0 { send(link, message).await } else { None }
         });

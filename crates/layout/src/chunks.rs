@@ -113,12 +113,9 @@ impl Layout {
     /// The empty piece that starts at `offset`.
     pub fn piece_at(&self, offset: u64) -> Piece {
         let (index, within) = (offset / u64::from(self.chunk), offset % u64::from(self.chunk));
-        let groups = self.groups.len() as u64;
-        let (run, turn) = (index / groups, index % groups);
-        let dealt = self.deal(run, turn);
-        let rotation = self.rotation(run, dealt);
+        let (dealt, rotation) = deal(self.seed, self.groups.len(), self.code, index);
         Piece {
-            group: self.groups[dealt as usize],
+            group: self.groups[dealt],
             chunk: Chunk { start: offset - within, unit: self.unit, rotation },
             range: within as u32..within as u32,
         }
@@ -128,27 +125,24 @@ impl Layout {
     pub fn first_group(&self) -> GroupId {
         self.piece_at(0).group
     }
+}
 
-    /// Which of the groups takes this turn of this run.
-    ///
-    /// A random start and a random stride that is prime to G visit every group once, at no cost in
-    /// memory. The start alone makes writers in different runs independent of one another.
-    fn deal(&self, run: u64, turn: u64) -> u64 {
-        let groups = self.groups.len() as u64;
-        let draw = xxh3_64_with_seed(&run.to_le_bytes(), self.seed);
-        let (start, mut stride) = ((draw >> 32) % groups, u64::from(draw as u32) % groups);
-        while gcd(stride, groups) != 1 {
-            stride += 1;
-        }
-        (start + turn * stride) % groups
+/// Which of a layout's `groups` takes the chunk with this index, and the chunk's rotation.
+///
+/// A random start and a random stride that is prime to G visit every group once, at no cost in
+/// memory. The start alone makes writers in different runs independent of one another.
+/// The rotation starts elsewhere for each file and group, so that small files spread their data seats too.
+pub(crate) fn deal(seed: u64, groups: usize, code: Code, index: u64) -> (usize, u8) {
+    let (groups, seats) = (groups as u64, code.n() as u64);
+    let (run, turn) = (index / groups, index % groups);
+    let draw = xxh3_64_with_seed(&run.to_le_bytes(), seed);
+    let (start, mut stride) = ((draw >> 32) % groups, u64::from(draw as u32) % groups);
+    while gcd(stride, groups) != 1 {
+        stride += 1;
     }
-
-    /// Starts elsewhere for each file and group, so that small files spread their data seats too.
-    fn rotation(&self, run: u64, dealt: u64) -> u8 {
-        let seats = self.code.n() as u64;
-        let first = xxh3_64_with_seed(&dealt.to_le_bytes(), !self.seed);
-        ((first % seats + run % seats) % seats) as u8
-    }
+    let dealt = (start + turn * stride) % groups;
+    let first = xxh3_64_with_seed(&dealt.to_le_bytes(), !seed);
+    (dealt as usize, ((first % seats + run % seats) % seats) as u8)
 }
 
 /// The bytes in one row of units, if a chunk can hold one.

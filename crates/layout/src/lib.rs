@@ -11,11 +11,13 @@ mod chunks;
 mod code;
 mod erasure;
 mod fragments;
+mod placement;
 mod seal;
 mod stripe;
 
 pub use chunks::{Chunk, DEFAULT_UNIT, GroupId, Layout, MAX_CHUNK, MAX_FILE_SIZE, MAX_GROUPS, Piece};
 pub use code::{Code, MAX_SEATS, Seat};
+pub use placement::Placement;
 pub use seal::{BLOCK, Corrupt, SEALED_BLOCK};
 pub use stripe::Stripe;
 

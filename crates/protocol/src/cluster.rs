@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::meta::AddressError;
 use crate::quorum::Standing;
 use crate::status::Status;
+use crate::users::UserLoad;
 use crate::{At, Boot, FileId, Group, ProcessId, Seats, ServerId};
 
 crate::calls! {
@@ -80,6 +81,8 @@ pub struct Heartbeat {
     pub traffic: Traffic,
     /// What it has done since its last heartbeat for the busiest client machines, by address.
     pub clients: Vec<(String, Traffic)>,
+    /// The same for the busiest users and those that ran into a limit, by uid.
+    pub users: Vec<(u32, UserLoad)>,
 }
 
 /// How one seat is doing.

@@ -7,7 +7,7 @@
 use std::ops::BitXor;
 use std::time::Duration;
 
-use layout::{GroupId, Layout};
+use layout::{GroupId, Layout, Placement};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Request;
@@ -36,14 +36,19 @@ pub enum Right {
 }
 
 /// What a capability allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// The one file.
     pub file: FileId,
     /// The one right.
     pub right: Right,
-    /// The file's stripe unit, which its records must have.
-    pub unit: u32,
+    /// The uid that its records must name.
+    pub user: u32,
+    /// The file's layout. A record is taken only in the group and with the geometry that this gives it.
+    pub placement: Placement,
+    /// Whether the file's first group knows that the file goes beyond it. Until then only that group takes records,
+    /// because the file's size would not show those in the others.
+    pub spilled: bool,
     /// A generation that has begun. A later one counts only on a server that has its cut.
     pub generation: Generation,
     /// When it ends, by the mount's clock.
@@ -51,7 +56,7 @@ pub struct Terms {
 }
 
 /// Terms, signed for one guest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capability {
     /// What it allows.
     pub terms: Terms,
@@ -139,7 +144,8 @@ impl Header {
     /// records apart by their versions, so a guest must not be able to give two of them the same one.
     pub fn guest_writer(&self) -> WriterId {
         let rest = Self { version: Version { writer: WriterId(0), ..self.version }, ..self.clone() };
-        WriterId(first_word(blake3::hash(&wire::encode(&rest)).as_bytes()))
+        let digest = blake3::hash(&wire::encode(&rest));
+        WriterId(u128::from_le_bytes(std::array::from_fn(|at| digest.as_bytes()[at])))
     }
 }
 
@@ -170,6 +176,8 @@ pub enum Question {
     PassAtPosition(Right),
     /// The thread's next request will be the cue for this.
     Propose(Shift),
+    /// A write will go beyond the first chunk. The mount notes that, and its later passes say [`Terms::spilled`].
+    Spill,
 }
 
 /// A move of the file position that happens in one step, or not at all.
@@ -200,7 +208,7 @@ pub enum Told<C> {
     Layout(Layout),
     /// To [`Question::Groups`] and [`Question::Deserted`].
     Groups(Vec<Group>),
-    /// To [`Question::Grown`] and [`Question::Propose`].
+    /// To [`Question::Grown`], [`Question::Propose`] and [`Question::Spill`].
     Noted,
 }
 

@@ -43,8 +43,9 @@ number! {
     ProcessId(u64), "{:016x}"
 }
 number! {
-    /// Whoever draws versions for one open file, named at random.
-    WriterId(u64), "{:x}"
+    /// Whoever draws versions for one open file, named at random. A guest's is a digest of the record's header,
+    /// and needs 128 bits because a collision of 64 takes only minutes to find.
+    WriterId(u128), "{:x}"
 }
 number! {
     /// Counts the changes to a group. The service never gives one out twice.

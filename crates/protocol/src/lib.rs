@@ -12,6 +12,7 @@ pub mod resolve;
 pub mod size;
 pub mod status;
 pub mod store;
+pub mod users;
 pub mod wire;
 
 mod group;

@@ -259,7 +259,7 @@ mod tests {
         let chunk = layout::Chunk { start: 0, unit: 1, rotation: 0 };
         let stripe = layout::Stripe { code: code(), chunk, range: 0..4, salt: 0 };
         let (file, version, epoch, time) = Default::default();
-        Header { file, version, epoch, time, stripe, compacted }
+        Header { file, user: 0, version, epoch, time, stripe, compacted }
     }
 
     #[test]

@@ -27,6 +27,8 @@ pub struct Version {
 pub struct Header {
     /// The file.
     pub file: FileId,
+    /// The uid whose share of the servers the record counts against. Zero for a compaction.
+    pub user: u32,
     /// Its place among the records that overlap it.
     pub version: Version,
     /// The group's epoch when it was sent.

@@ -46,6 +46,8 @@ rules! {
     AcceptOldEpoch,
     /// A member drops a record that higher ones cover, though they are not marked.
     ReclaimEarly,
+    /// A member whose overlap scan stopped short names only the versions that it saw.
+    TrustPartialScan,
     /// A member does not heal a fragment that it has found damaged.
     KeepRot,
     /// A member frees a fragment as soon as it finds one bad block in it.

@@ -6,8 +6,9 @@ use std::fmt;
 use layout::Code;
 use serde::{Deserialize, Serialize};
 
-use crate::ServerId;
 use crate::cluster::{Space, Traffic};
+use crate::users::LimitHit;
+use crate::{FileId, ServerId};
 
 /// How the cluster is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub struct Status {
     pub servers: Vec<ServerStatus>,
     /// The clients that moved data in the last few seconds, busiest first.
     pub clients: Vec<ClientStatus>,
+    /// The users that were busy in the last few seconds or lately ran into a limit, busiest first.
+    pub users: Vec<UserStatus>,
     /// The servers' bandwidth in all, once a second, oldest first.
     pub history: Vec<Bandwidth>,
     /// The address of the metadata service's leader.
@@ -154,6 +157,25 @@ pub struct ClientStatus {
     pub address: String,
     /// What it has done in the last few seconds.
     pub rates: Rates,
+}
+
+/// One user, summed over the servers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UserStatus {
+    /// The user.
+    pub uid: u32,
+    /// The user's reads and writes in the last few seconds.
+    pub rates: Rates,
+    /// The share of a storage server's time that the user took, on the server where it was greatest.
+    pub busy_percent: u64,
+    /// Requests to the metadata service in a second.
+    pub metadata_requests: u64,
+    /// Requests and connections that were refused in a second.
+    pub refusals: u64,
+    /// The file that had most of the user's requests. Its id is its inode number.
+    pub file: Option<FileId>,
+    /// The last limit that the user ran into, if that was lately.
+    pub hit: Option<LimitHit>,
 }
 
 /// Bytes of fragments in one second.

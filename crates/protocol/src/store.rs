@@ -11,6 +11,7 @@ use crate::cluster::GraveCursor;
 use crate::guest::Receipt;
 use crate::quorum::Standing;
 use crate::size::Outline;
+use crate::users::Limit;
 use crate::{
     At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId, Sighting,
     Version,
@@ -48,6 +49,9 @@ pub const MAX_ITEMS: usize = 4096;
 pub struct Envelope<T> {
     /// No other server answers it. An address may lead to another member, who would then count twice.
     pub to: ServerId,
+    /// The uid that a holder of the key reads for. A write names its user in its header, and a guest's user is
+    /// the one in its credential.
+    pub user: u32,
     /// What is asked.
     pub body: T,
 }
@@ -79,6 +83,9 @@ pub enum Refusal {
     /// Its disk is full.
     #[error("its disk is full")]
     Full,
+    /// The user must wait, and try again. Other users are not affected.
+    #[error("{0}")]
+    OverLimit(Limit),
     /// The fragment that was sent fails its checksum.
     #[error("the fragment arrived damaged")]
     Damaged,
@@ -125,7 +132,7 @@ pub struct Write {
 pub struct Ack {
     /// The member's standing.
     pub standing: Standing,
-    /// The highest version that it knows to overlap the record.
+    /// No record that it knows to overlap this one is above both this version and the record's own.
     pub highest: Version,
     /// The chunk's floor.
     pub floor: Version,
@@ -357,7 +364,7 @@ pub struct Polled {
 /// What a member has of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// Nothing.
+    /// Nothing. In a crowded chunk it may have marks that cover the record, which a bounded scan did not reach.
     Lacks,
     /// Its header at least.
     Knows {

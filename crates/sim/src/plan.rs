@@ -175,6 +175,7 @@ impl Plan {
         tuning.store.compact_slack = self.compact_slack;
         tuning.store.lookup_limit = self.page;
         tuning.store.page_limit = self.page;
+        tuning.store.scan_limit = self.page;
         tuning.store.scrub_rest = Duration::from_secs(if self.has(Fault::Rot) { 5 } else { 30 });
         tuning
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use protocol::guest::{Capability, Need, Receipt, Terms, Visit, first_word};
-use protocol::store::{Answer, Learn, Marks, Measure, Refusal, Request, Write};
+use protocol::store::{Announce, Answer, Learn, Marks, Measure, Refusal, Request, Write};
 use protocol::{GroupId, Header, MAX_MARKS, Mark, Seat, wire};
 
 use crate::server::Server;
@@ -16,10 +16,16 @@ const END_OF_TIME: u64 = 1 << 63;
 impl Server {
     /// The request, if the guest with this claim may make it.
     pub(crate) fn admit(&self, claim: &[u8], Visit { capability, request }: Visit) -> Answer<Request> {
+        if !self.config.tuning.takes_capabilities {
+            return Err(Refusal::Denied);
+        }
         let terms = capability.map(|capability| self.honour(claim, capability)).transpose()?;
         let is_allowed = Need::of(&request).is_met_by(terms.as_ref())
             && match (&request, &terms) {
                 (Request::Write(write), Some(terms)) => self.may_write(write, terms)?,
+                (Request::Announce(Announce(facts)), Some(terms)) => {
+                    facts.iter().all(|(at, ..)| terms.placement.begins_in(at.group))
+                }
                 (Request::Marks(Marks(marks)), _) => self.are_proven(marks),
                 (Request::Measure(measure), _) => is_modest(measure),
                 // Only an epoch that changes nothing gets through. The service or a peer will tell of a new one.
@@ -51,7 +57,11 @@ impl Server {
         {
             return Err(Refusal::NotReady);
         }
-        Ok(header.stripe.chunk.unit == terms.unit
+        Ok(terms.placement.admits(*group, &header.stripe)
+            && (terms.spilled || terms.placement.begins_in(*group))
+            && header.user == terms.user
+            // No write would ever cover an empty record. Only `fallocate` makes one, and that goes through the mount.
+            && !header.range().is_empty()
             && (1..END_OF_TIME).contains(&header.version.counter)
             && header.time.0 < END_OF_TIME
             && !header.compacted

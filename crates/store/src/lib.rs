@@ -2,7 +2,8 @@
 //!
 //! It has a seat in each of several groups, and keeps a `book` for each: the records and facts that it
 //! knows. `serve` answers requests from those books, and `seats` says which epoch each is in. Requests
-//! from users' processes pass through `guests` first. Everything else is one of the `chores`, by which the
+//! from users' processes pass through `guests` first. `shares` divides the server's time among users, and
+//! `unfinished` bounds the records that each may leave unmarked. Everything else is one of the `chores`, by which the
 //! members of a group keep one another whole.
 //!
 //! A request checks the epoch and changes the book under one lock, and is answered only when all that it
@@ -18,6 +19,8 @@ mod pace;
 mod seats;
 mod serve;
 mod server;
+mod shares;
+mod unfinished;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -71,9 +74,13 @@ pub struct Tuning {
     pub compact_slack: u64,
     /// The most records of about one size in the answer to one lookup.
     pub lookup_limit: usize,
-    /// With more unmarked records than this in a chunk, or in the answer about a size, a member answers nothing
-    /// until they are decided. A guest can pile them up on one byte, where no prefix would help.
+    /// With more unmarked records than this in a chunk, or of one user in a group, further writes must wait. With more
+    /// in a chunk, or in the answer about a size, a member also answers no reader until they are decided.
     pub pile_limit: usize,
+    /// The most records that one write, mark or vote looks at. What that leaves is reclaimed in the background.
+    pub scan_limit: usize,
+    /// Whether it serves guests.
+    pub takes_capabilities: bool,
     /// The most entries in one page of the header log.
     pub page_limit: usize,
     /// Bytes a second that the scrubber reads.
@@ -91,6 +98,8 @@ impl Default for Tuning {
             compact_slack: 256 << 10,
             lookup_limit: 2048,
             pile_limit: 16_384,
+            scan_limit: 256,
+            takes_capabilities: true,
             page_limit: 1024,
             scrub_rate: 4 << 20,
             scrub_rest: Duration::from_secs(30),
@@ -101,7 +110,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _chores: [Task; 5],
+    _chores: [Task; 6],
 }
 
 impl Store {

@@ -1,4 +1,4 @@
-//! Counts what clients do: in all, and by machine, so that `top` can name the busy one.
+//! Counts what clients do: in all, by machine and by user, so that `top` can name the busy one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use transport::Caller;
 
 use crate::server::Server;
+use crate::shares::Share;
 
 /// The most machines that are counted between two heartbeats, and the most that one of them names.
 const MOST_COUNTED: usize = 4096;
@@ -56,17 +57,18 @@ impl Server {
         Space { used, free, total }
     }
 
-    pub(crate) fn count_write(&self, caller: &Caller, bytes: usize, began: Instant) {
+    pub(crate) fn count_write(&self, caller: &Caller, share: &Share, bytes: usize, began: Instant) {
         let (written_bytes, write_micros) = (bytes as u64, began.elapsed().as_micros() as u64);
-        self.count(caller, Traffic { writes: 1, written_bytes, write_micros, ..Traffic::default() });
+        self.count(caller, share, Traffic { writes: 1, written_bytes, write_micros, ..Traffic::default() });
     }
 
-    pub(crate) fn count_read(&self, caller: &Caller, bytes: usize, began: Instant) {
+    pub(crate) fn count_read(&self, caller: &Caller, share: &Share, bytes: usize, began: Instant) {
         let (read_bytes, read_micros) = (bytes as u64, began.elapsed().as_micros() as u64);
-        self.count(caller, Traffic { reads: 1, read_bytes, read_micros, ..Traffic::default() });
+        self.count(caller, share, Traffic { reads: 1, read_bytes, read_micros, ..Traffic::default() });
     }
 
-    fn count(&self, caller: &Caller, call: Traffic) {
+    fn count(&self, caller: &Caller, share: &Share, call: Traffic) {
+        share.count(call);
         *self.traffic.lock() += call;
         self.clients.lock().add(caller, call);
     }

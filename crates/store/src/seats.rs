@@ -16,6 +16,7 @@ use vault::Tables;
 use crate::book::{self, Effects, Result, Tenure, Trust};
 use crate::chores::{self, Decisions, Post};
 use crate::server::{Server, refusal};
+use crate::unfinished::Unfinished;
 
 pub(crate) struct Seats {
     phase: Phase,
@@ -55,6 +56,7 @@ pub(crate) struct Member {
     pub(crate) stranded: bool,
     /// Records that readers wait for. They outlast the epoch, since it takes a later one to settle them.
     pub(crate) demanded: Vec<Header>,
+    pub(crate) unfinished: Unfinished,
     pub(crate) term: Term,
 }
 
@@ -343,6 +345,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         undecided: 0,
         stranded: false,
         demanded: Vec::new(),
+        unfinished: Unfinished::default(),
         term,
     })
 }

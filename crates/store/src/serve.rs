@@ -6,24 +6,31 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, ready};
 use futures::{FutureExt, StreamExt, stream};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
-use protocol::guest::Receipt;
+use protocol::guest::{Need, Receipt, Visit};
 use protocol::quorum::Standing;
 use protocol::store::{
     Ack, Announce, Answer, CheckSettled, Chunks, Envelope, Extent, Fetch, Found, Learn, ListChunks, Lookup,
     MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Request, Settlement, Write,
 };
+use protocol::users::Limit;
 use protocol::{At, FileId, Header, Mark, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Handler, Message};
 
-use crate::book::{self, Blocks, Book};
+use crate::book::{self, Blocks, Book, SizeBudget};
 use crate::seats::Member;
 use crate::server::{Seen, Server};
+use crate::shares::Share;
 
 /// How many fragments one lookup reads at a time.
 const READS: usize = 16;
+
+/// How many marks are applied before the user's turn is checked again.
+const MARKS_PER_TURN: usize = 16;
+/// A disk read takes about as long as writing this many bytes.
+const READ_COST_MIN: usize = 128 << 10;
 
 impl Handler for Server {
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, message: Message) -> BoxFuture<'static, Message> {
@@ -31,14 +38,39 @@ impl Handler for Server {
         if self.vault.is_hung() {
             return ready(refuse(Refusal::NotReady)).boxed();
         }
-        let request = match &caller.claim {
-            Some(claim) => self.open(&message.head).and_then(|it| self.admit(claim, it)),
-            None => self.open(&message.head),
-        };
-        match request.and_then(within_limits) {
-            Ok(request) => self.dispatch(caller.clone(), request, message.into_bulk()),
-            Err(refusal) => ready(refuse(refusal)).boxed(),
+        if let Some(user) = caller.user() {
+            let share = self.shares.of(user);
+            return self.serve_guest(caller.clone(), share, message).boxed();
         }
+        let opened = self.open(&message.head).and_then(|(user, request)| Ok((user, within_limits(request)?)));
+        let (user, request) = match opened {
+            Ok((_, Request::Write(write))) => (write.header.user, Request::Write(write)),
+            Ok(opened) => opened,
+            Err(refusal) => return ready(refuse(refusal)).boxed(),
+        };
+        let (share, file) = (self.shares.of(user), file_of_user_request(&request));
+        let reply = self.dispatch(caller.clone(), share.clone(), request, message.into_bulk());
+        if file.is_none() {
+            return reply;
+        }
+        share.note_file(file);
+        async move { share.run(reply).await }.boxed()
+    }
+
+    fn over_limit(&self, user: u32, limit: transport::Limit) {
+        let limit = match limit {
+            transport::Limit::Connections => Limit::Connections,
+            transport::Limit::SlowPeer => Limit::SlowPeer,
+        };
+        self.shares.of(user).count_refusal(limit, None);
+    }
+}
+
+/// The file that a request reads, writes or measures for a user. The servers' own traffic is paced instead.
+fn file_of_user_request(request: &Request) -> Option<FileId> {
+    match Need::of(request) {
+        Need::Any(file) | Need::Right(file, _) => Some(file),
+        Need::Nothing | Need::Key => None,
     }
 }
 
@@ -67,25 +99,58 @@ fn reply_with_bulk<T: Serialize>(answer: Answer<(T, Vec<Bytes>)>) -> Message {
 }
 
 impl Server {
-    fn open<T: DeserializeOwned>(&self, head: &[u8]) -> Answer<T> {
-        let Envelope { to, body } =
+    /// The user that a message names, and its body.
+    fn open<T: DeserializeOwned>(&self, head: &[u8]) -> Answer<(u32, T)> {
+        let Envelope { to, user, body } =
             wire::decode(head).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        if to == self.config.server { Ok(body) } else { Err(Refusal::Stranger) }
+        if to == self.config.server { Ok((user, body)) } else { Err(Refusal::Stranger) }
+    }
+
+    /// Even decoding and checking a guest's request wait for its turn, because a hostile one can make those costly.
+    async fn serve_guest(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        share: Arc<Share>,
+        message: Message,
+    ) -> Message {
+        let serve = async {
+            let claim = caller.claim.as_deref().unwrap_or_default();
+            let visit = self.open::<Visit>(&message.head).map(|(_, visit)| visit);
+            let file = visit.as_ref().ok().and_then(|visit| Some(visit.capability.as_ref()?.terms.file));
+            share.note_file(file);
+            match visit.and_then(|visit| self.admit(claim, visit)).and_then(within_limits) {
+                Ok(request) => {
+                    self.clone().dispatch(caller.clone(), share.clone(), request, message.into_bulk()).await
+                }
+                Err(refusal) => {
+                    if refusal == Refusal::Denied && self.config.tuning.takes_capabilities {
+                        share.count_refusal(Limit::Denied, file);
+                    }
+                    refuse(refusal)
+                }
+            }
+        };
+        share.run(serve).await
     }
 
     fn dispatch(
         self: Arc<Self>,
         caller: Arc<Caller>,
+        share: Arc<Share>,
         request: Request,
         bulk: Bytes,
     ) -> BoxFuture<'static, Message> {
         match request {
-            Request::Write(call) => async move { reply(self.write(&caller, call, bulk).await) }.boxed(),
-            Request::Marks(Marks(marks)) => async move { reply(self.mark(&marks).await) }.boxed(),
-            Request::Lookup(call) => {
-                async move { reply_with_bulk(self.look_up(&caller, call).await) }.boxed()
+            Request::Write(call) => {
+                async move { reply(self.write(&caller, &share, call, bulk).await) }.boxed()
             }
-            Request::Fetch(call) => async move { reply_with_bulk(self.fetch(&caller, call).await) }.boxed(),
+            Request::Marks(Marks(marks)) => async move { reply(self.mark(&share, &marks).await) }.boxed(),
+            Request::Lookup(call) => {
+                async move { reply_with_bulk(self.look_up(&caller, &share, call).await) }.boxed()
+            }
+            Request::Fetch(call) => {
+                async move { reply_with_bulk(self.fetch(&caller, &share, call).await) }.boxed()
+            }
             Request::Measure(call) => async move { reply(Ok(self.measure(call).await)) }.boxed(),
             Request::Survey(call) => {
                 async move { reply(self.proxy.survey(call).await.map_err(|_| Refusal::NotReady)) }.boxed()
@@ -107,17 +172,39 @@ impl Server {
         }
     }
 
-    async fn write(&self, caller: &Caller, write: Write, fragment: Bytes) -> Answer<Ack> {
+    async fn write(&self, caller: &Caller, share: &Share, write: Write, fragment: Bytes) -> Answer<Ack> {
         let (began, bytes) = (Instant::now(), fragment.len());
         self.pace.admit(write.priority, bytes).await;
-        self.mark(&write.marks).await?;
+        self.mark(share, &write.marks).await?;
+        let mut disk_permit = None;
+        if write.priority == Priority::Client {
+            share.note_active();
+            disk_permit = share.await_disk(bytes).await;
+        }
+        if disk_permit.is_some() {
+            // One sync lets many waiting writes through at once.
+            share.await_turn().await;
+        }
         let at = At { group: write.group, epoch: write.header.epoch };
         self.check_fragment(at, &write.header, &fragment)?;
         let stored = self.on_file(at, write.header.file, |member, book| {
             if !member.takes_records() {
                 return Ok(Err(Refusal::NotReady));
             }
-            let (highest, floor) = book.write(&write.header, fragment)?;
+            let refuse = |limit, file| {
+                share.count_refusal(limit, Some(file));
+                Ok(Err(Refusal::OverLimit(limit)))
+            };
+            if !write.header.compacted
+                && let Some(file) =
+                    member.unfinished.admit(book, &write.header, self.config.tuning.pile_limit)?
+            {
+                return refuse(Limit::Unfinished, file);
+            }
+            let (highest, floor) = match book.write_if_room(&write.header, fragment)? {
+                Ok(versions) => versions,
+                Err(limit) => return refuse(limit, write.header.file),
+            };
             let mut ack = Ack { standing: member.word(), highest, floor, receipt: Receipt::default() };
             if caller.claim.is_some() && ack.holds(&write.header) {
                 ack.receipt = self.receipt(at.group, &write.header, member.tenure.seat);
@@ -126,15 +213,18 @@ impl Server {
         });
         let ack = self.answer(stored).await?;
         if write.priority == Priority::Client {
-            self.count_write(caller, bytes, began);
+            self.count_write(caller, share, bytes, began);
         }
         Ok(ack)
     }
 
     /// Marks hold in any epoch, and nobody waits for them to reach the disk.
-    async fn mark(&self, marks: &[Mark]) -> Answer<()> {
+    async fn mark(&self, share: &Share, marks: &[Mark]) -> Answer<()> {
         self.vault.room().await;
-        for Mark { group, header, holders, .. } in marks {
+        for (nth, Mark { group, header, holders, .. }) in marks.iter().enumerate() {
+            if nth > 0 && nth % MARKS_PER_TURN == 0 {
+                share.pause().await;
+            }
             let _not_our_group = self.in_group(*group, |member, book| {
                 if member.check(header).is_ok() { book.mark(header, *holders) } else { Ok(()) }
             });
@@ -142,11 +232,14 @@ impl Server {
         Ok(())
     }
 
-    async fn look_up(&self, caller: &Caller, lookup: Lookup) -> Answer<(Found, Vec<Bytes>)> {
+    async fn look_up(&self, caller: &Caller, share: &Share, lookup: Lookup) -> Answer<(Found, Vec<Bytes>)> {
         if lookup.range.is_empty() || lookup.range.end > MAX_CHUNK || lookup.chunk > MAX_FILE_SIZE {
             return Err(Refusal::Invalid("no chunk has that range".into()));
         }
         let began = Instant::now();
+        if lookup.floor.is_none() {
+            share.note_active();
+        }
         let seen = self.on_file(lookup.at, lookup.file, |member, book| {
             Ok(book.look_up(&lookup, member.word())?.map(|found| (member.tenure, found)))
         });
@@ -158,7 +251,8 @@ impl Server {
         let room = caller.reserve(bytes).await;
 
         let records = &found.records;
-        let reads = stream::iter(wanted).map(|Blocks { index, fragment, blocks, .. }| async move {
+        let reads = stream::iter(wanted).map(|Blocks { index, fragment, blocks, bytes }| async move {
+            let _disk_permit = share.await_disk(bytes.max(READ_COST_MIN)).await;
             let sealed = self.read_blocks(tenure, &records[index].header, fragment, blocks.clone()).await?;
             Some(((index as u32, blocks), sealed))
         });
@@ -167,12 +261,12 @@ impl Server {
         let last = bulk.pop().map(|last| room.attach(last));
         bulk.extend(last);
         if lookup.floor.is_none() {
-            self.count_read(caller, bytes, began);
+            self.count_read(caller, share, bytes, began);
         }
         Ok((found, bulk))
     }
 
-    async fn fetch(&self, caller: &Caller, fetch: Fetch) -> Answer<((), Vec<Bytes>)> {
+    async fn fetch(&self, caller: &Caller, share: &Share, fetch: Fetch) -> Answer<((), Vec<Bytes>)> {
         let began = Instant::now();
         let tenure = self.seats.lock().tenure(fetch.group).filter(|tenure| tenure.seat == fetch.seat);
         let tenure = tenure.ok_or(Refusal::Missing)?;
@@ -182,23 +276,28 @@ impl Server {
         let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
         self.pace.admit(fetch.priority, bytes).await;
         let room = caller.reserve(bytes).await;
+        let mut _disk_permit = None;
+        if fetch.priority == Priority::Client {
+            share.note_active();
+            _disk_permit = share.await_disk(bytes.max(READ_COST_MIN)).await;
+        }
         let sealed = self
             .read_sound_part(tenure, &fetch.header, fragment, fetch.blocks)
             .await
             .ok_or(Refusal::Missing)?;
         if fetch.priority == Priority::Client {
-            self.count_read(caller, bytes, began);
+            self.count_read(caller, share, bytes, began);
         }
         Ok(((), vec![room.attach(sealed)]))
     }
 
     async fn measure(&self, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
-        let mut room = self.config.tuning.pile_limit;
+        let mut room = SizeBudget::new(self.config.tuning.pile_limit);
         join_all(groups.into_iter().map(|at| self.answer(self.extent(at, file, &mut room)))).await
     }
 
     /// Waits for no write to reach the disk: see [`crate::arrivals`].
-    fn extent(&self, at: At, file: FileId, room: &mut usize) -> Answer<Seen<Answer<Extent>>> {
+    fn extent(&self, at: At, file: FileId, room: &mut SizeBudget) -> Answer<Seen<Answer<Extent>>> {
         let seen = self.on_file(at, file, |member, book| {
             let left_out = self.arrivals.lock().unacknowledged(member.tenure, self.vault.on_disk());
             book.extent(file, member.word(), &left_out, room)
@@ -234,7 +333,8 @@ impl Server {
             if let Err(refusal) = headers.iter().try_for_each(|header| member.check(header)) {
                 return Ok(Err(refusal));
             }
-            let votes = headers.iter().map(|header| book.vote(header)).collect::<book::Result<_>>()?;
+            let votes =
+                headers.iter().map(|header| book.vote(header, headers.len())).collect::<book::Result<_>>()?;
             Ok(Ok(Polled { standing: member.word(), votes }))
         });
         self.answer(polled).await

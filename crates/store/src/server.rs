@@ -15,6 +15,7 @@ use crate::book::{Book, Result};
 use crate::meter::Clients;
 use crate::pace::Pace;
 use crate::seats::{Member, Seats};
+use crate::shares::Shares;
 
 /// How many reads the disk is given at a time.
 const DISK_READS: usize = 32;
@@ -37,6 +38,7 @@ pub(crate) struct Server {
     pub(crate) pace: Pace,
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,
+    pub(crate) shares: Shares,
     pub(crate) disk_reads: Semaphore,
     pub(crate) decoding: Semaphore,
     /// Apart from `decoding`, which is held by the very work that gives way to a rescue.
@@ -45,6 +47,8 @@ pub(crate) struct Server {
     pub(crate) garbage: Notify,
     /// Wakes the chore that compacts.
     pub(crate) untidy: Notify,
+    /// Wakes the chore that reclaims in crowded chunks.
+    pub(crate) unreclaimed: Notify,
 }
 
 impl Server {
@@ -62,11 +66,13 @@ impl Server {
             pace: Pace::new(),
             traffic: Mutex::default(),
             clients: Mutex::default(),
+            shares: Shares::default(),
             disk_reads: Semaphore::new(DISK_READS),
             decoding: Semaphore::new(DECODING),
             rescuing: Semaphore::new(DECODING),
             garbage: Notify::new(),
             untidy: Notify::new(),
+            unreclaimed: Notify::new(),
             config,
         })
     }
@@ -116,6 +122,9 @@ impl Server {
         }
         if effects.garbage {
             self.garbage.notify_one();
+        }
+        if effects.unreclaimed {
+            self.unreclaimed.notify_one();
         }
         if effects.untidy {
             self.untidy.notify_one();

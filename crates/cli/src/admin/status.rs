@@ -9,9 +9,12 @@ use protocol::cluster::GetStatus;
 use protocol::status::{Health, Rebuild, ServerState, ServerStatus, Status};
 use serde_json::json;
 
-use super::table::{bytes, rate, remarks, table};
+use super::table::{bytes, rate, remarks, table, users};
 use super::{Admin, status_json};
 use crate::process;
+
+/// `top` lists more.
+const MOST_USERS: usize = 5;
 
 #[derive(clap::Args)]
 #[command(
@@ -54,7 +57,8 @@ fn report(status: &Status) -> String {
         .map(|(label, text)| format!("{label:<10}{text}\n"))
         .collect();
     let headings = ["SERVER", "ADDRESS", "DOMAIN", "GROUPS", "USED", "TO HEAL", "STATE"];
-    format!("{summary}\n{}", table(headings, 3, status.servers.iter().map(row)))
+    let servers = table(headings, 3, status.servers.iter().map(row));
+    format!("{summary}\n{servers}{}", users(&status.users, MOST_USERS))
 }
 
 fn health(status: &Status) -> String {

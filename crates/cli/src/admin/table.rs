@@ -1,7 +1,7 @@
 //! Columns of text, and the way that amounts are written in them.
 
 use indicatif::HumanBytes;
-use protocol::status::{ServerState, ServerStatus};
+use protocol::status::{ServerState, ServerStatus, UserStatus};
 
 /// Lines up rows under their headings. The first `labels` columns, and the last, are text; the rest are amounts.
 pub fn table<const N: usize>(
@@ -43,4 +43,38 @@ pub fn remarks(server: &ServerStatus) -> String {
         (server.damaged_fragments > 0, "DAMAGED"),
     ];
     remarks.iter().filter(|(applies, _)| *applies).map(|&(_, remark)| remark).collect::<Vec<_>>().join(", ")
+}
+
+/// The first `most` of the users under their headings, or nothing if there are none.
+pub fn users(users: &[UserStatus], most: usize) -> String {
+    let count = |count: u64| if count == 0 { "-".to_owned() } else { count.to_string() };
+    let row = |user: &UserStatus| {
+        let file = user.hit.and_then(|hit| hit.file).or(user.file);
+        [
+            user.uid.to_string(),
+            rate(user.rates.write_bytes),
+            count(user.rates.writes),
+            rate(user.rates.read_bytes),
+            count(user.rates.reads),
+            count(user.metadata_requests),
+            format!("{}%", user.busy_percent),
+            count(user.refusals),
+            file.map_or("-".to_owned(), |file| file.to_string()),
+            user.hit.map(|hit| hit.limit.to_string()).unwrap_or_default(),
+        ]
+    };
+    let headings = [
+        "USER",
+        "WRITE",
+        "WRITES/S",
+        "READ",
+        "READS/S",
+        "METADATA/S",
+        "BUSY",
+        "REFUSED/S",
+        "FILE",
+        "LAST LIMIT",
+    ];
+    let rows = users.iter().take(most).map(row);
+    if users.is_empty() { String::new() } else { format!("\n{}", table(headings, 1, rows)) }
 }

@@ -1,4 +1,4 @@
-//! `top`: live throughput and latency, by server and by client.
+//! `top`: live throughput and latency, by server, client and user.
 
 use std::cmp::Reverse;
 use std::io::IsTerminal;
@@ -9,7 +9,7 @@ use protocol::cluster::GetStatus;
 use protocol::status::{Rates, ServerState, ServerStatus, Status};
 use serde_json::{Value, json};
 
-use super::table::{latency, rate, remarks, table};
+use super::table::{latency, rate, remarks, table, users};
 use super::{Admin, server_json};
 use crate::output::emit;
 use crate::{process, values};
@@ -28,7 +28,7 @@ pub struct Top {
     /// The time between reports
     #[arg(long, value_name = "TIME", default_value = "2s", value_parser = values::duration)]
     interval: Duration,
-    /// The most servers, and the most clients, to list; the slowest and busiest come first
+    /// The most servers, clients and users to list; the slowest and busiest come first
     #[arg(long, value_name = "N", default_value_t = 20)]
     rows: usize,
     #[command(flatten)]
@@ -62,6 +62,7 @@ fn as_json(status: &Status) -> Value {
         "findings": status.findings,
         "servers": status.servers.iter().map(server_json).collect::<Value>(),
         "clients": status.clients,
+        "users": status.users,
     })
 }
 
@@ -81,10 +82,11 @@ fn report(status: &Status, most: usize) -> String {
         status.clients.iter().take(most).map(|client| row(&client.address, &client.rates, String::new()));
     let headings = |first| [first, "WRITE", "WRITES/S", "EACH", "READ", "READS/S", "EACH", "HEAL", ""];
     format!(
-        "health {}   write {write}   read {read}   heal {heal}   (parity included)\n{findings}\n{}\n{}",
+        "health {}   write {write}   read {read}   heal {heal}   (parity included)\n{findings}\n{}\n{}{}",
         status.health,
         table(headings("SERVER"), 1, servers),
         table(headings("CLIENT"), 1, clients),
+        users(&status.users, most),
     )
 }
 

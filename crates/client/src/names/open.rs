@@ -83,11 +83,12 @@ impl Client {
         let Contents { layout, generation, mtime_order } = contents;
         if let Some(file) = self.session().file(id) {
             file.learn(*generation, *mtime_order);
-            return Ok(file);
+            return Ok(file.for_user(self.credentials().uid));
         }
         layout.check().map_err(|_| Refusal::Invalid)?;
         self.servers().fetch_unknown(self.meta(), &layout.groups).await?;
-        Ok(File::new(self.servers(), id, layout.clone(), *generation, *mtime_order))
+        Ok(File::new(self.servers(), id, layout.clone(), *generation, *mtime_order)
+            .for_user(self.credentials().uid))
     }
 
     /// Sends an open with a fresh hold, and again under the next lease if this one turns out to have lapsed.

@@ -63,10 +63,11 @@ impl Handle {
         let (key, patron) = client.patron().filter(|_| watch.allows_guests(right))?;
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
-        let terms = Terms { file: file.id(), right, unit: file.layout().unit, generation, expires };
+        let (placement, spilled) = (file.layout().into(), file.is_spill_noted());
+        let terms = Terms { file: file.id(), right, user, placement, spilled, generation, expires };
         let credential = key.delegate(user, &wire::encode(&patron));
         let claim = credential.claim()?;
-        let capability = Capability { terms, signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)) };
+        let capability = Capability { signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)), terms };
         let deadline = client.servers().options().deadline;
         Some(Pass { credential, capability, after, deadline })
     }
@@ -103,7 +104,8 @@ impl Handle {
 
     fn new(client: &Client, id: FileId, (descriptor, file): (Descriptor, File)) -> Self {
         let watch = Arc::new(Watch { session: client.session().clone(), id, descriptor });
-        Self(Arc::new(Opened { client: client.clone(), file: file.guarded(watch.clone()), watch }))
+        let file = file.guarded(watch.clone()).for_user(client.credentials().uid);
+        Self(Arc::new(Opened { client: client.clone(), file, watch }))
     }
 }
 

@@ -17,7 +17,7 @@ fn a_request_with_too_many_items_is_refused_as_a_whole() {
         let measure = Measure { file, groups: vec![group.at(); 1_000_000] };
         let announce = Announce(vec![(group.at(), file, Fact::Spilled); 500_000]);
         for body in [Request::from(measure), announce.into()] {
-            let request = Envelope { to: group.members[0].server, body };
+            let request = Envelope { to: group.members[0].server, user: 0, body };
             let reply = link.call(Message::new(wire::encode(&request))).await.expect("it answers");
             assert!(matches!(wire::decode::<Answer<()>>(&reply.head), Ok(Err(Refusal::Invalid(_)))));
         }
@@ -35,7 +35,8 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
         for counter in 1..=PILE_LIMIT as u64 + 1 {
             let (version, epoch, time) =
                 (Version { counter, ..Version::default() }, group.epoch, Default::default());
-            let header = Header { file, version, epoch, time, stripe: stripe.clone(), compacted: false };
+            let header =
+                Header { file, user: 0, version, epoch, time, stripe: stripe.clone(), compacted: false };
             let write = Write { group: group.id, header, priority: Priority::Client, marks: Vec::new() };
             ask_one(&site, write, vec![stripe.encode(&[7])[0].clone()]).await.expect("it is stored");
         }
@@ -58,6 +59,6 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
 async fn ask_one<C: Call<Request = Request>>(site: &Site, call: C, bulk: Vec<Bytes>) -> Answer<C::Reply> {
     let member = &site.group().members[0];
     let link = Link::new(&site.host, &member.address, Service::Store, key().into());
-    let head = wire::encode(&Envelope { to: member.server, body: call.into() });
+    let head = wire::encode(&Envelope { to: member.server, user: 0, body: call.into() });
     wire::decode(&link.call(Message { head, bulk }).await.expect("it answers").head).expect("it decodes")
 }

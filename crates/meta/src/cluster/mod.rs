@@ -38,6 +38,7 @@ mod survey;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod users;
 
 use std::time::Duration;
 

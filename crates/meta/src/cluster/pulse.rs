@@ -7,12 +7,13 @@ use std::time::Duration;
 use layout::GroupId;
 use protocol::cluster::{Heartbeat, SeatReport, Traffic};
 use protocol::status::Rates;
+use protocol::users::UserLoad;
 use tokio::time::Instant;
 
 use super::Tuning;
 
 /// Rates are taken over at least this long.
-const RATE_WINDOW: Duration = Duration::from_millis(1500);
+pub const RATE_WINDOW: Duration = Duration::from_millis(1500);
 
 /// A server whose debt of healing does not shrink for this many graces is failing.
 const GRACES_OF_DEBT: u32 = 5;
@@ -27,6 +28,7 @@ const MOST_FALSE_STARTS: u32 = 10;
 const GRACES_OF_DISTRUST: u32 = 60;
 
 type ByClient = BTreeMap<String, Traffic>;
+type ByUser = BTreeMap<u32, UserLoad>;
 
 /// Surveys copy these, so the bulky parts are shared.
 #[derive(Clone)]
@@ -41,11 +43,14 @@ pub struct Pulse {
     pub rates: Rates,
     /// What it did for each of its busiest clients in the time over which `rates` were taken.
     pub clients: Arc<(Duration, ByClient)>,
+    /// The same for each of its busiest users.
+    pub users: Arc<(Duration, ByUser)>,
     /// The bytes that it has healed under this leader, across its restarts.
     pub healed_bytes: u64,
     /// The report from which the next rates will be taken.
     baseline: (Instant, Arc<Heartbeat>),
     clients_since_baseline: Arc<ByClient>,
+    users_since_baseline: Arc<ByUser>,
     /// The fragments that it lacked when that last fell or was nothing.
     least_debt: (Instant, u64),
     false_starts: u32,
@@ -61,6 +66,8 @@ impl Pulse {
             rates: Rates::default(),
             clients: Arc::default(),
             clients_since_baseline: Arc::default(),
+            users: Arc::default(),
+            users_since_baseline: Arc::default(),
             healed_bytes: 0,
             baseline: (now, report.clone()),
             least_debt: (now, 0),
@@ -113,11 +120,16 @@ impl Pulse {
         for (client, traffic) in &self.report.clients {
             *Arc::make_mut(&mut self.clients_since_baseline).entry(client.clone()).or_default() += *traffic;
         }
+        for (user, load) in &self.report.users {
+            Arc::make_mut(&mut self.users_since_baseline).entry(*user).or_default().add(load);
+        }
         let (since, before) = &self.baseline;
         if now - *since >= RATE_WINDOW {
             self.rates = rates(&before.traffic, &self.report.traffic, now - *since);
             let clients = Arc::unwrap_or_clone(std::mem::take(&mut self.clients_since_baseline));
             self.clients = Arc::new((now - *since, clients));
+            let users = Arc::unwrap_or_clone(std::mem::take(&mut self.users_since_baseline));
+            self.users = Arc::new((now - *since, users));
             self.baseline = (now, self.report.clone());
         }
     }

@@ -121,6 +121,7 @@ impl Service {
             self.attendance.lock().prune(&survey.roster);
             let balanced = self.steward.lock().plan(&survey).is_empty();
             self.chronicle.lock().record(&survey, balanced);
+            self.chronicle.lock().users.count_requests(survey.now, || self.leader.requests_by_user());
             let commands = self.steward.lock().decide(&survey);
             for command in commands {
                 narrate(&survey, &command);

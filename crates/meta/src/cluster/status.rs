@@ -22,6 +22,7 @@ use super::pulse::{self, Pulse};
 use super::sites::NEARLY_FULL;
 use super::survey::Survey;
 use super::tables::{Duty, Server};
+use super::users::UserHistory;
 use crate::Deposed;
 
 /// How many seconds of bandwidth are kept.
@@ -37,6 +38,7 @@ pub struct Chronicle {
     /// What the servers had healed when the cluster was last whole.
     healed_before: u64,
     laggards: Laggards,
+    pub users: UserHistory,
     pub refused: Refused,
     pub faults: Faults,
 }
@@ -57,6 +59,7 @@ impl Chronicle {
             self.healed_before = healed(survey);
         }
         self.laggards.sample(survey);
+        self.users.sample(survey);
     }
 }
 
@@ -112,6 +115,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
         rebuild: rebuild(survey, chronicle, plan),
         servers,
         clients: busiest_clients(survey),
+        users: chronicle.users.list(survey),
         history: chronicle.history.iter().copied().collect(),
         leader: String::new(),
         voters: Vec::new(),
@@ -123,6 +127,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
     }
     status.findings = findings::of(&status, survey, &chronicle.laggards);
     status.findings.splice(0..0, chronicle.faults.findings());
+    status.findings.extend(chronicle.users.findings(&status.users, survey.now));
     status.findings.extend(chronicle.refused.findings());
     status
 }

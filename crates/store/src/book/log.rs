@@ -3,12 +3,13 @@
 //! An entry goes when its record or fact does, and whatever covers that is logged too. So the log is never
 //! longer than the book, and whoever reads it to the end knows all that the book does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use layout::MAX_SEATS;
 use protocol::store::{Cursor, News};
 use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
+use serde::de::DeserializeOwned;
 use vault::{Table, Tables};
 
 use super::schema::{CURSORS, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, UNMARKED, WANTED, log_key};
@@ -17,7 +18,7 @@ use super::{Book, Entry, Result, Tenure, is_buried, ledger};
 /// The unmarked records of which a book has only the header.
 pub(crate) fn inherited(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
     let unmarked = tables.range(UNMARKED, RecordKey::of_files(tenure, 0..=u64::MAX));
-    let entries = unmarked.filter_map(|row| row.and_then(|(key, ())| tables.get(RECORDS, &key)).transpose());
+    let entries = unmarked.filter_map(|row| row.and_then(|(key, _)| tables.get(RECORDS, &key)).transpose());
     entries.filter(|entry| !matches!(entry, Ok(it) if it.is_held())).collect()
 }
 
@@ -75,6 +76,16 @@ impl Book<'_, '_> {
             }
         }
         Ok(false)
+    }
+
+    /// How many unmarked records each user has in each file.
+    pub(crate) fn count_unmarked(&self) -> Result<BTreeMap<(u32, FileId), usize>> {
+        let mut counts = BTreeMap::new();
+        for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, 0..=u64::MAX)) {
+            let (key, unmarked) = row?;
+            *counts.entry((unmarked.user, FileId(key.chunk.0.1))).or_default() += 1;
+        }
+        Ok(counts)
     }
 
     /// A page of the marked records whose fragments are missing, after one of them.
@@ -142,11 +153,15 @@ impl Book<'_, '_> {
         self.tables.delete(LOG, &log_key(self.tenure, cursor));
     }
 
-    fn page_of(&self, keys: Table<RecordKey, ()>, after: Option<&Header>) -> Result<Vec<Entry>> {
+    fn page_of<V: DeserializeOwned>(
+        &self,
+        keys: Table<RecordKey, V>,
+        after: Option<&Header>,
+    ) -> Result<Vec<Entry>> {
         let all = RecordKey::of_files(self.tenure, 0..=u64::MAX);
         let start = after
             .map_or(Bound::Included(all.start), |header| Bound::Excluded(RecordKey::of(self.tenure, header)));
         let page = self.tables.range(keys, (start, Bound::Excluded(all.end))).take(self.tuning.page_limit);
-        page.filter_map(|row| row.and_then(|(key, ())| self.tables.get(RECORDS, &key)).transpose()).collect()
+        page.filter_map(|row| row.and_then(|(key, _)| self.tables.get(RECORDS, &key)).transpose()).collect()
     }
 }

@@ -1,11 +1,12 @@
 //! What a member knows: its records, the facts about their files, and a log of both for its peers.
 //!
 //! These are decisions over tables, with no waiting and no network. `schema` has the tables; `records` and
-//! `facts` change them; `view` and `log` answer from them; `waste` and `garbage` find what can go.
+//! `facts` change them; `view` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
 
 mod facts;
 mod garbage;
 mod log;
+mod reclaim;
 mod records;
 mod schema;
 mod scrub;
@@ -21,11 +22,12 @@ use vault::Tables;
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
 pub(crate) use log::{inherited, inherited_blank};
+pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
 pub(crate) use scrub::{next_to_scrub, note_scrubbed};
-pub(crate) use view::Blocks;
-pub(crate) use waste::untidy_chunks;
+pub(crate) use view::{Blocks, SizeBudget};
+pub(crate) use waste::{last_writer, untidy_chunks};
 
 use crate::Tuning;
 
@@ -49,6 +51,7 @@ pub(crate) struct Effects {
     pub(crate) unmarked: bool,
     pub(crate) untidy: bool,
     pub(crate) garbage: bool,
+    pub(crate) unreclaimed: bool,
     /// The peers that may lack something that was logged, and where the log then ended.
     pub(crate) news_for: Seats,
     pub(crate) head: Cursor,

@@ -1,7 +1,11 @@
 //! The life of a record on one member: stored or inherited, marked, and at last reclaimed or discarded.
 //!
 //! A record is in `UNMARKED` until it is marked, and in the log from then on. A marked record is in
-//! `WANTED` while its fragment is missing. No record is kept that marks and cuts cover entirely.
+//! `WANTED` while its fragment is missing. No record is kept for long that marks and cuts cover entirely.
+//!
+//! No step looks at more than `scan_limit` records, whatever is piled on a chunk. A scan that stops short errs on the
+//! safe side: it takes a record for uncovered, takes the chunk's highest version for one that overlaps, and leaves the
+//! rest to [`super::reclaim`]. Compactions are few, and are always all seen.
 //!
 //! A member that knows a compaction's record takes no unmarked record beneath it, and one that has taken such a
 //! record from a settler refuses the compactor. A compaction needs every member, so at most one of the two becomes
@@ -10,19 +14,42 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use layout::MAX_CHUNK;
 use protocol::store::News;
+use protocol::users::Limit;
 use protocol::{Fact, Header, Ranges, Sabotage, Seats, Version, overlap, sabotaged};
 use vault::Blob;
 
 use super::schema::{
-    CHUNKS, CLASSES, ChunkKey, Entry, LEDGERS, Lack, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, WANTED,
+    CHUNKS, CLASSES, COMPACTIONS, ChunkKey, Entry, LEDGERS, Lack, RECORDS, RecordKey, Summary, UNMARKED,
+    UNRECLAIMED, UNTIDY, Unmarked, WANTED,
 };
 use super::{Arrival, Book, Result, is_buried, ledger};
+
+/// Looking up a chunk's summary and opening its scans takes about as long as reading this many records.
+const SCAN_OVERHEAD: usize = 4;
+/// A chunk takes no more writes once it has this many times `pile_limit` records. Reclaiming holds them all in memory.
+const CHUNK_RECORDS_FACTOR: u64 = 64;
+/// Nor does one with more than `pile_limit` marked records, if their lengths add up to more than this. That bounds
+/// the records that a lookup finds on one byte, because d records that share a byte, and of which none is covered,
+/// are at least d * d / 4 bytes long in all. Records that do not overlap can never reach it.
+const CHUNK_LENGTH_MAX: u64 = 4 * MAX_CHUNK as u64;
+
+/// The records that overlap a range.
+pub(super) struct Scan {
+    pub(super) entries: Vec<Entry>,
+    /// They are for the range up to here.
+    pub(super) end: u32,
+    /// Whether the budget ran out, so that some are missing.
+    pub(super) is_partial: bool,
+}
 
 /// What lies around a record.
 struct Surroundings {
     overlapping: Vec<Entry>,
-    /// The highest version that overlaps it, cuts included.
+    /// Whether `overlapping` lacks some, so that `covered` may be false though the record is covered.
+    is_partial: bool,
+    /// No record or cut that overlaps it is above both this and its own version.
     highest: Version,
     floor: Version,
     /// Whether marks and cuts cover all of it.
@@ -39,8 +66,33 @@ impl Surroundings {
 impl Book<'_, '_> {
     /// Stores a writer's fragment, unless it is below its chunk's floor: the compaction would hide it after
     /// readers had seen it. Returns the highest version that overlaps the record, and the floor.
+    ///
+    /// A chunk that is too crowded refuses the write. But a compaction relieves a chunk, and a record that is known
+    /// already adds nothing to it, so neither is refused.
+    pub(crate) fn write_if_room(
+        &mut self,
+        header: &Header,
+        fragment: Bytes,
+    ) -> Result<std::result::Result<(Version, Version), Limit>> {
+        let summary = self.summary_for(header)?;
+        match summary.exceeded(self.tuning.pile_limit as u64) {
+            Some(limit) if !header.compacted && self.entry(header)?.is_none() => Ok(Err(limit)),
+            _ => self.write_in(&summary, header, fragment).map(Ok),
+        }
+    }
+
+    #[cfg(test)]
     pub(crate) fn write(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
-        let around = self.surroundings(header)?;
+        Ok(self.write_if_room(header, fragment)?.expect("the chunk has room"))
+    }
+
+    fn write_in(
+        &mut self,
+        summary: &Summary,
+        header: &Header,
+        fragment: Bytes,
+    ) -> Result<(Version, Version)> {
+        let around = self.above(summary, header)?;
         let floor = around.compactions(header).map(|it| it.header.version).fold(around.floor, Version::max);
         let floor = if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { floor };
         if !around.covered && header.version >= floor {
@@ -52,7 +104,7 @@ impl Book<'_, '_> {
     /// Stores a settler's fragment, unless a compaction's record has come first. One that is still on its way
     /// loses instead: the floor is raised above it.
     pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
-        let around = self.surroundings(header)?;
+        let around = self.above(&self.summary_for(header)?, header)?;
         if sabotaged(Sabotage::FillUnderCompaction) && !around.covered {
             return self.keep(header, fragment, Arrival::Supplied);
         }
@@ -100,10 +152,16 @@ impl Book<'_, '_> {
         if !header.compacted {
             return Ok(());
         }
-        let overlapping = self.surroundings(header)?.overlapping;
-        let mut beneath =
-            overlapping.iter().filter(|it| !it.is_marked() && it.header.version < header.version);
-        beneath.try_for_each(|entry| self.replace(Some(entry), None))
+        let chunk = RecordKey::of(self.tenure, header).chunk;
+        for (key, unmarked) in
+            self.tables.range(UNMARKED, RecordKey::of_chunk(chunk)).collect::<Result<Vec<_>>>()?
+        {
+            if key.version < header.version && overlap(&(key.start..unmarked.end), &header.range()).is_some()
+            {
+                self.replace(self.tables.get(RECORDS, &key)?.as_ref(), None)?;
+            }
+        }
+        Ok(())
     }
 
     /// Stores the fragment of a marked record, if it is still wanted.
@@ -131,8 +189,8 @@ impl Book<'_, '_> {
     }
 
     /// Whether an unmarked record is covered, or overlapped by a compaction that has finished without it.
-    fn is_moot(&self, header: &Header) -> Result<bool> {
-        let around = self.surroundings(header)?;
+    fn is_moot(&mut self, header: &Header) -> Result<bool> {
+        let around = self.above(&self.summary_for(header)?, header)?;
         Ok(around.covered || around.compactions(header).any(Entry::is_marked))
     }
 
@@ -143,7 +201,8 @@ impl Book<'_, '_> {
         if known.as_ref().is_some_and(Entry::is_marked) || is_buried(self.tables, header.file)? {
             return Ok(());
         }
-        let around = self.surroundings(header)?;
+        let mut budget = self.tuning.scan_limit;
+        let around = self.surroundings(&self.summary_for(header)?, header, header.range(), &mut budget)?;
         if around.covered {
             return self.replace(known.as_ref(), None);
         }
@@ -153,10 +212,24 @@ impl Book<'_, '_> {
         }
         // In another epoch, a seat that acknowledged it may have another disk.
         let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
+        // This member may have reclaimed the record already. If it told its peers again, and they had reclaimed it too,
+        // the record could go round the group for ever. Its holders tell whoever lacks it.
+        let may_be_echo = around.is_partial && known.is_none();
+        let holders = if may_be_echo { header.stripe.code.seats().collect() } else { holders };
         entry.logged = Some(self.log(News::Marked(header.clone()), holders)?);
         self.replace(known.as_ref(), Some(&entry))?;
-        let mut lower = around.overlapping.iter().filter(|other| other.header.version < header.version);
-        lower.try_for_each(|other| self.reclaim(other))?;
+        let mut is_unsure = around.is_partial;
+        for lower in around.overlapping.iter().filter(|other| other.header.version < header.version) {
+            let is_inside = overlap(&header.range(), &lower.header.range()) == Some(lower.header.range());
+            let covered = if is_inside { Some(true) } else { self.is_covered(&lower.header, &mut budget)? };
+            is_unsure |= covered.is_none();
+            if covered == Some(true) {
+                self.drop_covered(lower)?;
+            }
+        }
+        if is_unsure {
+            self.reclaim_later(header);
+        }
         self.sweep_under(header)
     }
 
@@ -179,38 +252,68 @@ impl Book<'_, '_> {
 
     /// Drops a record if marks and cuts cover all of it.
     pub(super) fn reclaim(&mut self, entry: &Entry) -> Result<()> {
-        if self.is_covered(&entry.header)? {
-            tracing::debug!(rare = "reclaimed a record", header = ?entry.header);
-            self.replace(Some(entry), None)?;
+        match self.is_covered(&entry.header, &mut { self.tuning.scan_limit })? {
+            Some(true) => return self.drop_covered(entry),
+            Some(false) => {}
+            None => self.reclaim_later(&entry.header),
         }
         Ok(())
+    }
+
+    fn drop_covered(&mut self, entry: &Entry) -> Result<()> {
+        tracing::debug!(rare = "reclaimed a record", header = ?entry.header);
+        self.replace(Some(entry), None)
+    }
+
+    fn reclaim_later(&mut self, header: &Header) {
+        self.tables.put(UNRECLAIMED, &RecordKey::of(self.tenure, header).chunk, &false);
+        self.effects.unreclaimed = true;
     }
 
     pub(crate) fn entry(&self, header: &Header) -> Result<Option<Entry>> {
         self.tables.get(RECORDS, &RecordKey::of(self.tenure, header))
     }
 
-    pub(super) fn is_covered(&self, header: &Header) -> Result<bool> {
+    /// Whether marks and cuts cover all of a record. `None` if that takes more than `budget` records to find out.
+    pub(super) fn is_covered(&self, header: &Header, budget: &mut usize) -> Result<Option<bool>> {
+        if *budget == 0 {
+            return Ok(None);
+        }
         // A large record under many small ones is asked about at each of their marks. Its ends answer fast.
-        let Range { start, end } = header.range();
-        if end - start > 2 {
-            for byte in [end - 1..end, start..start + 1] {
-                if !self.surroundings_of_part(header, byte)?.covered {
-                    return Ok(false);
-                }
+        let (summary, Range { start, end }) = (self.summary_for(header)?, header.range());
+        let ends = (end - start > 2).then(|| [end - 1..end, start..start + 1]);
+        for part in ends.into_iter().flatten().chain([header.range()]) {
+            let around = self.surroundings(&summary, header, part, budget)?;
+            if !around.covered {
+                return Ok((!around.is_partial).then_some(false));
             }
         }
-        Ok(self.surroundings(header)?.covered)
+        Ok(Some(true))
     }
 
-    fn surroundings(&self, header: &Header) -> Result<Surroundings> {
-        self.surroundings_of_part(header, header.range())
+    /// The surroundings of a record that is about to be stored, for which only higher records matter. Most records
+    /// are the highest in their chunk, and need no scan at all.
+    fn above(&mut self, summary: &Summary, header: &Header) -> Result<Surroundings> {
+        let no_records = Summary { floor: summary.floor, ..Summary::default() };
+        let summary = if header.version > summary.highest { &no_records } else { summary };
+        let around = self.surroundings(summary, header, header.range(), &mut { self.tuning.scan_limit })?;
+        if around.is_partial && !around.covered {
+            self.reclaim_later(header);
+        }
+        Ok(around)
     }
 
-    fn surroundings_of_part(&self, header: &Header, part: Range<u32>) -> Result<Surroundings> {
+    fn surroundings(
+        &self,
+        summary: &Summary,
+        header: &Header,
+        part: Range<u32>,
+        budget: &mut usize,
+    ) -> Result<Surroundings> {
         let chunk = RecordKey::of(self.tenure, header).chunk;
-        let summary = self.summary(chunk)?;
-        let (overlapping, _) = self.overlapping(chunk, &summary, part.clone(), usize::MAX)?;
+        let Scan { entries: overlapping, is_partial, .. } =
+            self.overlapping(chunk, summary, part.clone(), usize::MAX, budget)?;
+        *budget = budget.saturating_sub(SCAN_OVERHEAD);
         let generation = self.object(header.file)?.outline.generation;
         // Cuts of the record's own generation, or an earlier one, are below it.
         let was_cut = generation > header.version.generation;
@@ -229,8 +332,10 @@ impl Book<'_, '_> {
 
         let versions =
             overlapping.iter().map(|entry| entry.header.version).chain(cuts.iter().map(|cut| cut.version()));
+        let unseen = (is_partial && !sabotaged(Sabotage::TrustPartialScan)).then_some(summary.highest);
         Ok(Surroundings {
-            highest: versions.max().unwrap_or_default(),
+            is_partial,
+            highest: versions.chain(unseen).max().unwrap_or_default(),
             floor: summary.floor.map(|(version, _)| version).unwrap_or_default(),
             // A record with no bytes only sets the size, and the next cut sets it anew.
             covered: if part.is_empty() { was_cut } else { left.is_empty() },
@@ -238,17 +343,18 @@ impl Book<'_, '_> {
         })
     }
 
-    /// The records that overlap a prefix of `range`, and the end of that prefix. It is the whole range
-    /// unless one class has more than `limit` records there.
+    /// The records that overlap a prefix of `range`. It is the whole range unless one class has more than `limit`
+    /// records there. Each record that is read, compactions aside, is taken from `budget`.
     pub(super) fn overlapping(
         &self,
         chunk: ChunkKey,
         summary: &Summary,
         mut range: Range<u32>,
         limit: usize,
-    ) -> Result<(Vec<Entry>, u32)> {
-        let mut entries = Vec::new();
-        for class in (0..CLASSES).filter(|class| summary.classes & (1 << class) != 0) {
+        budget: &mut usize,
+    ) -> Result<Scan> {
+        let (mut entries, mut is_partial) = (Vec::new(), false);
+        'classes: for class in (0..CLASSES).rev().filter(|class| summary.classes & (1 << class) != 0) {
             for (taken, row) in self.tables.range(RECORDS, RecordKey::near(chunk, class, &range)).enumerate()
             {
                 let (key, entry) = row?;
@@ -256,11 +362,22 @@ impl Book<'_, '_> {
                     range.end = key.start;
                     break;
                 }
+                if class != COMPACTIONS {
+                    is_partial = *budget == 0;
+                    if is_partial {
+                        break 'classes;
+                    }
+                    *budget -= 1;
+                }
                 entries.push(entry);
             }
         }
         entries.retain(|entry| overlap(&entry.header.range(), &range).is_some());
-        Ok((entries, range.end))
+        Ok(Scan { entries, end: range.end, is_partial })
+    }
+
+    fn summary_for(&self, header: &Header) -> Result<Summary> {
+        self.summary(RecordKey::of(self.tenure, header).chunk)
     }
 
     pub(super) fn summary(&self, chunk: ChunkKey) -> Result<Summary> {
@@ -290,7 +407,7 @@ impl Book<'_, '_> {
         }
         match change(|entry| !entry.is_marked()) {
             Some(true) => {
-                self.tables.put(UNMARKED, &key, &());
+                self.tables.put(UNMARKED, &key, &Unmarked { user: header.user, end: header.range().end });
                 self.effects.unmarked = true;
             }
             Some(false) => self.tables.delete(UNMARKED, &key),
@@ -340,9 +457,13 @@ impl Book<'_, '_> {
         let mut summary = self.summary(key.chunk)?;
         if let Some(exists) = exists {
             summary.classes |= 1 << key.class;
+            summary.highest = summary.highest.max(header.version);
             summary.records = summary.records.saturating_add_signed(if exists { 1 } else { -1 });
         }
         if let Some(marked) = marked {
+            let (step, length) = (if marked { 1 } else { -1 }, header.range().len() as i64);
+            summary.marked = summary.marked.saturating_add_signed(step);
+            summary.marked_length = summary.marked_length.saturating_add_signed(step * length);
             self.account(key.chunk, &mut summary, header, marked);
         }
         if summary.records == 0 && summary.floor.is_none() {
@@ -352,6 +473,22 @@ impl Book<'_, '_> {
             self.tables.put(CHUNKS, &key.chunk, &summary);
         }
         Ok(())
+    }
+}
+
+impl Summary {
+    pub(super) fn unmarked(&self) -> u64 {
+        self.records.saturating_sub(self.marked)
+    }
+
+    /// The limit that keeps new records out of the chunk, if any.
+    fn exceeded(&self, pile_limit: u64) -> Option<Limit> {
+        let is_deep = self.marked > pile_limit && self.marked_length > CHUNK_LENGTH_MAX;
+        if self.unmarked() > pile_limit {
+            Some(Limit::Unfinished)
+        } else {
+            (is_deep || self.records >= pile_limit * CHUNK_RECORDS_FACTOR).then_some(Limit::Overlaps)
+        }
     }
 }
 

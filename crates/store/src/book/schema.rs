@@ -26,11 +26,13 @@ pub(super) const CUTS: Table<(ObjectKey, u64), (Cut, Cursor)> = Table::new(6);
 pub(super) const CHUNKS: Table<ChunkKey, Summary> = Table::new(7);
 pub(super) const RECORDS: Table<RecordKey, Entry> = Table::new(8);
 
-pub(super) const UNMARKED: Table<RecordKey, ()> = Table::new(9);
+pub(super) const UNMARKED: Table<RecordKey, Unmarked> = Table::new(9);
 /// Marked records whose fragment is missing.
 pub(super) const WANTED: Table<RecordKey, ()> = Table::new(10);
 /// Chunks to compact, and whether each has been left alone since the compactor last looked.
 pub(super) const UNTIDY: Table<ChunkKey, bool> = Table::new(11);
+/// Chunks that may hold covered records, and whether nothing has queued each again since its pass began.
+pub(super) const UNRECLAIMED: Table<ChunkKey, bool> = Table::new(23);
 /// Objects with a cut, and the record from which to go on freeing what it covers.
 pub(super) const TRIMS: Table<ObjectKey, Vec<u8>> = Table::new(12);
 /// Runs of objects to free: from this one to that file.
@@ -80,16 +82,21 @@ pub(crate) struct RecordKey {
     pub(super) chunk: ChunkKey,
     pub(super) class: u8,
     pub(super) start: u32,
-    version: Version,
+    pub(super) version: Version,
 }
 
 /// A record of class c is at most 8^c bytes long.
 const CLASS_BITS: u32 = 3;
 pub(super) const CLASSES: u8 = u32::BITS.div_ceil(CLASS_BITS) as u8;
+/// Compactions have the last class to themselves, so that a scan can find them all without reading other records.
+/// No record is long enough to fall in it otherwise.
+pub(super) const COMPACTIONS: u8 = CLASSES - 1;
+const _: () = assert!(layout::MAX_CHUNK <= 1 << ((COMPACTIONS as u32 - 1) * CLASS_BITS));
 
 impl RecordKey {
     pub(crate) fn of(tenure: Tenure, header: &Header) -> Self {
         let class = (header.range().len() as u32).next_power_of_two().ilog2().div_ceil(CLASS_BITS) as u8;
+        let class = if header.compacted { COMPACTIONS } else { class };
         let chunk = ((tenure, header.file.0), header.chunk());
         Self { chunk, class, start: header.range().start, version: header.version }
     }
@@ -101,6 +108,11 @@ impl RecordKey {
     /// No record of the chunk, or of a later one, is below this.
     pub(crate) fn first(chunk: ChunkKey) -> Self {
         Self { chunk, class: 0, start: 0, version: Version::default() }
+    }
+
+    /// The records of a chunk.
+    pub(super) fn of_chunk(chunk @ (object, offset): ChunkKey) -> Range<Self> {
+        Self::first(chunk)..Self::first((object, offset.saturating_add(1)))
     }
 
     /// The records of a run of files.
@@ -126,12 +138,15 @@ impl RecordKey {
 impl Key for RecordKey {
     fn encode(&self, out: &mut Vec<u8>) {
         let Version { generation, counter, writer } = self.version;
-        (self.chunk, self.class, self.start, generation.0, counter, writer.0).encode(out);
+        let writer = ((writer.0 >> 64) as u64, writer.0 as u64);
+        (self.chunk, self.class, self.start, generation.0, counter, writer).encode(out);
     }
 
     fn decode(input: &mut &[u8]) -> Option<Self> {
         let (chunk, class, start, generation, counter, writer) = Key::decode(input)?;
-        let version = Version { generation: Generation(generation), counter, writer: WriterId(writer) };
+        let (high, low): (u64, u64) = writer;
+        let writer = WriterId(u128::from(high) << 64 | u128::from(low));
+        let version = Version { generation: Generation(generation), counter, writer };
         Some(Self { chunk, class, start, version })
     }
 }
@@ -177,12 +192,25 @@ pub(super) struct Object {
     pub(super) spill_logged: Option<Cursor>,
 }
 
+/// What is needed to count an unmarked record, or to tell how far it reaches, without reading its entry.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Unmarked {
+    pub(super) user: u32,
+    /// Where it ends in its chunk.
+    pub(super) end: u32,
+}
+
 /// A chunk at a glance.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Summary {
     /// Bit c is set if it may have records of class c.
     pub(super) classes: u16,
     pub(super) records: u64,
+    /// How many of them are marked, and the sum of those records' lengths.
+    pub(super) marked: u64,
+    pub(super) marked_length: u64,
+    /// No record of the chunk is above this.
+    pub(super) highest: Version,
     pub(super) floor: Option<(Version, Cursor)>,
     /// Known once it has a marked record.
     pub(super) tally: Option<Cost>,
@@ -198,6 +226,8 @@ pub(super) struct Cost {
     /// Their bytes on all the members' disks.
     pub(super) bytes: u64,
     pub(super) highest_counter: u64,
+    /// Who wrote the last of them. Compacting the chunk takes that user's turn.
+    pub(super) user: u32,
 }
 
 /// A record, as far as this member has it.

@@ -4,10 +4,13 @@ use bytes::Bytes;
 use layout::{Chunk, Code, Stripe};
 use protocol::cluster::{Grave, GraveCursor, Orders};
 use protocol::quorum::Standing;
+use protocol::users::Limit;
 use protocol::{Epoch, Fact, FileId, GroupId, Header, Holding, Seat, Seats, Version};
 use vault::Vault;
 
-use super::{Book, Tenure, bury};
+use super::schema::Lack;
+use super::{Book, Entry, Reclamation, Tenure, bury, next_unreclaimed};
+use crate::unfinished::Unfinished;
 
 const FILE: FileId = FileId(5);
 const FRAGMENT: Bytes = Bytes::from_static(b"data");
@@ -27,6 +30,7 @@ fn header(counter: u64, range: Range<u32>) -> Header {
     let (epoch, time) = Default::default();
     Header {
         file: FILE,
+        user: 0,
         version: Version { counter, ..Version::default() },
         epoch,
         time,
@@ -101,5 +105,100 @@ fn no_former_can_vouch_for_a_fragment_that_rotted_on_its_successor() {
         book.lose(&header, book.entry(&header).unwrap().unwrap().fragment.unwrap()).unwrap();
         book.clear_blanks_but(&Default::default()).unwrap();
         assert_eq!(book.holding(&book.entry(&header).unwrap().unwrap()), Holding::Inherited(Standing::Blank));
+    });
+}
+
+/// Far more records than one scan reads.
+const CROWD: u32 = 2000;
+
+fn write_and_mark(book: &mut Book, header: &Header) {
+    book.write(header, FRAGMENT).unwrap();
+    book.mark(header, Seats::default()).unwrap();
+}
+
+fn reclaim_queued(book: &mut Book) {
+    while let Some(chunk) = next_unreclaimed(book.tables, None).unwrap() {
+        let mut reclamation = Reclamation::begin(book.tables, chunk);
+        while reclamation.step(book.tables, book.tuning).unwrap() {}
+    }
+}
+
+#[test]
+fn a_mark_drops_a_bounded_number_of_records_and_the_background_drops_exactly_the_other_covered_ones() {
+    with_book(|book| {
+        let small = Vec::from_iter((0..CROWD).map(|nth| header(1 + u64::from(nth), 2 * nth..2 * nth + 2)));
+        small.iter().for_each(|header| write_and_mark(book, header));
+        let (cover, unmarked) = (header(10_000, 0..2 * CROWD - 1), header(10_001, 0..2 * CROWD));
+        book.write(&unmarked, FRAGMENT).unwrap();
+        write_and_mark(book, &cover);
+        let known = |book: &Book| small.iter().filter(|header| knows(book, header)).count();
+        assert!(known(book) >= small.len() - book.tuning.scan_limit);
+
+        reclaim_queued(book);
+        assert_eq!(known(book), 1);
+        assert!([&small[small.len() - 1], &cover, &unmarked].iter().all(|header| knows(book, header)));
+    });
+}
+
+#[test]
+fn a_write_under_a_crowd_hears_of_the_highest_version_and_of_a_compaction_that_its_scan_cannot_reach() {
+    with_book(|book| {
+        for nth in 0..CROWD {
+            book.write(&header(10 + u64::from(nth), 0..1), FRAGMENT).unwrap();
+        }
+        let (highest, _) = book.write(&header(1000, 0..2), FRAGMENT).unwrap();
+        assert_eq!(highest.counter, 9 + u64::from(CROWD));
+
+        let compaction = Header { compacted: true, ..header(5, 1..2) };
+        book.fill(&compaction, FRAGMENT).unwrap();
+        let (_, floor) = book.write(&header(1, 0..2), FRAGMENT).unwrap();
+        assert_eq!(floor, compaction.version);
+    });
+}
+
+#[test]
+fn a_late_mark_for_a_record_that_a_crowd_covers_is_not_passed_on_to_peers() {
+    with_book(|book| {
+        (0..CROWD).for_each(|nth| write_and_mark(book, &header(10 + u64::from(nth), nth..nth + 1)));
+        let (late, cursor) = (header(1, 0..CROWD), book.head().unwrap());
+        book.mark(&late, Seats::default()).unwrap();
+        assert!(book.excerpt(cursor, Some(Seat(1))).unwrap().0.is_empty());
+        reclaim_queued(book);
+        assert!(!knows(book, &late));
+    });
+}
+
+#[test]
+fn a_chunk_takes_no_more_nested_records_than_a_lookup_can_return_but_takes_its_compaction() {
+    with_book(|book| {
+        let nested = |nth: u32| header(1 + u64::from(nth), 0..100_000 - nth);
+        let depth = book.tuning.pile_limit as u32 + 1;
+        // As a writer's marks would leave them, but without the time that so many full scans take.
+        for nth in 0..depth {
+            let entry = Entry {
+                header: nested(nth),
+                fragment: None,
+                lack: Lack::Inherited,
+                damaged: None,
+                logged: Some(Default::default()),
+            };
+            book.replace(None, Some(&entry)).unwrap();
+        }
+        assert_eq!(book.write_if_room(&nested(depth), FRAGMENT).unwrap(), Err(Limit::Overlaps));
+        assert!(book.write_if_room(&Header { compacted: true, ..nested(depth) }, FRAGMENT).unwrap().is_ok());
+    });
+}
+
+#[test]
+fn a_users_limit_counts_the_records_from_before_a_restart() {
+    with_book(|book| {
+        let of = |user, counter| Header { user, ..header(counter, 0..1) };
+        for counter in 1..=4 {
+            book.write(&of(7, counter), FRAGMENT).unwrap();
+        }
+        let mut restarted = Unfinished::default();
+        let verdicts =
+            [of(7, 5), of(7, 4), of(8, 6)].map(|header| restarted.admit(book, &header, 3).unwrap());
+        assert_eq!(verdicts, [Some(FILE), None, None]);
     });
 }

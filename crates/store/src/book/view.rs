@@ -11,8 +11,25 @@ use protocol::store::{Answer, Chunks, Extent, Found, Lookup, Refusal, Vote};
 use protocol::{Fact, FileId, Header, Holding, Ranges, Seats, Sighting};
 use vault::Blob;
 
-use super::schema::{CHUNKS, ChunkKey, Lack, RECORDS, RecordKey, Summary, UNMARKED, object_key};
+use super::records::Scan;
+use super::schema::{CHUNKS, Lack, RECORDS, RecordKey, UNMARKED, UNRECLAIMED, object_key};
 use super::{Book, Entry, Result, is_buried};
+
+/// A lookup in a chunk that awaits reclaiming, and a question about a size, read this many times `pile_limit` rows.
+const LOOKUP_PILES: usize = 4;
+const SCANS_PER_POLL: usize = 16;
+
+/// What one question about a size may still take, over all the groups that it names.
+pub(crate) struct SizeBudget {
+    rows: usize,
+    records: usize,
+}
+
+impl SizeBudget {
+    pub(crate) fn new(pile_limit: usize) -> Self {
+        Self { rows: LOOKUP_PILES * pile_limit, records: pile_limit }
+    }
+}
 
 /// Blocks of a fragment that a reader is likely to need.
 pub(crate) struct Blocks {
@@ -36,11 +53,19 @@ impl Book<'_, '_> {
         }
         let key = (object_key(self.tenure, file), chunk);
         let summary = self.summary(key)?;
-        if self.is_piled_up(key, &summary) {
+        let pile_limit = self.tuning.pile_limit;
+        if summary.unmarked() > pile_limit as u64 {
             return Ok(Err(Refusal::NotReady));
         }
-        let (mut entries, end) =
-            self.overlapping(key, &summary, lookup.range.clone(), self.tuning.lookup_limit)?;
+        // Admission bounds the live records on one byte. Covered ones can be many more, until they are reclaimed.
+        let may_be_littered =
+            summary.marked > pile_limit as u64 && self.tables.get(UNRECLAIMED, &key)?.is_some();
+        let mut budget = if may_be_littered { LOOKUP_PILES * pile_limit } else { usize::MAX };
+        let Scan { mut entries, end, is_partial } =
+            self.overlapping(key, &summary, lookup.range.clone(), self.tuning.lookup_limit, &mut budget)?;
+        if is_partial {
+            return Ok(Err(Refusal::NotReady));
+        }
         let generation = self.object(file)?.outline.generation;
         if let Some(floor) = floor {
             // A higher floor refuses its record. Under such a mark or cut, what it wants may have been reclaimed.
@@ -61,33 +86,32 @@ impl Book<'_, '_> {
         Ok(Ok((found, blocks)))
     }
 
-    fn is_piled_up(&self, chunk @ (object, offset): ChunkKey, summary: &Summary) -> bool {
-        let (keys, limit) =
-            (RecordKey::first(chunk)..RecordKey::first((object, offset + 1)), self.tuning.pile_limit);
-        summary.records > limit as u64 && self.tables.range(UNMARKED, keys).nth(limit).is_some()
-    }
-
     /// How far a file reaches, and the unmarked records that would make it reach further. They are taken from `room`.
     pub(crate) fn extent(
         &self,
         file: FileId,
         standing: Standing,
         left_out: &BTreeSet<RecordKey>,
-        room: &mut usize,
+        room: &mut SizeBudget,
     ) -> Result<Answer<Extent>> {
         let outline = self.object(file)?.outline;
         let mut beyond = Vec::new();
         for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, file.0..=file.0)) {
-            let (key, ()) = row?;
-            let entry = self.tables.get(RECORDS, &key)?.filter(|_| !left_out.contains(&key));
-            beyond.extend(
-                entry.filter(|it| Reach::from(&it.header) > outline.reach).map(|it| self.sighting(&it)),
-            );
-            if beyond.len() > *room {
-                return Ok(Err(Refusal::NotReady));
+            let (key, unmarked) = row?;
+            let Some(rows) = room.rows.checked_sub(1) else { return Ok(Err(Refusal::NotReady)) };
+            room.rows = rows;
+            let reach = Reach {
+                generation: key.version.generation,
+                end: key.chunk.1.saturating_add(unmarked.end.into()),
+            };
+            if reach > outline.reach && !left_out.contains(&key) {
+                beyond.push(key);
             }
         }
-        *room -= beyond.len();
+        let Some(records) = room.records.checked_sub(beyond.len()) else { return Ok(Err(Refusal::NotReady)) };
+        room.records = records;
+        let entries = beyond.iter().filter_map(|key| self.tables.get(RECORDS, key).transpose());
+        let beyond = entries.map(|entry| Ok(self.sighting(&entry?))).collect::<Result<_>>()?;
         Ok(Ok(Extent { standing, outline, beyond }))
     }
 
@@ -102,9 +126,16 @@ impl Book<'_, '_> {
         Ok(Chunks { standing, chunks, next })
     }
 
-    pub(crate) fn vote(&self, header: &Header) -> Result<Vote> {
+    /// What it has of one of the `polled` records of a poll, which share the work of a few full scans.
+    ///
+    /// A member that cannot find the marks that cover a record says that it lacks it. The settler may then drop the
+    /// record, which is what those marks call for anyway.
+    pub(crate) fn vote(&self, header: &Header, polled: usize) -> Result<Vote> {
+        let limit = self.tuning.scan_limit;
+        let mut budget = (limit * SCANS_PER_POLL / polled).clamp(1, limit);
         Ok(match self.entry(header)? {
-            _ if is_buried(self.tables, header.file)? || self.is_covered(header)? => Vote::Covered,
+            _ if is_buried(self.tables, header.file)? => Vote::Covered,
+            _ if self.is_covered(header, &mut budget)? == Some(true) => Vote::Covered,
             Some(entry) => Vote::Knows { holding: self.holding(&entry), marked: entry.is_marked() },
             None => Vote::Lacks,
         })

@@ -4,11 +4,12 @@
 
 use std::ops::Bound;
 
-use layout::{Piece, Stripe};
+use layout::{MAX_CHUNK, Piece, Stripe};
+use protocol::users::ROOT;
 use protocol::{Cut, FileId, Header, Version, WriterId};
 use vault::Tables;
 
-use super::schema::{CHUNKS, ChunkKey, Cost, RECORDS, RecordKey, Summary, UNMARKED, UNTIDY, object_key};
+use super::schema::{CHUNKS, COMPACTIONS, ChunkKey, Cost, RecordKey, Summary, UNMARKED, UNTIDY, object_key};
 use super::{Book, Result};
 
 /// About what a record takes in each member's index.
@@ -34,6 +35,11 @@ fn room_for(stripe: &Stripe) -> u64 {
 pub(crate) fn untidy_chunks(tables: &Tables, after: Option<ChunkKey>, limit: usize) -> Result<Vec<ChunkKey>> {
     let rows = tables.range(UNTIDY, (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
     rows.take(limit).map(|row| Ok(row?.0)).collect()
+}
+
+/// The user whose writes last added to a chunk's waste.
+pub(crate) fn last_writer(tables: &Tables, chunk: ChunkKey) -> Result<u32> {
+    Ok(tables.get(CHUNKS, &chunk)?.and_then(|summary| summary.tally).map_or(ROOT, |cost| cost.user))
 }
 
 impl Book<'_, '_> {
@@ -64,18 +70,21 @@ impl Book<'_, '_> {
 
     /// Whether the last compaction's record still waits for some member to take it.
     fn is_being_compacted(&self, key: ChunkKey) -> Result<bool> {
-        for row in self.tables.range(UNMARKED, RecordKey::first(key)..RecordKey::first((key.0, key.1 + 1))) {
-            if self.tables.get(RECORDS, &row?.0)?.is_some_and(|entry| entry.header.compacted) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let compactions = RecordKey::near(key, COMPACTIONS, &(0..MAX_CHUNK));
+        Ok(self.tables.range(UNMARKED, compactions).next().transpose()?.is_some())
     }
 
     /// Adds a marked record to its chunk's cost, or takes it out.
     pub(super) fn account(&mut self, key: ChunkKey, summary: &mut Summary, header: &Header, marked: bool) {
         let (stripe, room) = (&header.stripe, room_for(&header.stripe));
-        let fresh = Cost { code: stripe.code, chunk: stripe.chunk, hull: 0..0, bytes: 0, highest_counter: 0 };
+        let fresh = Cost {
+            code: stripe.code,
+            chunk: stripe.chunk,
+            hull: 0..0,
+            bytes: 0,
+            highest_counter: 0,
+            user: header.user,
+        };
         let cost = summary.tally.get_or_insert(fresh);
         if !marked {
             cost.bytes = cost.bytes.saturating_sub(room);
@@ -84,6 +93,7 @@ impl Book<'_, '_> {
             cost.hull = hull.start.min(stripe.range.start)..hull.end.max(stripe.range.end);
             cost.bytes = cost.bytes.saturating_add(room);
             cost.highest_counter = cost.highest_counter.max(header.version.counter);
+            cost.user = header.user;
             self.flag_if_wasteful(key, cost);
         }
     }

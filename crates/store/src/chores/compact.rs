@@ -1,20 +1,31 @@
-//! Compacts wasteful chunks, one at a time.
+//! Compacts wasteful chunks, one at a time. Users take turns.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::store::Priority;
 use protocol::{FileId, WriterId};
-use tokio::time::sleep;
+use tokio::task::yield_now;
+use tokio::time::{Duration, Instant, sleep};
 
 use crate::book::{self, ChunkKey, Result};
 use crate::server::Server;
 
 const PAGE: usize = 256;
 
+/// Once a user's chunks have taken this long in one pass, the rest of them wait for the next pass.
+const TURN: Duration = Duration::from_secs(20);
+
+/// For each user whose turn ran out in the last pass, the chunk to go on from.
+type Resumptions = BTreeMap<u32, ChunkKey>;
+
 pub(super) async fn run(server: Arc<Server>) {
+    let mut resumptions = Resumptions::new();
     loop {
-        sleep(server.config.tuning.compact_after).await;
-        match pass(&server).await {
+        if resumptions.is_empty() {
+            sleep(server.config.tuning.compact_after).await;
+        }
+        match pass(&server, &mut resumptions).await {
             Ok(0) => server.untidy.notified().await,
             Ok(_) => {}
             Err(_) => return,
@@ -22,22 +33,31 @@ pub(super) async fn run(server: Arc<Server>) {
     }
 }
 
-/// Looks at each untidy chunk once, and returns how many there were.
-async fn pass(server: &Server) -> Result<usize> {
+/// Looks at each untidy chunk once, as far as its user's turn lasts, and returns how many there were.
+async fn pass(server: &Server, resumptions: &mut Resumptions) -> Result<usize> {
     let (mut after, mut count) = (None, 0);
+    let (starts, mut spent) = (std::mem::take(resumptions), BTreeMap::<u32, Duration>::new());
     loop {
         let page = book::untidy_chunks(&server.vault.lock(), after, PAGE)?;
         let Some(&last) = page.last() else { return Ok(count) };
         (after, count) = (Some(last), count + page.len());
         for chunk in page {
-            compact(server, chunk).await;
+            let user = book::last_writer(&server.vault.lock(), chunk)?;
+            let (spent, began) = (spent.entry(user).or_default(), Instant::now());
+            if *spent >= TURN {
+                resumptions.entry(user).or_insert(chunk);
+            } else if starts.get(&user).is_none_or(|start| chunk >= *start) {
+                compact(server, chunk).await;
+                *spent += began.elapsed();
+            }
         }
+        yield_now().await;
     }
 }
 
 async fn compact(server: &Server, chunk: ChunkKey) -> Option<()> {
     let ((tenure, file), _) = chunk;
-    let writer = WriterId(server.host.random());
+    let writer = WriterId(server.host.random().into());
     let planned = server.in_group(tenure.group, |member, book| {
         // The record would count for nothing until every member had it.
         let is_whole = member.tenure == tenure && member.term.silent.is_empty();

@@ -2,16 +2,21 @@
 //!
 //! The member counts their holders, and marks those that are complete. The rest go to the settler, which
 //! can only have those of earlier epochs. So for the others it first asks for a new epoch.
+//!
+//! Any user can abandon records on purpose, so that must not cost the others much. While another user is active, polls
+//! are paced, and a repeat offender (see [`crate::unfinished`]) gets a new epoch only once in a long while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
 use protocol::quorum::{Evidence, Standing, Verdict, is_stranded};
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
+use protocol::users::Limit;
 use protocol::{Epoch, Header, Seat, Seats, Version};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -31,7 +36,14 @@ const SETTLER: Duration = Duration::from_secs(20);
 /// Waiting readers can bring new epochs this many times as often as time alone would, and no more. Each epoch
 /// makes all the group's writers start over, and a guest can leave records unfinished on purpose.
 const HURRY: u32 = 5;
+/// For the records of any one user.
 const MAX_DEMANDS: usize = 256;
+/// A repeat offender's records end an epoch only once it has lasted this many times `settle_after`.
+const OFFENDER_EPOCH_FACTOR: u32 = 4;
+/// While another user is active, a member rests this long for each record that it has polled.
+const REST_PER_RECORD: Duration = Duration::from_millis(4);
+/// `status` names a user who has this many abandoned records in one page.
+const NOTABLE_PILE: usize = 1000;
 
 /// The result of a poll for one record.
 pub(super) struct Finding {
@@ -91,9 +103,16 @@ pub(super) async fn run(post: Post) {
         let mut pressing = leaning(&post);
         pressing.retain(|header| !demanded.contains(header));
         pressing.extend(demanded.iter().cloned());
-        let due = left_behind.filter(|header| !pressing.contains(header)).chain(&pressing).cloned().collect();
+        let due: Vec<_> =
+            left_behind.filter(|header| !pressing.contains(header)).chain(&pressing).cloned().collect();
+        let (polled, users) = (due.len() as u32, BTreeSet::from_iter(due.iter().map(|header| header.user)));
         let (heard, open) = count_holders(&post, due).await;
-        let undecided = open.len().max(inherited) as u64;
+        let offenders = repeat_offenders(&post, &users);
+        // A record that is absent puts no data at risk. If a repeat offender's counted, that user could keep the group
+        // degraded for ever, and no seat in it could move.
+        let counts =
+            |it: &&Finding| it.verdict != Some(Verdict::Absent) || !offenders.contains(&it.header.user);
+        let undecided = open.iter().filter(counts).count().max(inherited) as u64;
         let stranded = open.iter().any(|finding| finding.is_stranded(heard));
         post.update(|member| {
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
@@ -102,26 +121,72 @@ pub(super) async fn run(post: Post) {
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);
         let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);
+        let settle_after = post.server.config.tuning.settle_after;
+        let is_deferred = |header: &Header| {
+            offenders.contains(&header.user) && post.server.shares.is_contended_for(header.user)
+        };
+        let may_end_for_offender = began.elapsed() >= settle_after * OFFENDER_EPOCH_FACTOR;
         // A page with nothing for the settler says nothing about it.
         let mut is_settler_gone = false;
         if !earlier.is_empty() {
-            settler_failures = if hand_to_settler(&post, earlier).await { 0 } else { settler_failures + 1 };
-            is_settler_gone = settler_failures > 1;
+            settler_failures = if hand_to_settler(&post, &earlier).await { 0 } else { settler_failures + 1 };
+            is_settler_gone =
+                settler_failures > 1 && (may_end_for_offender || !earlier.iter().all(is_deferred));
         }
         post.update(|member| member.demanded.retain(|it| current.contains(it) || !demanded.contains(it)));
-        let settle_after = post.server.config.tuning.settle_after;
         let may_hurry = began.elapsed() >= settle_after / HURRY;
-        let overdue = |header| (may_hurry && demanded.contains(header)) || watch.age(header) >= settle_after;
+        let is_hurried = |header: &Header| may_hurry && demanded.contains(header);
+        if heard.len() > post.group.code.k() {
+            // Enough members are up for the writers to have finished, and a live one would have by now.
+            let is_abandoned = |it: &&Header| is_hurried(it) || watch.age(it) >= settle_after * 2 / HURRY;
+            blame(&post, current.iter().filter(is_abandoned));
+        }
+        let overdue = |header: &Header| match is_deferred(header) {
+            true => may_end_for_offender,
+            false => is_hurried(header) || watch.age(header) >= settle_after,
+        };
         if is_settler_gone || current.iter().any(overdue) {
             let failed = |seat| !heard.contains(seat) || (is_settler_gone && seat == post.group.settler);
             let silent = post.others().filter(|&seat| failed(seat)).collect();
-            ask_for_epoch(&post, silent, !demanded.is_empty()).await;
+            ask_for_epoch(&post, silent, !demanded.iter().all(is_deferred)).await;
         }
-        if current.is_empty() {
+        if current.iter().all(is_deferred) {
             watch.turn(&page, is_full, post.group.epoch);
+        }
+        if users.iter().any(|&user| post.server.shares.is_contended_for(user)) {
+            sleep(REST_PER_RECORD * polled).await;
         }
         rest(&post, is_first && page.is_empty() && undecided == 0).await;
     }
+}
+
+fn repeat_offenders(post: &Post, users: &BTreeSet<u32>) -> BTreeSet<u32> {
+    let mut offenders = BTreeSet::new();
+    post.update(|member| {
+        offenders.extend(users.iter().filter(|&&it| member.unfinished.is_repeat_offender(it)))
+    });
+    offenders
+}
+
+/// Counts abandoned records against their users, and has `status` name those who leave many, or do so again and again.
+fn blame<'a>(post: &Post, abandoned: impl Iterator<Item = &'a Header>) {
+    for (user, headers) in by_user(abandoned) {
+        let mut limit = (headers.len() >= NOTABLE_PILE).then_some(Limit::Unfinished);
+        post.update(|member| {
+            member.unfinished.note_abandoned(user, post.group.epoch);
+            limit = limit.or(member.unfinished.is_repeat_offender(user).then_some(Limit::Abandoned));
+        });
+        if let Some(limit) = limit {
+            // They are in the order of their files, so a file that has most of them has the middle one.
+            post.server.shares.of(user).note_limit(limit, Some(headers[headers.len() / 2].file));
+        }
+    }
+}
+
+fn by_user<'a>(headers: impl Iterator<Item = &'a Header>) -> BTreeMap<u32, Vec<Header>> {
+    let mut by_user = BTreeMap::<_, Vec<_>>::new();
+    headers.for_each(|header| by_user.entry(header.user).or_default().push(header.clone()));
+    by_user
 }
 
 /// Records for whose sake the seat's formers are kept. They do not wait for their page's turn: those before them
@@ -201,9 +266,14 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Findin
     Finding { verdict: (!covered).then(|| evidence.verdict(&header, &heard)), header, evidence }
 }
 
-async fn hand_to_settler(post: &Post, headers: Vec<Header>) -> bool {
-    let settle = post.ask(post.group.settler, Settle { at: post.group.at(), headers }, Bytes::new());
-    matches!(timeout(SETTLER, settle).await, Ok(Some(_)))
+/// Each user's records go in a request of their own, so that they do not wait for another's to be filled in.
+/// Returns whether the settler finished any.
+async fn hand_to_settler(post: &Post, headers: &[Header]) -> bool {
+    let hand_over = async |headers| {
+        let settle = post.ask(post.group.settler, Settle { at: post.group.at(), headers }, Bytes::new());
+        matches!(timeout(SETTLER, settle).await, Ok(Some(_)))
+    };
+    join_all(by_user(headers.iter()).into_values().map(hand_over)).await.contains(&true)
 }
 
 /// A new epoch fences the writers, and names a settler that is up.
@@ -223,7 +293,8 @@ impl Server {
             let is_known =
                 member.check(&header).is_ok() && book.entry(&header)?.is_some_and(|it| it.header == header);
             let demanded = &mut member.demanded;
-            if is_known && demanded.len() < MAX_DEMANDS && !demanded.contains(&header) {
+            let has_room = demanded.iter().filter(|other| other.user == header.user).count() < MAX_DEMANDS;
+            if is_known && has_room && !demanded.contains(&header) {
                 demanded.push(header);
                 member.term.bells.demanded.notify_one();
             }

@@ -11,6 +11,7 @@ use protocol::Seat;
 use protocol::cluster::GraveCursor;
 use protocol::quorum::{Standing, Tally, fence_quorum};
 use protocol::store::{Answer, Cursor, Follow, Learn, News, Page, Refusal, Start};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use super::{Post, succeed};
@@ -24,6 +25,8 @@ const LONG_POLL: Duration = Duration::from_secs(20);
 /// Between two questions to one peer, so that news comes in batches.
 const PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Requests get a turn after this many entries of a page, because each may take an overlap scan.
+const NEWS_PER_STEP: usize = 32;
 
 pub(super) async fn run(post: Post) {
     join(join_all(post.others().map(|peer| follow(&post, peer))), succeed::run(&post)).await;
@@ -87,11 +90,21 @@ async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
         return None;
     };
     post.server.vault.room().await;
-    let heard = post.step(|member, book| {
+    let learnt = post.step(|member, book| {
         member.learn_from(peer, &page, book);
-        page.news.iter().try_for_each(|news| book.hear(news, member.standing == Standing::Blank))
+        Ok(())
     });
-    heard.ok().map(|()| page)
+    learnt.ok()?;
+    for (nth, some) in page.news.chunks(NEWS_PER_STEP).enumerate() {
+        if nth > 0 {
+            yield_now().await;
+        }
+        let heard = post.step(|member, book| {
+            some.iter().try_for_each(|news| book.hear(news, member.standing == Standing::Blank))
+        });
+        heard.ok()?;
+    }
+    Some(page)
 }
 
 /// A question for news may rightly go unanswered for a long time, so it cannot show that a peer is back.

@@ -108,6 +108,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         freeing: book::has_garbage(&tables),
         traffic,
         clients: server.clients.lock().take(),
+        users: server.shares.take_loads(),
     };
     Ok((heartbeat, tables.lsn()))
 }

@@ -2,9 +2,11 @@
 
 use std::process::Command;
 
+use harness::Plan;
+
 use super::super::succeed;
 use super::{Site, library};
-use crate::fixture::json;
+use crate::fixture::{json, launch};
 
 fn install_and_build(site: &Site, source: &str) -> impl Fn() -> Command {
     let program = site.build(&format!(
@@ -35,4 +37,28 @@ fn the_example_runs() {
     let site = Site::new();
     let said = succeed(install_and_build(&site, "$2/examples/columns.c")().arg(site.mount(0).join("matrix")));
     assert!(said.contains("4700800 bytes in 100 ranges"), "{said}");
+}
+
+/// `api.c` checks every function's result. Around the mount, it sends less than 100,000 bytes through it.
+fn assert_works_through_the_kernel(plan: Plan) {
+    let site = Site { cluster: launch(plan), workshop: tempfile::TempDir::new().unwrap() };
+    let (program, path) = (install_and_build(&site, "$1/api.c"), site.mount(0).join("file"));
+    assert!(site.through_mounts(|| drop(succeed(program().arg(&path)))) > 100_000);
+
+    let mut copy = site.run("dd");
+    copy.args(["if=/dev/urandom", "of=copy", "bs=1M", "count=8", "iflag=fullblock"]);
+    assert!(site.through_mounts(|| drop(succeed(&mut copy))) > 8 << 20);
+    assert_eq!(std::fs::metadata(site.mount(1).join("copy")).unwrap().len(), 8 << 20);
+}
+
+#[test]
+fn programs_go_through_the_kernel_on_a_mount_that_gives_no_capabilities() {
+    let mount_flags = vec!["--no-capabilities".into()];
+    assert_works_through_the_kernel(Plan { mount_flags, ..Plan::servers(5).mounts(2) });
+}
+
+#[test]
+fn programs_go_through_the_kernel_if_the_servers_take_no_capabilities() {
+    let store_flags = vec!["--no-capabilities".into()];
+    assert_works_through_the_kernel(Plan { store_flags, ..Plan::servers(5).mounts(2) });
 }

@@ -1,5 +1,7 @@
 //! A hostile guest, who speaks the protocol itself, with whatever its mount will give it.
 
+mod limits;
+
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
@@ -70,8 +72,9 @@ impl Guest {
     async fn call<C: Call<Request = Request>>(&self, seat: Seat, call: C, bulk: Bytes) -> Answer<C::Reply> {
         let address = &self.group.member(seat).address;
         let link = Link::new(&Host::real(), address, Service::Store, self.pass.credential.clone());
-        let body = Visit { capability: Some(self.pass.capability), request: call.into() };
-        let head = wire::encode(&protocol::store::Envelope { to: self.group.member(seat).server, body });
+        let body = Visit { capability: Some(self.pass.capability.clone()), request: call.into() };
+        let head =
+            wire::encode(&protocol::store::Envelope { to: self.group.member(seat).server, user: 0, body });
         wire::decode(&link.call(Message { head, bulk: vec![bulk] }).await.unwrap().head).unwrap()
     }
 
@@ -95,6 +98,7 @@ impl Guest {
         let now = Host::real().wall_nanos();
         let mut header = Header {
             file: self.file(),
+            user: self.pass.capability.terms.user,
             version: Version {
                 generation: self.pass.capability.terms.generation,
                 counter: now,
@@ -171,7 +175,8 @@ async fn a_capability_is_no_good_to_another_guest_or_once_it_has_expired() {
     guest.pass.credential = key.delegate(0, b"someone else");
     assert_eq!(guest.refusal(guest.lookup(guest.file())).await, DENIED);
 
-    let terms = Terms { expires: Timestamp(Host::real().wall_nanos()), ..guest.pass.capability.terms };
+    let terms =
+        Terms { expires: Timestamp(Host::real().wall_nanos()), ..guest.pass.capability.terms.clone() };
     let signature = key.mac(Terms::CONTEXT, &terms.for_guest(own.claim().unwrap()));
     (guest.pass.credential, guest.pass.capability) = (own, Capability { terms, signature });
     assert_eq!(guest.refusal(guest.lookup(guest.file())).await, Some(Refusal::Expired));

@@ -1,0 +1,389 @@
+//! A hostile user tries to take more than a share of the servers, or to hide space, beside an honest one.
+
+use std::cell::Cell;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use harness::Node;
+use protocol::WriterId;
+use protocol::users::Limit;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+use crate::fixture::json;
+
+const ATTACKER: u32 = 61_001;
+const VICTIM: u32 = 61_002;
+/// The servers' shipped `pile_limit`.
+const PILE_LIMIT: usize = 16_384;
+
+/// Does `work` with this thread's file system calls made as `user`.
+fn as_user<T>(user: u32, work: impl FnOnce() -> T) -> T {
+    #[allow(unsafe_code)]
+    // SAFETY: no memory is involved.
+    let become_user = |user| unsafe { libc::setfsuid(user) } as u32;
+    let before = become_user(user);
+    let result = work();
+    become_user(before);
+    result
+}
+
+/// A user's file, with a capability for it and connections to the members of one group.
+struct User {
+    file: File,
+    pass: Pass<Credential>,
+    layout: Layout,
+    group: Group,
+    links: Vec<Link>,
+}
+
+impl User {
+    /// Opens a file that anyone may write, and takes aim at its first group.
+    fn new(site: &Site, uid: u32, name: &str, right: Right) -> User {
+        let path = site.mount(0).join(name);
+        open(&path).set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o666)).unwrap();
+        let file = as_user(uid, || File::options().read(true).write(true).open(&path).unwrap());
+        let Ok(Told::Pass(pass)) = as_user(uid, || ask(&file, Question::Pass(right))) else {
+            panic!("no pass")
+        };
+        let Ok(Told::Layout(layout)) = ask(&file, Question::Layout(0)) else { panic!("no layout") };
+        let group = Guest::first_group(&file, &layout);
+        let mut user = User { file, pass, layout, group: group.clone(), links: Vec::new() };
+        user.aim_at(group.id);
+        user
+    }
+
+    fn aim_at(&mut self, group: layout::GroupId) {
+        let Ok(Told::Groups(mut groups)) = ask(&self.file, Question::Groups(vec![group])) else { panic!() };
+        self.group = groups.remove(0);
+        self.links = self.group.code.seats().map(|seat| self.connect(seat)).collect();
+    }
+
+    fn connect(&self, seat: Seat) -> Link {
+        Link::new(
+            &Host::real(),
+            &self.group.member(seat).address,
+            Service::Store,
+            self.pass.credential.clone(),
+        )
+    }
+
+    /// Gets a capability that is good beyond the first group.
+    fn spill(&mut self) {
+        ask(&self.file, Question::Spill).unwrap();
+        let Terms { user, right, .. } = self.pass.capability.terms;
+        let Ok(Told::Pass(pass)) = as_user(user, || ask(&self.file, Question::Pass(right))) else { panic!() };
+        self.pass = pass;
+    }
+
+    /// Follows the group into its present epoch.
+    async fn refresh(&mut self) {
+        for seat in self.group.code.seats() {
+            if let Err(Refusal::Ahead(group)) = self.call(seat, Learn(self.group.clone()), Bytes::new()).await
+            {
+                self.group = *group;
+                self.links = self.group.code.seats().map(|seat| self.connect(seat)).collect();
+            }
+        }
+    }
+
+    fn id(&self) -> FileId {
+        self.pass.capability.terms.file
+    }
+
+    /// The offsets of the file's chunks that lie in the group.
+    fn chunks(&self) -> impl Iterator<Item = u64> {
+        let offsets = (0..).step_by(self.layout.chunk as usize);
+        offsets.filter(|&offset| self.layout.piece_at(offset).group == self.group.id)
+    }
+
+    /// A record of ten bytes, as an honest guest would make it but for `twist`.
+    fn header(&self, offset: u64, twist: impl FnOnce(&mut Header)) -> Header {
+        let (terms, piece) = (&self.pass.capability.terms, self.layout.piece_at(offset));
+        let (now, start) = (Host::real().wall_nanos(), piece.range.start);
+        let mut header = Header {
+            file: terms.file,
+            user: terms.user,
+            version: Version { generation: terms.generation, counter: now, ..Version::default() },
+            epoch: self.group.epoch,
+            time: Timestamp(now),
+            compacted: false,
+            stripe: Stripe { code: self.layout.code, chunk: piece.chunk, range: start..start + 10, salt: 7 },
+        };
+        twist(&mut header);
+        header.version.writer = header.guest_writer();
+        header
+    }
+
+    async fn call<C: Call<Request = Request>>(&self, seat: Seat, call: C, bulk: Bytes) -> Answer<C::Reply> {
+        self.call_on(&self.links[seat.index()], seat, call, bulk).await
+    }
+
+    async fn call_on<C>(&self, link: &Link, seat: Seat, call: C, bulk: Bytes) -> Answer<C::Reply>
+    where
+        C: Call<Request = Request>,
+    {
+        let body = Visit { capability: Some(self.pass.capability.clone()), request: call.into() };
+        let head = wire::encode(&Envelope { to: self.group.member(seat).server, user: 0, body });
+        let reply = link.call(Message { head, bulk: vec![bulk] }).await.map_err(|_| Refusal::NotReady)?;
+        wire::decode(&reply.head).unwrap()
+    }
+
+    /// Sends one member its fragment of a record in which every byte is `byte`.
+    async fn write(&self, seat: Seat, header: &Header, byte: u8) -> Answer<Ack> {
+        let write =
+            Write { group: self.group.id, header: header.clone(), priority: Priority::Client, marks: vec![] };
+        let fragment = header.stripe.encode(&vec![byte; header.range().len()]).swap_remove(seat.index());
+        self.call(seat, write, fragment).await
+    }
+
+    /// Leaves an unfinished record at each offset, on one member. Returns how many it took, and how many met the limit.
+    async fn pile(&self, seat: Seat, offsets: impl Iterator<Item = u64>) -> (usize, usize) {
+        let write = async |offset| self.write(seat, &self.header(offset, |_| {}), 7).await;
+        let answers: Vec<_> = stream::iter(offsets).map(write).buffer_unordered(1000).collect().await;
+        let refused = answers.iter().filter(|it| matches!(it, Err(Refusal::OverLimit(Limit::Unfinished))));
+        (answers.iter().flatten().count(), refused.count())
+    }
+}
+
+/// Waits until `status` says that the attacker has run into this limit in this file, in its findings and its table.
+fn await_blame(site: &Site, limit: &str, file: FileId) {
+    let names = |user: &Value| {
+        user["uid"] == ATTACKER && user["hit"]["limit"] == limit && user["hit"]["file"] == file.0
+    };
+    let is_named = || Ok(site.cluster.status()?["users"].as_array().unwrap().iter().any(names));
+    harness::wait_until("status to name the user and the file", is_named).unwrap();
+    for command in ["status", "top"] {
+        let text = site.cluster.run(&[command]).unwrap();
+        let lines = text
+            .lines()
+            .filter(|line| line.contains(&ATTACKER.to_string()) && line.contains(&file.to_string()));
+        assert_eq!(lines.count(), 2, "{text}");
+    }
+}
+
+/// Runs `work` while the victim keeps writing to every group, through a mount.
+fn beside_a_victim<T>(site: &Site, work: impl FnOnce() -> T) -> T {
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let (victim, done) = (User::new(site, VICTIM, "checkpoint", Right::Write), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for chunk in (0..victim.layout.groups.len() as u64).cycle().take_while(|_| !done.load(Relaxed)) {
+                victim.file.write_all_at(b"slab", chunk * u64::from(victim.layout.chunk)).unwrap();
+                std::thread::sleep(Duration::from_millis(50));
+            }
+        });
+        let _stop = Stop(&done);
+        work()
+    })
+}
+
+fn runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+#[tokio::test]
+async fn a_users_unfinished_records_in_a_group_are_bounded_and_named_and_hold_back_nobody_else() {
+    let site = Site::new();
+    let mut attacker = User::new(&site, ATTACKER, "pile", Right::Write);
+    attacker.spill();
+    let (taken, refused) = attacker.pile(Seat(0), attacker.chunks().take(PILE_LIMIT + 500)).await;
+    assert_eq!((taken, refused), (PILE_LIMIT + 1, 499));
+
+    let neighbour = User::new(&site, VICTIM, "pile", Right::Write);
+    assert_eq!(neighbour.pile(Seat(0), [100].into_iter()).await, (1, 0));
+    await_blame(&site, "unfinished", attacker.id());
+}
+
+#[tokio::test]
+async fn a_pile_on_one_byte_is_bounded_whoever_adds_to_it_and_goes_after_a_restart() {
+    let site = Site::new();
+    let [one, other] = [ATTACKER, ATTACKER + 2].map(|uid| User::new(&site, uid, "pile", Right::Write));
+    assert_eq!(other.pile(Seat(0), std::iter::repeat_n(0, 1000)).await, (1000, 0));
+    assert_eq!(one.pile(Seat(0), std::iter::repeat_n(0, PILE_LIMIT)).await, (PILE_LIMIT - 999, 999));
+
+    let address = &one.group.member(Seat(0)).address;
+    let server = (0..5).map(Node::Store).find(|&node| site.cluster.address(node) == *address).unwrap();
+    site.cluster.kill(server).and_then(|()| site.cluster.start(server)).unwrap();
+    let (path, bytes) = (site.mount(1).join("checkpoint"), noise(24 << 20));
+    fs::write(&path, &bytes).unwrap();
+    assert!(fs::read(&path).unwrap() == bytes);
+    one.file.write_all_at(b"honest bytes", 0).unwrap();
+    site.cluster.wait_healthy().unwrap();
+    assert_eq!(fs::read(site.mount(1).join("pile")).unwrap(), b"honest bytes");
+}
+
+#[tokio::test]
+async fn a_write_through_a_mount_waits_at_its_users_limit_and_then_succeeds() {
+    let site = Site::new();
+    let mut user = User::new(&site, ATTACKER, "pile", Right::Write);
+    user.spill();
+    // With two members refusing, no write can complete. Two of four cannot make a record complete either.
+    let piles = [0, 1].map(|seat| user.pile(Seat(seat), user.chunks().take(PILE_LIMIT + 1)));
+    assert_eq!(join_all(piles).await, [(PILE_LIMIT + 1, 0); 2]);
+
+    user.file.write_all_at(b"honest", 100).unwrap();
+    let epoch = user.group.epoch;
+    user.refresh().await;
+    assert!(user.group.epoch > epoch, "the write did not wait for the pile to be settled");
+}
+
+#[tokio::test]
+async fn a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_one() {
+    let site = Site::new();
+    let owner = User::new(&site, ATTACKER + 2, "pile", Right::Write);
+    let [many, one] = [ATTACKER, VICTIM].map(|uid| User::new(&site, uid, "pile", Right::Read));
+    owner.pile(Seat(0), std::iter::repeat_n(0, 1000)).await;
+    // This reads the whole pile and returns none of it, so the server is the bottleneck.
+    let (at, columns) = (owner.group.at(), Default::default());
+    let lookup = Lookup { at, file: owner.id(), chunk: 0, range: 20..21, columns, floor: None };
+
+    let served = [Cell::new(0), Cell::new(0)];
+    let flood = async |user: &User, link: &Link, count: &Cell<usize>| {
+        while served[0].get() + served[1].get() < 4000 {
+            user.call_on(link, Seat(0), lookup.clone(), Bytes::new()).await.unwrap();
+            count.set(count.get() + 1);
+        }
+    };
+    let links = Vec::from_iter((0..32).map(|_| many.connect(Seat(0))));
+    let floods = links.iter().cycle().take(32 * 16).map(|link| flood(&many, link, &served[0]));
+    join_all(floods.chain((0..32).map(|_| flood(&one, &one.links[0], &served[1])))).await;
+    assert!(served[1].get() * 3 > served[0].get(), "{served:?}");
+}
+
+#[test]
+fn a_user_who_keeps_abandoning_records_cannot_keep_fencing_a_group_nor_block_a_drain() {
+    let (site, runtime) = (Site::new(), runtime());
+    let _entered = runtime.enter();
+    let mut attacker = User::new(&site, ATTACKER, "bait", Right::Write);
+    let (file, drained) = (attacker.id(), attacker.group.member(Seat(3)).server);
+    let epoch = std::sync::Mutex::new(attacker.group.epoch);
+    let abandon = async {
+        loop {
+            attacker.refresh().await;
+            *epoch.lock().unwrap() = attacker.group.epoch;
+            let header = attacker.header(0, |_| {});
+            if attacker.write(Seat(0), &header, 7).await.is_ok() {
+                _ = attacker.call(Seat(0), Decide { group: attacker.group.id, header }, Bytes::new()).await;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let observe = || {
+        await_blame(&site, "abandoned", file);
+        site.cluster.wait_healthy().unwrap();
+        // A reader's demand used to end an epoch after three seconds.
+        let before = *epoch.lock().unwrap();
+        std::thread::sleep(Duration::from_secs(7));
+        assert!(*epoch.lock().unwrap() <= before.next());
+        site.cluster.run(&["server", "drain", &drained.to_string()]).unwrap();
+    };
+    beside_a_victim(&site, || {
+        std::thread::scope(|scope| {
+            let observer = scope.spawn(observe);
+            let mut abandon = std::pin::pin!(abandon);
+            while !observer.is_finished() {
+                _ = runtime.block_on(timeout(Duration::from_millis(100), &mut abandon));
+            }
+        })
+    });
+}
+
+#[tokio::test]
+async fn a_guest_can_store_nothing_that_its_files_size_would_not_show() {
+    let site = Site::new();
+    let mut guest = User::new(&site, ATTACKER, "stray", Right::Write);
+    let chunk = guest.layout.chunk;
+    let twists: [&dyn Fn(&mut Header); 5] = [
+        &|header| header.stripe.chunk.start = 1,
+        &|header| header.stripe.chunk.rotation = (header.stripe.chunk.rotation + 1) % 4,
+        &|header| header.stripe.range = chunk..chunk + 10,
+        &|header| header.stripe.range = 5..5,
+        &|header| header.user = VICTIM,
+    ];
+    for twist in twists {
+        assert_eq!(guest.write(Seat(0), &guest.header(0, twist), 7).await.err(), DENIED);
+    }
+
+    guest.aim_at(guest.layout.piece_at(chunk.into()).group);
+    let second = guest.header(chunk.into(), |_| {});
+    assert_eq!(guest.write(Seat(0), &second, 7).await.err(), DENIED, "the first group knows of no spill");
+    guest.spill();
+    assert_eq!(
+        guest.write(Seat(0), &guest.header(0, |_| {}), 7).await.err(),
+        DENIED,
+        "another group's chunk"
+    );
+    for seat in guest.group.code.seats() {
+        guest.write(seat, &second, 7).await.unwrap();
+    }
+    assert_eq!(fs::metadata(site.mount(1).join("stray")).unwrap().len(), u64::from(chunk) + 10);
+    await_blame(&site, "denied", guest.id());
+}
+
+#[tokio::test]
+async fn records_that_disagree_spoil_only_their_own_file_and_fsck_names_it() {
+    let site = Site::new();
+    let guest = User::new(&site, ATTACKER, "twins", Right::Write);
+    let header = guest.header(0, |_| {});
+    // A birthday search finds two headers whose digests share 64 bits. That must not be enough.
+    let mut half = header.clone();
+    half.version.writer = WriterId((header.version.writer.0 as u64).into());
+    assert_eq!(guest.write(Seat(0), &half, 7).await.err(), DENIED);
+
+    // One header, and each member's fragment from different bytes. The fourth member must heal from those.
+    let wide = guest.header(0, |header| header.stripe.range = 0..100_000);
+    for seat in 0..3 {
+        guest.write(Seat(seat), &wide, 11 + 50 * seat).await.unwrap();
+    }
+    let healed = |server: &Value| server["traffic"]["healed"] != 0;
+    let is_healed = || Ok(site.cluster.status()?["servers"].as_array().unwrap().iter().any(healed));
+    harness::wait_until("the fourth fragment to be healed", is_healed).unwrap();
+    site.cluster.wait_healthy().unwrap();
+    let report = site.cluster.command().arg("fsck").output().unwrap();
+    assert!(String::from_utf8_lossy(&report.stdout).contains("/twins"), "{report:?}");
+    site.cluster.run(&["server", "drain", &guest.group.member(Seat(0)).server.to_string()]).unwrap();
+}
+
+#[test]
+fn top_names_the_user_and_the_file_behind_calls_through_a_mount() {
+    let (site, runtime) = (Site::new(), runtime());
+    let _entered = runtime.enter();
+    let reader = User::new(&site, ATTACKER, "input", Right::Read);
+    reader.file.write_all_at(b"data", 0).unwrap();
+    beside_a_victim(&site, || {
+        let written = fs::metadata(site.mount(0).join("checkpoint")).unwrap().ino();
+        let is_listed = || {
+            reader.file.read_exact_at(&mut [0; 4], 0).unwrap();
+            as_user(ATTACKER, || {
+                fs::metadata(site.mount(0).join("input"))
+                    .and_then(|_| File::open(site.mount(1).join("input")))
+            })
+            .unwrap();
+            let top = json(&site.cluster, "top");
+            let has = |uid: u32, file: u64, count: &str| {
+                let is_it = |user: &&Value| user["uid"] == uid && user["file"] == file;
+                top["users"]
+                    .as_array()
+                    .unwrap()
+                    .iter()
+                    .find(is_it)
+                    .is_some_and(|user| user.pointer(count).unwrap() != 0)
+            };
+            let read = reader.id().0;
+            Ok(has(VICTIM, written, "/rates/writes")
+                && has(ATTACKER, read, "/rates/reads")
+                && has(ATTACKER, read, "/metadata_requests"))
+        };
+        harness::wait_until("top to list both users", is_listed).unwrap();
+    });
+}

@@ -1,0 +1,208 @@
+//! Divides a server's time and disk among its users, and counts what each takes.
+//!
+//! **Time** is shared by deficit round robin. A server does nearly all its work on one thread, so each request is
+//! charged the time for which it held that thread. A user who has spent a quantum waits until the runtime has polled
+//! its sockets and run everybody else. So a user with a thousand connections gets no more than a user with one, and
+//! nobody waits while the server has nothing else to do.
+//!
+//! **The disk** serves its queue in order. So while another user is active, each user may have only so many bytes in it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::FileId;
+use protocol::cluster::Traffic;
+use protocol::users::{Limit, LimitHit, UserLoad};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::coop::consume_budget;
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep};
+
+/// A user counts as active for this long after a read or a write.
+const ACTIVE_FOR: Duration = Duration::from_secs(2);
+/// The time that a user may spend in one round, while another user is active.
+const SHARED_QUANTUM: Duration = Duration::from_micros(300);
+/// The same for a user who is alone. Long rounds keep batches large, and still let heartbeats and newcomers in.
+const LONE_QUANTUM: Duration = Duration::from_millis(20);
+/// What a request costs outside its handler, to be received and answered.
+const REQUEST_OVERHEAD: Duration = Duration::from_micros(10);
+/// A step cannot be interrupted, so one that takes longer than this delays every other user's next request, even if
+/// the server is otherwise idle. Its user then rests for [`REST_FACTOR`] times the excess, but at most [`REST_MAX`].
+const LONG_STEP: Duration = Duration::from_millis(3);
+const REST_FACTOR: u32 = 4;
+const REST_MAX: Duration = Duration::from_millis(500);
+/// The bytes that one user may have in the disk's queue, while another user is active.
+const DISK_WINDOW: usize = 8 << 20;
+/// The least that one write or read counts for in that window.
+const DISK_COST_MIN: usize = 4 << 10;
+/// The most users that one heartbeat names.
+const MOST_REPORTED: usize = 64;
+
+/// Every user that has lately used this server.
+#[derive(Default)]
+pub(crate) struct Shares {
+    by_user: Mutex<BTreeMap<u32, Arc<Share>>>,
+    activity: Arc<Mutex<Activity>>,
+}
+
+/// The last two users to read or write, the latest first, and when they did.
+#[derive(Default)]
+struct Activity([Option<(u32, Instant)>; 2]);
+
+/// One user's share.
+pub(crate) struct Share {
+    user: u32,
+    activity: Arc<Mutex<Activity>>,
+    /// The user's requests wait for their turn here, in order of arrival.
+    queue: tokio::sync::Mutex<()>,
+    disk_window: Semaphore,
+    account: Mutex<Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    /// Time that was spent, and not yet paid for by waiting for rounds.
+    deficit: Duration,
+    /// Time that the user must rest, because of long steps.
+    rest: Duration,
+    /// Since the last heartbeat.
+    load: UserLoad,
+}
+
+impl Activity {
+    fn note(&mut self, user: u32) {
+        if self.0[0].is_some_and(|(latest, _)| latest != user) {
+            self.0[1] = self.0[0];
+        }
+        self.0[0] = Some((user, Instant::now()));
+    }
+
+    fn has_other_than(&self, user: u32) -> bool {
+        self.0.iter().flatten().any(|(other, when)| *other != user && when.elapsed() < ACTIVE_FOR)
+    }
+}
+
+impl Shares {
+    pub(crate) fn of(&self, user: u32) -> Arc<Share> {
+        let new = || {
+            let (queue, account) = Default::default();
+            let (activity, disk_window) = (self.activity.clone(), Semaphore::new(DISK_WINDOW));
+            Arc::new(Share { user, activity, queue, disk_window, account })
+        };
+        self.by_user.lock().entry(user).or_insert_with(new).clone()
+    }
+
+    /// Whether somebody other than `user` is reading or writing on this server.
+    pub(crate) fn is_contended_for(&self, user: u32) -> bool {
+        self.activity.lock().has_other_than(user)
+    }
+
+    /// The users who ran into a limit, and the busiest. Counting then starts again, and idle users are forgotten.
+    pub(crate) fn take_loads(&self) -> Vec<(u32, UserLoad)> {
+        let mut loads = Vec::new();
+        self.by_user.lock().retain(|&user, share| {
+            let load =
+                Some(std::mem::take(&mut share.account.lock().load)).filter(|it| *it != UserLoad::default());
+            loads.extend(load.map(|load| (user, load)));
+            load.is_some() || Arc::strong_count(share) > 1
+        });
+        loads.sort_by_key(|(_, load)| Reverse((load.hit.is_some(), load.busy_micros)));
+        loads.truncate(MOST_REPORTED);
+        loads
+    }
+}
+
+impl Share {
+    /// Runs a request in the user's turn, and charges the user for the time that it takes.
+    pub(crate) async fn run<T>(&self, request: impl Future<Output = T>) -> T {
+        self.await_turn().await;
+        let (mut request, mut overhead) = (pin!(request), REQUEST_OVERHEAD);
+        poll_fn(|context| {
+            let began = Instant::now();
+            let progress = request.as_mut().poll(context);
+            self.charge(began.elapsed() + std::mem::take(&mut overhead));
+            progress
+        })
+        .await
+    }
+
+    /// Waits until the user has paid for the time spent so far.
+    pub(crate) async fn await_turn(&self) {
+        let _first_in_queue = self.queue.lock().await;
+        let rest = std::mem::take(&mut self.account.lock().rest);
+        if !rest.is_zero() && self.is_contended() {
+            sleep(rest.min(REST_MAX)).await;
+        }
+        while self.pay_one_round() {
+            yield_now().await;
+        }
+    }
+
+    /// Lets others go first in the middle of a long request. The time so far is charged only once the request yields.
+    pub(crate) async fn pause(&self) {
+        if self.is_contended() {
+            yield_now().await;
+            self.await_turn().await;
+        } else {
+            consume_budget().await;
+        }
+    }
+
+    /// Notes that the user is reading or writing, so that others must share the server.
+    pub(crate) fn note_active(&self) {
+        self.activity.lock().note(self.user);
+    }
+
+    /// Waits for room in the disk's queue. The bytes count until the permit is dropped.
+    pub(crate) async fn await_disk(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        if !self.is_contended() {
+            return None;
+        }
+        let permit = self.disk_window.acquire_many(bytes.clamp(DISK_COST_MIN, DISK_WINDOW) as u32).await;
+        Some(permit.expect("the window is never closed"))
+    }
+
+    /// Counts a request toward naming the user's busiest file.
+    pub(crate) fn note_file(&self, file: Option<FileId>) {
+        file.into_iter().for_each(|file| self.account.lock().load.add_file(file, 1));
+    }
+
+    pub(crate) fn count(&self, call: Traffic) {
+        self.account.lock().load.traffic += call;
+    }
+
+    /// Counts a request or a connection that was refused.
+    pub(crate) fn count_refusal(&self, limit: Limit, file: Option<FileId>) {
+        self.account.lock().load.refusals += 1;
+        self.note_limit(limit, file);
+    }
+
+    /// Has `status` name the user and the file.
+    pub(crate) fn note_limit(&self, limit: Limit, file: Option<FileId>) {
+        let load = &mut self.account.lock().load;
+        load.hit = load.hit.max(Some(LimitHit { limit, file }));
+    }
+
+    fn is_contended(&self) -> bool {
+        self.activity.lock().has_other_than(self.user)
+    }
+
+    /// Takes a quantum off the deficit, if the deficit is that large.
+    fn pay_one_round(&self) -> bool {
+        let quantum = if self.is_contended() { SHARED_QUANTUM } else { LONE_QUANTUM };
+        let deficit = &mut self.account.lock().deficit;
+        deficit.checked_sub(quantum).map(|left| *deficit = left).is_some()
+    }
+
+    fn charge(&self, time: Duration) {
+        let (mut account, micros) = (self.account.lock(), time.as_micros() as u64);
+        account.deficit += time;
+        account.rest += time.saturating_sub(LONG_STEP) * REST_FACTOR;
+        account.load.busy_micros += micros;
+    }
+}
