@@ -71,7 +71,7 @@ impl Door {
         Box::pin(async move {
             let outcome = unless(give_up, work).await;
             if let (Err(Errno::ESTALE), Some(thread)) = (&outcome, caller.thread) {
-                volume.lanes.note_stale(thread);
+                volume.lanes.note_stale(caller.uid, thread);
             }
             reply.send(outcome);
         })

@@ -73,7 +73,7 @@ impl OpenFiles {
 
 impl Volume {
     pub(crate) async fn open(&self, caller: &Caller, node: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
-        let place = self.lanes.enter(node, caller.thread, self.wants_own_lane(flags))?;
+        let place = self.lanes.enter(node, caller.uid, caller.thread, self.wants_own_lane(flags))?;
         let (client, file) = (self.client_for(caller), file_of(node));
         let opened = if has(flags, libc::O_TRUNC) {
             client.open_truncated_for(file, access(flags)).await

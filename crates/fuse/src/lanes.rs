@@ -10,8 +10,8 @@
 //! fresh lane. So does every other lookup, for as long as the file has more writers than one.
 //! The kernel retries only once, so a thread that has been told `ESTALE` is always let in.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,8 +24,8 @@ use crate::trails::Thread;
 /// File ids are counted from 1, so they never reach the bits above these.
 const FILE_BITS: u32 = 48;
 
-/// The most threads that are remembered as retrying. More than that share lanes.
-const MAX_RETRIES: usize = 65_536;
+/// The most threads of one user that are remembered as retrying. More than that share lanes.
+const MAX_RETRIES: usize = 4096;
 
 /// A thread that has not come back after this long never will.
 const ABANDONED: Duration = Duration::from_secs(600);
@@ -59,6 +59,7 @@ struct Open {
 
 /// A thread whose system call has been told `ESTALE`.
 struct Retry {
+    uid: u32,
     /// The file whose lane was taken, if that was the reason.
     crowded: Option<FileId>,
     since: Instant,
@@ -84,14 +85,20 @@ impl Lanes {
     }
 
     /// Admits a thread's open, or sends it round to another lane if it wants to be `alone` and would not be.
-    pub(crate) fn enter(&self, node: INodeNo, thread: Option<Thread>, alone: bool) -> Result<Place, Errno> {
+    pub(crate) fn enter(
+        &self,
+        node: INodeNo,
+        uid: u32,
+        thread: Option<Thread>,
+        alone: bool,
+    ) -> Result<Place, Errno> {
         let mut state = self.0.lock();
         let has_retried = thread.and_then(|thread| state.retries.remove(&thread)).is_some();
         let writer = thread.filter(|_| alone);
         if let Some(writer) = writer
             && !has_retried
             && state.is_taken(node, writer)
-            && state.expect_retry(writer, Some(file_of(node)))
+            && state.expect_retry(uid, writer, Some(file_of(node)))
         {
             return Err(Errno::ESTALE);
         }
@@ -109,8 +116,8 @@ impl Lanes {
     }
 
     /// Notes that a thread's system call is using up its one retry, for whatever reason.
-    pub(crate) fn note_stale(&self, thread: Thread) {
-        self.0.lock().expect_retry(thread, None);
+    pub(crate) fn note_stale(&self, uid: u32, thread: Thread) {
+        self.0.lock().expect_retry(uid, thread, None);
     }
 
     /// Whether any descriptor leads to this node.
@@ -162,20 +169,21 @@ impl State {
 
     /// Lanes are used in rotation. None if every one is open.
     fn fresh_lane(&mut self, file: FileId) -> Option<INodeNo> {
+        let open: HashSet<_> = self.opens_of(file).map(|open| open.node).collect();
         (0..u16::MAX).find_map(|_| {
             self.last_lane = self.last_lane.checked_add(1).unwrap_or(1);
-            Some(INodeNo(u64::from(self.last_lane) << FILE_BITS | file.0)).filter(|&node| !self.is_open(node))
+            Some(INodeNo(u64::from(self.last_lane) << FILE_BITS | file.0)).filter(|node| !open.contains(node))
         })
     }
 
     /// Returns false if there is no room to remember it.
-    fn expect_retry(&mut self, thread: Thread, crowded: Option<FileId>) -> bool {
+    fn expect_retry(&mut self, uid: u32, thread: Thread, crowded: Option<FileId>) -> bool {
         if self.retries.len() >= MAX_RETRIES {
             self.retries.retain(|_, retry| retry.since.elapsed() < ABANDONED);
         }
-        let has_room = self.retries.len() < MAX_RETRIES;
+        let has_room = self.retries.values().filter(|retry| retry.uid == uid).count() < MAX_RETRIES;
         if has_room {
-            self.retries.entry(thread).or_insert(Retry { crowded, since: Instant::now() });
+            self.retries.entry(thread).or_insert(Retry { uid, crowded, since: Instant::now() });
         }
         has_room
     }
@@ -212,16 +220,16 @@ mod tests {
     #[test]
     fn a_second_writer_is_sent_round_to_a_lane_of_its_own() {
         let lanes = Lanes::default();
-        let _ann = lanes.enter(FIRST, ANN, true).unwrap();
-        assert_eq!(lanes.enter(FIRST, BOB, true).err(), Some(Errno::ESTALE));
-        lanes.note_stale(Thread(200));
+        let _ann = lanes.enter(FIRST, 0, ANN, true).unwrap();
+        assert_eq!(lanes.enter(FIRST, 0, BOB, true).err(), Some(Errno::ESTALE));
+        lanes.note_stale(0, Thread(200));
 
         let lane = lanes.fresh_lane_if_crowded(FILE, BOB).unwrap();
         assert_ne!(lane, FIRST);
         assert_eq!(file_of(lane), FILE);
         assert!(lanes.fresh_lane_if_crowded(FILE, None).is_some_and(|other| other != lane));
         assert_eq!(lanes.fresh_lane_if_crowded(FileId(8), BOB), None);
-        assert!(lanes.enter(lane, BOB, true).is_ok());
+        assert!(lanes.enter(lane, 0, BOB, true).is_ok());
         assert_eq!(lanes.fresh_lane_if_crowded(FILE, ANN), None);
     }
 
@@ -239,16 +247,24 @@ mod tests {
     #[test]
     fn a_thread_that_has_used_its_retry_is_let_in() {
         let lanes = Lanes::default();
-        let _ann = lanes.enter(FIRST, ANN, true).unwrap();
-        lanes.note_stale(Thread(200));
-        assert!(lanes.enter(FIRST, BOB, true).is_ok());
+        let _ann = lanes.enter(FIRST, 0, ANN, true).unwrap();
+        lanes.note_stale(0, Thread(200));
+        assert!(lanes.enter(FIRST, 0, BOB, true).is_ok());
+    }
+
+    #[test]
+    fn one_users_abandoned_retries_do_not_make_anothers_writers_share_a_lane() {
+        let lanes = Lanes::default();
+        (0..=MAX_RETRIES as u32).for_each(|thread| lanes.note_stale(1, Thread(1000 + thread)));
+        let _ann = lanes.enter(FIRST, 0, ANN, true).unwrap();
+        assert_eq!(lanes.enter(FIRST, 0, BOB, true).err(), Some(Errno::ESTALE));
     }
 
     #[test]
     fn readers_and_one_thread_share_a_lane_and_a_close_frees_it() {
         let lanes = Lanes::default();
         let places = [(ANN, true), (ANN, true), (BOB, false)]
-            .map(|(thread, alone)| lanes.enter(FIRST, thread, alone).unwrap());
+            .map(|(thread, alone)| lanes.enter(FIRST, 0, thread, alone).unwrap());
         drop(places);
         assert!(!lanes.is_open(FIRST));
         assert_eq!(lanes.enter_any(FILE, BOB, true).node(), FIRST);

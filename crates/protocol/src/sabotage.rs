@@ -64,6 +64,8 @@ rules! {
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters.
     OddVoters,
+    /// The metadata service applies every change as root, trusting the check that its client made.
+    TrustCaller,
     /// The metadata service carries out a retried request again.
     RepeatRetries,
 }

@@ -24,6 +24,7 @@ mod inspection;
 mod late_calls;
 #[cfg(test)]
 mod leaders;
+mod permissions;
 mod plan;
 #[cfg(test)]
 mod regressions;

@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::Workload;
-use crate::{Failure, Plan, Report, disks, late_calls, simulate, voters};
+use crate::{Failure, Plan, Report, disks, late_calls, permissions, simulate, voters};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -26,6 +26,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             stage(seed, Tracing::Off, |dice| forgetful(dice, "2+2", 5), trouble)
         }
         Sabotage::FillUnderCompaction => stage(seed, Tracing::Off, compacting_at_once, fill_in_late),
+        Sabotage::TrustCaller => {
+            stage(seed, Tracing::Off, permissions::small, permissions::race_in_a_sticky_directory)
+        }
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
         Sabotage::FreeDamaged => {
             stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)

@@ -94,8 +94,8 @@ async fn directories_have_a_greatest_depth_and_renames_down_there_cost_the_data_
     let client = connect(&cluster, &Host::real()).await;
     let (chain, errno) = nest(&client, b"d").await;
     assert_eq!((chain.len() - 1, errno), (MAX_DEPTH, libc::ENAMETOOLONG));
-    client.mkdir(ROOT, b"moved", OPEN_TO_ALL).await.unwrap();
-    let stacked = client.rename(ROOT, b"moved", chain[MAX_DEPTH], b"moved", RenameMode::Replace).await;
+    let shallow = client.mkdir(ROOT, b"shallow", OPEN_TO_ALL).await.unwrap();
+    let stacked = client.rename(ROOT, b"d", shallow.id, b"d", RenameMode::Replace).await;
     assert_eq!(stacked.unwrap_err().errno(), libc::ENAMETOOLONG);
 
     let (upper, lower) = (chain[MAX_DEPTH - 2], chain[MAX_DEPTH - 1]);

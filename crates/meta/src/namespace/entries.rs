@@ -6,7 +6,7 @@ use protocol::FileId;
 use protocol::namespace::{Access, Cookie, Entry, Kind, MAX_DEPTH, MAX_NAME, Place, ROOT, Refusal};
 use vault::Tables;
 
-use super::schema::{Child, Detail, ENTRIES, LISTINGS, Node};
+use super::schema::{Child, Detail, Directory, ENTRIES, LISTINGS, Node};
 use super::{Edit, Stop, require};
 
 /// Whatever is at a place. Refuses a place at which nothing could be.
@@ -24,13 +24,12 @@ pub fn child(tables: &Tables, place: &Place) -> Result<Option<Child>, Stop> {
 
 /// The directories that a new subdirectory of `parent` would lie in, from `parent` up, without the root.
 ///
-/// Refuses if that would be deeper than [`MAX_DEPTH`], which bounds the walk. Moving a tall tree can still leave its
-/// lower levels deeper than that, because its height is unknown. No directory can be put in those levels.
-pub fn ancestors(tables: &Tables, mut parent: FileId) -> Result<Vec<FileId>, Stop> {
+/// Refuses if it, or the `height` levels below it, would be deeper than [`MAX_DEPTH`]. That also bounds this walk.
+pub fn ancestors(tables: &Tables, mut parent: FileId, height: usize) -> Result<Vec<FileId>, Stop> {
     let mut ancestors = Vec::new();
     while parent != ROOT {
         ancestors.push(parent);
-        require(ancestors.len() < MAX_DEPTH, Refusal::TooDeep)?;
+        require(ancestors.len() + height < MAX_DEPTH, Refusal::TooDeep)?;
         parent = Node::load(tables, parent)?.directory()?.parent;
     }
     Ok(ancestors)
@@ -70,6 +69,9 @@ impl Edit<'_, '_> {
         parent.detail = Detail::Directory(directory);
         parent.attributes.links += u32::from(kind == Kind::Directory);
         self.save_modified(parent);
+        if kind == Kind::Directory {
+            self.raise_heights(place.parent, Node::load(self.tables, id)?.directory()?.height)?;
+        }
 
         let name = place.name.clone();
         self.tables.put(ENTRIES, &(place.parent.0, name.clone()), &Child { id, kind, cookie });
@@ -81,10 +83,29 @@ impl Edit<'_, '_> {
     pub fn detach(&mut self, place: &Place, child: Child) -> Result<(), Stop> {
         let mut parent = Node::load(self.tables, place.parent)?;
         parent.attributes.links -= u32::from(child.is_directory());
+        if let (2, Detail::Directory(without_subdirectories)) = (parent.attributes.links, &mut parent.detail)
+        {
+            without_subdirectories.height = 0;
+        }
         self.save_modified(parent);
 
         self.tables.delete(ENTRIES, &(place.parent.0, place.name.clone()));
         self.tables.delete(LISTINGS, &(place.parent.0, child.cookie.0));
+        Ok(())
+    }
+
+    /// Makes a directory taller than a child of this height, and so on upward. The root never moves, so it needs none.
+    fn raise_heights(&mut self, mut id: FileId, mut child_height: usize) -> Result<(), Stop> {
+        while id != ROOT {
+            let mut node = Node::load(self.tables, id)?;
+            let directory = node.directory()?;
+            if directory.height > child_height {
+                break;
+            }
+            (id, child_height) = (directory.parent, child_height + 1);
+            node.detail = Detail::Directory(Directory { height: child_height, ..directory });
+            node.save(self.tables);
+        }
         Ok(())
     }
 

@@ -18,8 +18,12 @@ const DIRECTORY_SIZE: u64 = 4096;
 /// Makes the root, unless there is one.
 pub fn root(edit: &mut Edit) -> Result<(), Stop> {
     if edit.tables.get(INODES, &ROOT.0)?.is_none() {
-        let directory =
-            Directory { parent: ROOT, last_cookie: Cookie::DOT_DOT, striping: Striping::default() };
+        let directory = Directory {
+            parent: ROOT,
+            height: 0,
+            last_cookie: Cookie::DOT_DOT,
+            striping: Striping::default(),
+        };
         let permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
         add_inode(edit, Kind::Directory, 0, permissions, Detail::Directory(directory))?;
     }
@@ -90,8 +94,9 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32,
         }
         Blueprint::Directory => {
             let parent = parent.attributes.id;
-            entries::ancestors(edit.tables, parent)?;
-            let directory = Directory { parent, last_cookie: Cookie::DOT_DOT, striping: inherited };
+            entries::ancestors(edit.tables, parent, 0)?;
+            let directory =
+                Directory { parent, height: 0, last_cookie: Cookie::DOT_DOT, striping: inherited };
             Ok((Kind::Directory, 0, Detail::Directory(directory)))
         }
         Blueprint::Symlink(target) => {

@@ -26,7 +26,7 @@ use protocol::namespace::{
     Answer, BeginLease, Close, Create, Credentials, EndLease, Link, Make, Open, Refusal, RemoveDirectory,
     RemoveXattr, Rename, Retake, SetAttributes, SetStriping, SetUnderLock, SetXattr, Unlink,
 };
-use protocol::{FileId, Timestamp, wire};
+use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::{Deserialize, Serialize};
 use vault::Tables;
 
@@ -83,7 +83,8 @@ impl crate::Proposal for Command {
 
 /// Applies a committed command.
 pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Error> {
-    let edit = &mut Edit { tables, now: command.now, caller: command.caller };
+    let caller = if sabotaged(Sabotage::TrustCaller) { Credentials::ROOT } else { command.caller };
+    let edit = &mut Edit { tables, now: command.now, caller };
     match command.change {
         Change::MakeRoot => encode(make::root(edit)),
         Change::Make(call) => encode(make::make(edit, call)),

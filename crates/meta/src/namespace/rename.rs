@@ -57,11 +57,14 @@ fn arrive(edit: &mut Edit, place: &Place, child: Child, freed: Option<Cookie>) -
     Ok(())
 }
 
-/// A directory that gets a new parent must not come to lie below itself, and must be writable, because its `..` changes.
+/// A directory that gets a new parent must not come to lie below itself, nor too deep. It must be writable,
+/// because its `..` changes.
 fn may_move(edit: &Edit, moved: Child, from: &Place, to: &Place) -> Result<(), Stop> {
     if moved.is_directory() && from.parent != to.parent {
-        require(!entries::ancestors(edit.tables, to.parent)?.contains(&moved.id), Refusal::IntoItself)?;
-        edit.caller.may_access(&Node::load(edit.tables, moved.id)?.attributes, Access::WRITE)?;
+        let node = Node::load(edit.tables, moved.id)?;
+        let ancestors = entries::ancestors(edit.tables, to.parent, node.directory()?.height)?;
+        require(!ancestors.contains(&moved.id), Refusal::IntoItself)?;
+        edit.caller.may_access(&node.attributes, Access::WRITE)?;
     }
     edit.may_detach(from, moved)?;
     edit.may_attach(to)

@@ -61,6 +61,9 @@ pub enum Detail {
 pub struct Directory {
     /// The root is its own parent.
     pub parent: FileId,
+    /// At least the number of levels of directories below it. It is greater than each subdirectory's, and falls only
+    /// when the last subdirectory goes, because finding the tallest of the rest would mean reading them all.
+    pub height: usize,
     pub last_cookie: Cookie,
     pub striping: Striping,
 }

@@ -189,21 +189,18 @@ async fn a_rename_that_would_lose_or_loop_a_tree_is_refused() {
 #[tokio::test]
 async fn no_directory_is_made_or_moved_below_the_greatest_depth() {
     let mut tree = Tree::new().await;
-    let mut chain = |name| (0..MAX_DEPTH - 1).fold(ROOT, |parent, _| tree.directory(parent, name));
-    let (upper, lower) = (chain("upper"), chain("lower"));
-    let deepest = tree.directory(upper, "deepest");
-    assert_eq!(tree.make(at(deepest, "a"), Blueprint::Directory), Err(Refusal::TooDeep));
-    assert_eq!(tree.rename(at(ROOT, "lower"), at(deepest, "a"), RenameMode::Replace), Err(Refusal::TooDeep));
-
-    tree.directory(lower, "leaf");
-    tree.directory(ROOT, "other");
-    tree.rename(at(ROOT, "lower"), at(upper, "stacked"), RenameMode::Replace).unwrap();
+    let mut chain = |name, levels| (0..levels).fold(ROOT, |parent, _| tree.directory(parent, name));
+    let (upper, lower) = (chain("upper", MAX_DEPTH - 10), chain("lower", 10));
+    let (tall, _) = (chain("tall", 11), chain("other", 1));
+    assert_eq!(tree.rename(at(ROOT, "tall"), at(upper, "a"), RenameMode::Replace), Err(Refusal::TooDeep));
+    tree.rename(at(ROOT, "lower"), at(upper, "a"), RenameMode::Replace).unwrap();
     assert_eq!(tree.make(at(lower, "a"), Blueprint::Directory), Err(Refusal::TooDeep));
-    assert_eq!(
-        tree.rename(at(lower, "leaf"), at(ROOT, "other"), RenameMode::Exchange),
-        Err(Refusal::TooDeep)
-    );
-    tree.rename(at(lower, "leaf"), at(ROOT, "rescued"), RenameMode::Replace).unwrap();
+    assert_eq!(tree.rename(at(upper, "a"), at(ROOT, "tall"), RenameMode::Exchange), Err(Refusal::TooDeep));
+    assert_eq!(tree.rename(at(ROOT, "upper"), at(tall, "a"), RenameMode::Replace), Err(Refusal::TooDeep));
+
+    let top = tree.find(at(ROOT, "tall")).unwrap();
+    tree.rename(at(top, "tall"), at(ROOT, "other"), RenameMode::Replace).unwrap();
+    tree.rename(at(ROOT, "tall"), at(upper, "emptied"), RenameMode::Replace).unwrap();
 }
 
 #[tokio::test]

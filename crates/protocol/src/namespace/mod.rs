@@ -33,7 +33,7 @@ pub const MAX_TARGET: usize = 4095;
 pub const MAX_XATTR: usize = 65536;
 /// The most hard links to one inode.
 pub const MAX_LINKS: u32 = 65000;
-/// The deepest level at which a directory can be made, or to which one can be moved. The root is at level 0.
+/// The deepest level at which a directory can lie. The root is at level 0.
 pub const MAX_DEPTH: usize = 256;
 /// The most requests of one user, other than root, that a client sends at once and that the leader serves at once.
 pub const MAX_REQUESTS_PER_USER: usize = 32;
