@@ -171,7 +171,7 @@ impl Servers {
         for first in (0..).step_by(GROUPS_PER_FETCH as usize) {
             let page = Vec::from_iter((first..first + GROUPS_PER_FETCH).map(GroupId));
             self.fetch_unknown(meta, &page).await?;
-            // Their ids have no gaps.
+            // Their ids have no gaps, but for those made after a restore, which are fetched on demand.
             if !page.iter().all(|&group| self.knows(group)) {
                 break;
             }

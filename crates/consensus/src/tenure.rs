@@ -57,6 +57,11 @@ impl Tenure {
         *self.0.over.borrow()
     }
 
+    /// Ends it. If this node still leads in Raft, another begins here within a second.
+    pub fn resign(&self) {
+        self.end();
+    }
+
     /// Resolves when it ends.
     pub async fn ended(&self) {
         drop(self.0.over.subscribe().wait_for(|over| *over).await);

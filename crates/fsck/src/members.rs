@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::{Client, Miss, Result, Servers};
 use parking_lot::Mutex;
-use protocol::cluster::{FetchGroups, GetStatus};
+use protocol::cluster::{FetchGroups, ListGroups};
 use protocol::store::{Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, GroupId};
@@ -26,8 +26,7 @@ pub struct Members {
 
 impl Members {
     pub async fn fetch(client: &Client) -> Result<Self> {
-        let status = client.meta().call(GetStatus).await?;
-        let ids: Vec<GroupId> = (0..status.groups as u32).map(GroupId).collect();
+        let ids = client.meta().call(ListGroups).await?.ids;
         let mut groups = BTreeMap::new();
         for page in ids.chunks(PAGE) {
             for group in client.meta().call(FetchGroups(page.to_vec())).await? {

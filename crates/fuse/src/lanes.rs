@@ -21,8 +21,9 @@ use protocol::FileId;
 
 use crate::trails::Thread;
 
-/// File ids are counted from 1, so they never reach the bits above these.
-const FILE_BITS: u32 = 48;
+/// A node id has the file id in these bits, and the lane in those above.
+const FILE_BITS: u32 = FileId::BITS;
+const LAST_LANE: u16 = (u64::MAX >> FILE_BITS) as u16;
 
 /// The most threads of one user that are remembered as retrying. More than that share lanes.
 const MAX_RETRIES: usize = 4096;
@@ -170,8 +171,8 @@ impl State {
     /// Lanes are used in rotation. None if every one is open.
     fn fresh_lane(&mut self, file: FileId) -> Option<INodeNo> {
         let open: HashSet<_> = self.opens_of(file).map(|open| open.node).collect();
-        (0..u16::MAX).find_map(|_| {
-            self.last_lane = self.last_lane.checked_add(1).unwrap_or(1);
+        (0..LAST_LANE).find_map(|_| {
+            self.last_lane = self.last_lane % LAST_LANE + 1;
             Some(INodeNo(u64::from(self.last_lane) << FILE_BITS | file.0)).filter(|node| !open.contains(node))
         })
     }

@@ -139,7 +139,13 @@ fn as_service(tape: &mut Tape, ask: Ask) -> Option<Message> {
         _ => Bytes::new(),
     };
     let voters = vec![meta::Voter { address: address(NAMES[0]), server: None }];
-    let directory = Some(meta::Directory { cluster: meta::ClusterId(1), version: 1, voters });
+    let directory = Some(meta::Directory {
+        cluster: meta::ClusterId(1),
+        recovery: Default::default(),
+        era: Default::default(),
+        version: 1,
+        voters,
+    });
     Some(Message::new(wire::encode(&meta::Answer { directory, verdict: Verdict::Leading, reply })))
 }
 

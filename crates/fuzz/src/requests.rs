@@ -70,7 +70,8 @@ pub(crate) fn to_the_service(tape: &mut Tape) {
     simulate(async |world| {
         let site = Site::new(world).await;
         site.describe(tape);
-        tape.hint("FileId", [1, 1, 1, 2, 3, 4, 5, 6]);
+        let first = site.scratch.id().0.min(site.bystander.id().0);
+        tape.hint("FileId", [1, 1, 1].into_iter().chain(first..first + 5));
         tape.hint("LeaseId", [0, 1, 1, 2]);
         tape.hint("Term", 0..16);
         tape.hint("name", [b'a', b'b', b'c'].map(u64::from));

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vault::Tables;
 
-use crate::{cluster, format, namespace};
+use crate::{cluster, format, history, namespace};
 
 /// One module's commands.
 pub trait Proposal: Into<Command> {
@@ -33,6 +33,7 @@ macro_rules! commands {
         /// Applies a committed command, and encodes its outcome.
         pub(crate) fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, vault::Error> {
             let unknown = |error| std::io::Error::other(format!("the log holds a {error}"));
+            history::advance(tables)?;
             match wire::decode(command).map_err(unknown)? {
                 $(Command::$variant(command) => Ok(wire::encode(&$module::apply(tables, command)?)),)*
             }
@@ -44,4 +45,5 @@ commands! {
     Format(format),
     Cluster(cluster),
     Namespace(namespace),
+    History(history),
 }

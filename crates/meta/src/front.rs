@@ -9,8 +9,8 @@ use consensus::Replica;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use protocol::meta::{
-    Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, MIN_DOMAINS, Question, Request,
-    RequestId, Verdict, Voter, Waiting,
+    Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, MIN_DOMAINS, NodeReport, Question,
+    Request, RequestId, Verdict, Voter, Waiting,
 };
 use protocol::wire;
 use tokio::sync::Notify;
@@ -75,9 +75,10 @@ impl Front {
             Question::Enlist => None,
             Question::Format(format) => self.format(format).await,
             Question::Call(id, request) => self.call(id, request).await,
+            Question::Inspect => Some((Verdict::Answered, wire::encode(&self.report()))),
         };
         let (verdict, reply) = reply.unwrap_or_else(|| (self.redirect(), Bytes::new()));
-        let is_news = |own: &&Directory| knows.is_none_or(|theirs| theirs.version < own.version);
+        let is_news = |own: &&Directory| knows.is_none_or(|theirs| theirs.is_before(own.edition()));
         let directory = directory.borrow().as_ref().filter(is_news).cloned();
         Answer { directory, verdict, reply }
     }
@@ -93,6 +94,10 @@ impl Front {
             }
             None => Verdict::Blank { founder: self.lobby.lock().witnessed_founder() },
         }
+    }
+
+    fn report(&self) -> NodeReport {
+        NodeReport { stamp: self.context.link.stamp() }
     }
 
     fn greet(&self, greeting: Greeting) -> Option<Reply> {

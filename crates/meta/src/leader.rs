@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use consensus::{Deposed, Tenure};
 use host::Host;
+use protocol::history::Era;
 use protocol::meta::{Answer, ClusterId, Directory, Question, RequestId, Voter};
 use protocol::wire;
 use transport::ClusterKey;
 use vault::Tables;
 
 use crate::context::Context;
+use crate::history::Present;
 use crate::{Proposal, voters};
 
 /// A cheap handle on one tenure. Everything that it does fails with [`Deposed`] once that is over, and only then.
@@ -19,16 +21,18 @@ pub struct Leader {
     pub(crate) tenure: Tenure,
     context: Arc<Context>,
     cluster: ClusterId,
+    /// As of the start of the tenure.
+    present: Present,
 }
 
 impl Leader {
-    pub(crate) fn new(tenure: Tenure, context: Arc<Context>, cluster: ClusterId) -> Self {
-        Self { tenure, context, cluster }
+    pub(crate) fn new(tenure: Tenure, context: Arc<Context>, cluster: ClusterId, present: Present) -> Self {
+        Self { tenure, context, cluster, present }
     }
 
     pub(crate) fn directory(&self) -> Directory {
         let (version, voters) = self.tenure.voters();
-        Directory { cluster: self.cluster, version, voters }
+        Directory { cluster: self.cluster, recovery: self.present.recovery, era: self.era(), version, voters }
     }
 
     pub(crate) async fn ask(&self, address: &str, question: Question) -> Option<Answer> {
@@ -64,7 +68,12 @@ impl Leader {
 
     /// Greater than that of any leader before it.
     pub fn term(&self) -> u64 {
-        self.tenure.number()
+        self.era().base() + self.tenure.number()
+    }
+
+    /// The era. A leader that finds itself in a later one resigns, so this is the same for the whole tenure.
+    pub fn era(&self) -> Era {
+        self.present.stamp.era
     }
 
     /// The committed voters.

@@ -17,6 +17,7 @@ mod context;
 mod format;
 mod front;
 mod greeter;
+mod history;
 mod leader;
 mod lobby;
 mod namespace;

@@ -20,7 +20,7 @@ use crate::front::Front;
 use crate::greeter::{self, WrongCluster};
 use crate::lobby::Lobby;
 use crate::office::Office;
-use crate::{Deposed, Leader, cluster, command, format};
+use crate::{Deposed, Leader, cluster, command, format, history};
 
 /// How often a metadata node tells the leader that it is up, and fit to lead.
 const VOLUNTEER_EVERY: Duration = Duration::from_secs(1);
@@ -156,7 +156,8 @@ async fn hold_office(
             }
         }
     };
-    let leader = Leader::new(tenure.clone(), front.context.clone(), charter.format.cluster);
+    let present = history::take_over(&front.context, tenure).await?;
+    let leader = Leader::new(tenure.clone(), front.context.clone(), charter.format.cluster, present);
     front.context.link.adopt(leader.directory());
     let office = Arc::new(Office::open(leader, front.context.clone(), tuning.clone(), &charter)?);
     *front.office.lock() = Some(office.clone());

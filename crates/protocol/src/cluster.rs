@@ -5,6 +5,7 @@ use std::ops::AddAssign;
 use layout::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::history::Stamp;
 use crate::meta::AddressError;
 use crate::quorum::Standing;
 use crate::status::Status;
@@ -14,20 +15,23 @@ use crate::{At, Boot, FileId, Group, ProcessId, Seats, ServerId};
 crate::calls! {
     /// Every request about servers and groups.
     pub enum Request {
-        Register => Result<Vec<Group>, AddressError>,
+        Register => Result<Option<Registered>, AddressError>,
         Heartbeat => Option<Orders>,
         NewEpoch => Option<Group>,
         FetchGroups => Vec<Group>,
         GetStatus => Status,
         ReportFaults => (),
         Retire => Result<(), Objection>,
+        Remind => Stamp,
+        ListGroups => GroupList,
     }
 }
 
 /// A storage server has started. It trusts nothing on its disk until it has the answer.
 ///
 /// Each group in which it has a seat gets a new epoch, with the member's `boot`, `address` and `joined` set.
-/// The reply has every group in which it is a member or a former.
+/// The reply is `None` if the service has gone back since the server last heard from it. The server must then send
+/// [`Remind`] first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Register {
     /// Who it is.
@@ -42,6 +46,44 @@ pub struct Register {
     pub domain: String,
     /// Its disk.
     pub space: Space,
+    /// The last stamp that it was given, unless its disk is new.
+    pub seen: Option<Stamp>,
+    /// The groups of which it holds a shard, each in the highest epoch that it has seen.
+    pub shards: Vec<At>,
+}
+
+/// The reply to a [`Register`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Registered {
+    /// Every group in which it is a member or a former, and those of its shards that the service knows.
+    pub groups: Vec<Group>,
+    /// For it to keep.
+    pub stamp: Stamp,
+}
+
+/// Tells a service that has gone back what a storage server remembers. A long list of tombstones takes several of
+/// these. The reply to the last is the stamp to register with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remind {
+    /// The last stamp that the server was given.
+    pub seen: Option<Stamp>,
+    /// Its latest descriptor of each group that it is in or has left.
+    pub groups: Vec<Group>,
+    /// Its tombstones.
+    pub graves: Vec<Grave>,
+}
+
+/// Asks which groups there are. Their ids have gaps after a restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListGroups;
+
+/// The reply to [`ListGroups`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupList {
+    /// In order.
+    pub ids: Vec<GroupId>,
+    /// How many more were made after the service's backup, and have no member that has reported since the restore.
+    pub unreported: u32,
 }
 
 /// Room on a server's disk, in bytes.
@@ -83,6 +125,8 @@ pub struct Heartbeat {
     pub clients: Vec<(String, Traffic)>,
     /// The same for the busiest users and those that ran into a limit, by uid.
     pub users: Vec<(u32, UserLoad)>,
+    /// The last stamp that it was given.
+    pub seen: Stamp,
 }
 
 /// How one seat is doing.
@@ -188,6 +232,8 @@ pub struct Orders {
     pub cursor: GraveCursor,
     /// Whether more graves follow. Until none do, the cursor does not vouch for every earlier tombstone.
     pub more: bool,
+    /// For it to keep.
+    pub stamp: Stamp,
 }
 
 /// The tombstones of a run of file ids.

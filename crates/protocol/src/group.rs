@@ -3,6 +3,7 @@
 use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
+use crate::history::Lineage;
 use crate::{Boot, Epoch, ServerId};
 
 /// An ordered list of servers. Only the metadata service changes one, and every change has a new epoch.
@@ -20,6 +21,8 @@ pub struct Group {
     pub settler: Seat,
     /// The seats of which no former has ever been let go. The first former of such a seat is a founder of the group.
     pub founded: Seats,
+    /// Orders its descriptors across a restore of the service.
+    pub lineage: Lineage,
 }
 
 /// The server in one seat.

@@ -84,3 +84,8 @@ impl FromStr for ServerId {
         u64::from_str_radix(text, 16).map(Self)
     }
 }
+
+impl FileId {
+    /// Every id fits in this many bits. That leaves the rest of a FUSE node id to the mount, and suits JSON.
+    pub const BITS: u32 = 52;
+}

@@ -5,6 +5,7 @@
 
 pub mod cluster;
 pub mod guest;
+pub mod history;
 pub mod meta;
 pub mod namespace;
 pub mod quorum;

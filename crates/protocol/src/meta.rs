@@ -10,6 +10,7 @@ use bytes::Bytes;
 use layout::Code;
 use serde::{Deserialize, Serialize};
 
+use crate::history::{Era, RecoveryId, Stamp};
 use crate::{ProcessId, ServerId, cluster, namespace};
 
 /// The fewest failure domains that a file system needs. The metadata service has at least this many voters,
@@ -53,7 +54,11 @@ pub struct Voter {
 pub struct Directory {
     /// The cluster.
     pub cluster: ClusterId,
-    /// Rises whenever the voters change.
+    /// The last `stripeline recover`.
+    pub recovery: RecoveryId,
+    /// The era.
+    pub era: Era,
+    /// Rises whenever the voters change, within an era.
     pub version: u64,
     /// The voters.
     pub voters: Vec<Voter>,
@@ -62,7 +67,7 @@ pub struct Directory {
 impl Directory {
     /// Names this directory without listing it.
     pub fn edition(&self) -> Edition {
-        Edition { cluster: self.cluster, version: self.version }
+        Edition { cluster: self.cluster, recovery: self.recovery, era: self.era, version: self.version }
     }
 }
 
@@ -71,8 +76,20 @@ impl Directory {
 pub struct Edition {
     /// Its cluster.
     pub cluster: ClusterId,
+    /// Its last `stripeline recover`.
+    pub recovery: RecoveryId,
+    /// Its era.
+    pub era: Era,
     /// Its version.
     pub version: u64,
+}
+
+impl Edition {
+    /// Whether `other` is a later directory of the same cluster.
+    pub fn is_before(self, other: Self) -> bool {
+        let rank = |it: Self| (it.recovery, it.era, it.version);
+        self.cluster == other.cluster && rank(self) < rank(other)
+    }
 }
 
 /// A message to a node's metadata port.
@@ -99,6 +116,15 @@ pub enum Question {
     Format(Format),
     /// A request for the leader.
     Call(RequestId, Request),
+    /// What it knows and holds of the service. The reply is a [`NodeReport`].
+    Inspect,
+}
+
+/// What one node knows and holds of the metadata service. It needs no leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The last stamp that its storage server was given.
+    pub stamp: Option<Stamp>,
 }
 
 /// A request for the leader, by the module that serves it.

@@ -68,6 +68,10 @@ rules! {
     TrustCaller,
     /// The metadata service carries out a retried request again.
     RepeatRetries,
+    /// A metadata service that was restored from an old copy goes on as if it had forgotten nothing.
+    IgnoreRestore,
+    /// A new leader goes on counting file ids from the last that it knows.
+    CountFileIds,
 }
 
 #[cfg(feature = "sabotage")]

@@ -24,7 +24,7 @@ use crate::scenario::PATIENCE;
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How many tables a storage server may have, and those whose rows belong to some file.
-const STORE_TABLES: u8 = 32;
+const STORE_TABLES: u8 = 64;
 const TABLES_OF_FILES: RangeInclusive<u8> = 4..=13;
 
 /// Tries `check` less and less often until it passes, or gives its last complaint.

@@ -28,6 +28,7 @@ mod permissions;
 mod plan;
 #[cfg(test)]
 mod regressions;
+mod restores;
 mod scenario;
 #[cfg(test)]
 mod sizes;

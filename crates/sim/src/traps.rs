@@ -29,6 +29,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::TrustCaller => {
             stage(seed, Tracing::Off, permissions::small, permissions::race_in_a_sticky_directory)
         }
+        Sabotage::IgnoreRestore | Sabotage::CountFileIds => {
+            stage(seed, Tracing::Off, crate::restores::plan, crate::restores::restore_twice)
+        }
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
         Sabotage::FreeDamaged => {
             stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)

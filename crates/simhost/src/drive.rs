@@ -221,6 +221,18 @@ impl Drive {
         self.image = Image { last: self.image.last.max(image.last), ..image };
     }
 
+    /// Swaps one directory, and those below it, for their state in a copy.
+    pub(crate) fn restore_directory(&mut self, image: &Image, path: &Path) {
+        let mut live = self.image.clone();
+        live.directories.retain(|other, _| !other.starts_with(path));
+        for (other, directory) in image.directories.iter().filter(|(other, _)| other.starts_with(path)) {
+            live.files.extend(directory.names.values().map(|inode| (*inode, image.files[inode].clone())));
+            live.directories.insert(other.clone(), directory.clone());
+        }
+        live.lose_power(&self.dice);
+        self.restore(live);
+    }
+
     fn survive(&self) -> io::Result<()> {
         if self.dice.chance(self.failing) { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
     }

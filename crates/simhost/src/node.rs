@@ -264,6 +264,12 @@ impl Node {
         self.drive().restore(image);
     }
 
+    /// Cuts the power, and swaps one directory for its state in a copy of the disk.
+    pub fn restore_directory(&self, image: &Image, path: &str) {
+        self.power_off();
+        self.drive().restore_directory(image, path.as_ref());
+    }
+
     /// Kills the process, and empties the disk.
     pub fn wipe(&self) {
         self.restore(Image::default());

@@ -1,8 +1,10 @@
 //! Which groups this server is in, in which epochs, and how far its word counts in each.
 //!
-//! Epochs are not kept on disk. A server that starts is in none until the service gives it new ones.
+//! A server that starts is in no epoch until the service gives it new ones. But it keeps each group's latest
+//! descriptor on disk, because the service may have been restored from an old copy. It never enters an older one, and
+//! it frees a shard only for a descriptor that descends from its own and gives it no part in the group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use host::Task;
@@ -22,6 +24,10 @@ pub(crate) struct Seats {
     phase: Phase,
     /// The latest epoch heard of each group, so that those who are behind can be told.
     groups: BTreeMap<GroupId, Arc<Group>>,
+    /// The latest descriptor of each group that it is in or has left, from this run or an earlier one.
+    remembered: BTreeMap<GroupId, Arc<Group>>,
+    /// The groups whose shards it keeps against the service's word, so that it says so only once.
+    disputed: BTreeSet<GroupId>,
     /// The books on disk: those of the members, and those kept as a former.
     tenures: BTreeMap<GroupId, Tenure>,
     members: BTreeMap<GroupId, Member>,
@@ -90,7 +96,16 @@ pub(crate) struct Bells {
 impl Seats {
     pub(crate) fn load(tables: &Tables) -> Result<Self> {
         let tenures = book::tenures(tables)?.into_iter().map(|tenure| (tenure.group, tenure)).collect();
-        Ok(Self { phase: Phase::Unregistered, groups: BTreeMap::new(), tenures, members: BTreeMap::new() })
+        let remembered =
+            book::descriptors(tables)?.into_iter().map(|group| (group.id, Arc::new(group))).collect();
+        Ok(Self {
+            phase: Phase::Unregistered,
+            groups: BTreeMap::new(),
+            remembered,
+            disputed: BTreeSet::new(),
+            tenures,
+            members: BTreeMap::new(),
+        })
     }
 
     /// Ends the members' chores, and refuses all that comes.
@@ -113,6 +128,32 @@ impl Seats {
 
     pub(crate) fn tenures(&self) -> impl Iterator<Item = Tenure> {
         self.tenures.values().copied()
+    }
+
+    /// The groups of which it holds a shard, each in the highest epoch that it has seen.
+    pub(crate) fn shards(&self) -> Vec<At> {
+        self.tenures.keys().filter_map(|group| self.remembered.get(group)).map(|group| group.at()).collect()
+    }
+
+    /// Whether the server may act on a descriptor. Only a service that was restored makes one that it may not.
+    fn accepts(&mut self, group: &Group, own: ServerId) -> bool {
+        let Some(known) = self.remembered.get(&group.id).filter(|_| !sabotaged(Sabotage::IgnoreRestore))
+        else {
+            return true;
+        };
+        if group.epoch < known.epoch || group.lineage.last() < known.lineage.last() {
+            return false;
+        }
+        let keeps = |held: Tenure| match group.seat_of(own) {
+            Some(seat) => (seat, group.member(seat).since) == (held.seat, held.since),
+            None => group.has_former(own),
+        };
+        let is_safe = group.lineage.includes(&known.lineage) || self.tenure(group.id).is_none_or(keeps);
+        if !is_safe && self.disputed.insert(group.id) {
+            tracing::error!(rare = "shard disputed", group = %group.id, epoch = %known.epoch,
+"keeping this group's fragments, unused: the restored metadata service chose the group's members without knowing of this epoch");
+        }
+        is_safe
     }
 
     /// The groups whose books it keeps only as a source for others.
@@ -211,14 +252,11 @@ impl Member {
 }
 
 impl Server {
-    /// Takes up the seats that the service answered a registration with, and gives up all others.
+    /// Enters the groups that the service answered a registration with. A shard of any other group is kept.
     pub(crate) fn take_seats(self: &Arc<Self>, groups: Vec<Group>) -> Result<vault::Lsn> {
         let (mut seats, mut tables) = (self.seats.lock(), self.vault.lock());
         if seats.phase == Phase::Unregistered {
             seats.phase = Phase::Registered;
-            let lost: Vec<_> =
-                seats.tenures().filter(|it| groups.iter().all(|group| group.id != it.group)).collect();
-            lost.into_iter().for_each(|tenure| self.give_up(&mut seats, &mut tables, tenure.group));
         }
         for group in groups {
             self.enter(&mut seats, &mut tables, group)?;
@@ -230,22 +268,35 @@ impl Server {
     /// Enters a group's epoch. If the server is in a later one, it says so. It agrees only as a member or a former:
     /// nobody tells others of later epochs, and one that has left and restarted knows of none.
     pub(crate) fn learn(self: &Arc<Self>, group: Group) -> Answer<()> {
-        let (mut seats, id, is_former) = (self.seats.lock(), group.id, group.has_former(self.config.server));
+        let (mut seats, at, is_former) =
+            (self.seats.lock(), group.at(), group.has_former(self.config.server));
         match seats.check_epoch(group.at()) {
             Err(Refusal::Behind) => self.enter(&mut seats, &mut self.vault.lock(), group).map_err(refusal)?,
             known => known?,
         }
-        if is_former || seats.member(id).is_some() { Ok(()) } else { Err(Refusal::NotReady) }
+        if seats.check_epoch(at).is_ok() && (is_former || seats.member(at.group).is_some()) {
+            Ok(())
+        } else {
+            Err(Refusal::NotReady)
+        }
     }
 
     fn enter(self: &Arc<Self>, seats: &mut Seats, tables: &mut Tables, group: Group) -> Result<()> {
         if seats.check_epoch(group.at()) != Err(Refusal::Behind) || !group.is_well_formed() {
             return Ok(());
         }
+        let own = self.config.server;
+        if !seats.accepts(&group, own) {
+            return Ok(());
+        }
         tracing::debug!(group = %group.id, epoch = %group.epoch, "entering an epoch");
         self.peers.learn(group.clone());
         let group = Arc::new(group);
         seats.groups.insert(group.id, group.clone());
+        if group.seat_of(own).is_some() || group.has_former(own) || seats.remembered.contains_key(&group.id) {
+            book::keep_descriptor(tables, &group);
+            seats.remembered.insert(group.id, group.clone());
+        }
         let before = seats.members.remove(&group.id);
         match group.seat_of(self.config.server) {
             Some(seat) if group.member(seat).boot == self.boot => {

@@ -55,6 +55,7 @@ impl Server {
     pub(crate) fn new(host: &Host, config: Config, vault: Vault) -> Result<Self> {
         let options = client::Options { priority: Priority::Background, ..Default::default() };
         let seats = Seats::load(&vault.lock())?;
+        config.meta.set_stamp(crate::book::stamp(&vault.lock())?);
         Ok(Self {
             host: host.clone(),
             boot: Boot(host.random()),

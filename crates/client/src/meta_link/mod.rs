@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::Host;
 use parking_lot::Mutex;
+use protocol::history::Stamp;
 use protocol::meta::{Answer, Ask, Directory, Edition, FormatError, Question, Request, Verdict};
 use protocol::namespace::{self, Credentials, MAX_REQUESTS_PER_USER};
 use protocol::wire::{self, Call};
@@ -69,6 +70,8 @@ struct Shared {
     map: Mutex<Map>,
     /// The directory of the cluster that this link belongs to. It belongs to the first whose leader answers.
     directory: watch::Sender<Option<Directory>>,
+    /// See [`MetaLink::stamp`].
+    stamp: Mutex<Option<Stamp>>,
     /// Held by whoever is looking for the leader, so that one search serves every call.
     searching: tokio::sync::Mutex<()>,
 }
@@ -83,6 +86,7 @@ impl MetaLink {
             in_flight: PerUser::new(MAX_REQUESTS_PER_USER),
             map: Mutex::new(Map::new(addresses)),
             directory: watch::Sender::new(None),
+            stamp: Mutex::default(),
             searching: tokio::sync::Mutex::new(()),
         };
         Self { shared: Arc::new(shared), deadline: Some(DEADLINE) }
@@ -139,6 +143,16 @@ impl MetaLink {
     /// Notes a directory from a node that does not lead, as a place to look.
     pub fn hear_of(&self, directory: Directory) {
         self.shared.hear_of(directory);
+    }
+
+    /// The last stamp that this node's storage server was given. The node shows it to a new leader.
+    pub fn stamp(&self) -> Option<Stamp> {
+        *self.shared.stamp.lock()
+    }
+
+    /// Sets [`Self::stamp`].
+    pub fn set_stamp(&self, stamp: Option<Stamp>) {
+        *self.shared.stamp.lock() = stamp;
     }
 
     /// The address of the node that has answered as the leader in the last few seconds.
@@ -204,7 +218,7 @@ impl Shared {
 
     fn adopt(&self, directory: Directory) {
         self.directory.send_if_modified(|own| {
-            let later = |own: &Directory| own.cluster == directory.cluster && own.version < directory.version;
+            let later = |own: &Directory| own.edition().is_before(directory.edition());
             let news = own.as_ref().is_none_or(later);
             if news {
                 *own = Some(directory);

@@ -46,7 +46,7 @@ impl Map {
     }
 
     pub fn hear_of(&mut self, directory: Directory) {
-        let stale = |old: &Directory| old.cluster == directory.cluster && old.version > directory.version;
+        let stale = |old: &Directory| directory.edition().is_before(old.edition());
         if !self.rumour.as_ref().is_some_and(stale) {
             self.rumour = Some(directory);
         }

@@ -15,7 +15,7 @@ fn a_request_with_too_many_items_is_refused_as_a_whole() {
         let (group, file) = (site.group(), site.scratch.id());
         let link = Link::new(&site.host, &group.members[0].address, Service::Store, key().into());
         let measure = Measure { file, groups: vec![group.at(); 1_000_000] };
-        let announce = Announce(vec![(group.at(), file, Fact::Spilled); 500_000]);
+        let announce = Announce(vec![(group.at(), file, Fact::Spilled); 200_000]);
         for body in [Request::from(measure), announce.into()] {
             let request = Envelope { to: group.members[0].server, user: 0, body };
             let reply = link.call(Message::new(wire::encode(&request))).await.expect("it answers");

@@ -6,13 +6,15 @@
 
 use layout::{Code, GroupId, Seat};
 use protocol::cluster::{Objection, Register};
+use protocol::history::{Era, Lineage};
 use protocol::{At, Epoch, FileId, Former, Generation, Group, Member, Seats, ServerId};
 use serde::{Deserialize, Serialize};
 use vault::{Error, Tables};
 
-use super::cuts;
 use super::placement::most_in_one_domain;
-use super::tables::{self, CHARTER, Charter, Duty, REVISION, SERVERS, Server};
+use super::tables::{self, CHARTER, Charter, Duty, SERVERS, Server};
+use super::{cuts, restore};
+use crate::history;
 
 /// A change to the cluster's tables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub enum Command {
     Delivered(Vec<(FileId, Generation)>),
     /// Changes nothing. It refuses an administrator's request, unless that has had an answer already.
     Object(Objection),
+    /// After a restore, these groups have the latest members, if that is still their last change.
+    Confirm(Vec<(GroupId, (Era, Epoch))>),
 }
 
 /// Only [`Command::Object`] tells anything. Whoever proposes another reads the tables afterwards.
@@ -75,9 +79,9 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
             }
         }
         Command::Forget(ids) => forget(tables, &ids)?,
+        Command::Confirm(groups) => restore::confirm(tables, &groups)?,
     }
-    let revision = tables::revision(tables)?.saturating_add(1);
-    tables.put(REVISION, &(), &revision);
+    tables::touch(tables)?;
     Ok(None)
 }
 
@@ -135,6 +139,8 @@ fn readdress(group: &mut Group, server: &Server) {
 }
 
 fn add_groups(tables: &mut Tables, charter: Charter, lists: &[Vec<ServerId>]) -> Result<(), Error> {
+    let mut lineage = Lineage::default();
+    lineage.record(history::era(tables)?, Epoch::FIRST);
     let mut groups = Vec::new();
     for (list, id) in lists.iter().zip(charter.groups..) {
         let mut members = Vec::new();
@@ -143,8 +149,17 @@ fn add_groups(tables: &mut Tables, charter: Charter, lists: &[Vec<ServerId>]) ->
             members.push(seated(&server, Epoch::FIRST, Vec::new()));
         }
         let (code, founded) = (charter.code, charter.code.seats().collect());
-        groups.push(Group { id: GroupId(id), epoch: Epoch::FIRST, code, members, settler: Seat(0), founded });
+        groups.push(Group {
+            id: GroupId(id),
+            epoch: Epoch::FIRST,
+            code,
+            members,
+            settler: Seat(0),
+            founded,
+            lineage: lineage.clone(),
+        });
     }
+    tables::list_groups(tables, groups.iter().map(|group| group.id))?;
     groups.into_iter().for_each(|group| tables::put_group(tables, group));
     let (newest, groups) = (GroupId(charter.groups), charter.groups + lists.len() as u32);
     tables.put(CHARTER, &(), &Charter { groups, newest, ..charter });
@@ -156,6 +171,13 @@ fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
     let Some(mut group) = current.filter(|group| group.at() == amendment.at) else { return Ok(()) };
     group.epoch = group.epoch.next();
     group.settler = amendment.settler;
+    if !amendment.released.is_empty() || !amendment.successors.is_empty() {
+        let era = history::era(tables)?;
+        if !restore::is_confirmed(&group, era) {
+            return Ok(());
+        }
+        group.lineage.record(era, group.epoch);
+    }
     for seat in amendment.released.iter() {
         group.members[seat.index()].formers.clear();
         group.founded.remove(seat);

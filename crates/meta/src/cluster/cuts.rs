@@ -32,15 +32,16 @@ pub fn generation(tables: &Tables, file: FileId) -> Result<Generation, Error> {
 
 /// Commits a truncate, and gives the generation to pass to [`Service::await_cut`](super::Service::await_cut).
 pub fn truncate(tables: &mut Tables, file: FileId, layout: &Layout, size: u64) -> Result<Generation, Error> {
+    let base = crate::history::era(tables)?.base_generation();
     let pending = match tables.get(CUTS, &file.0)? {
         None => {
-            let cut = Cut { generation: generation(tables, file)?.next(), from: size, size };
+            let cut = Cut { generation: generation(tables, file)?.max(base).next(), from: size, size };
             PendingCut { groups: layout.groups.clone(), cut, next: None }
         }
         Some(pending) => {
             let from = pending.next.map_or(size, |next| next.from.min(size));
             PendingCut {
-                next: Some(Cut { generation: pending.cut.generation.next(), from, size }),
+                next: Some(Cut { generation: pending.cut.generation.max(base).next(), from, size }),
                 ..pending
             }
         }

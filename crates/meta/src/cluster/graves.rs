@@ -1,7 +1,7 @@
 //! Tombstones, kept as runs of dead file ids.
 //!
-//! Ids are never reused, and neighbouring graves merge, so there is at most one more grave than there are
-//! live files. Servers pull them by cursor: nothing is kept for each server, however long it is away.
+//! Ids are never reused, and neighbouring graves merge, so there is at most one grave for each live
+//! file and one for each leadership that made files. Servers pull them by cursor: nothing is kept for each server, however long it is away.
 
 use protocol::FileId;
 use protocol::cluster::{Grave, GraveCursor, Orders};
@@ -9,53 +9,76 @@ use vault::{Error, Tables};
 
 use super::cuts;
 use super::tables::{GRAVE_LOG, GRAVES};
+use crate::history;
 
 /// The most graves in one reply.
 pub const PAGE: usize = 4096;
 
 /// Gives a dead id its tombstone. Servers then free whatever they hold of it.
 pub fn bury(tables: &mut Tables, file: FileId) -> Result<(), Error> {
-    let mut grave = Grave { first: file, last: file };
-    let change = latest(tables)?.0 + 1;
+    cuts::forget(tables, file);
+    bury_run(tables, Grave { first: file, last: file })
+}
 
-    let below = tables.range(GRAVES, ..=file.0).next_back().transpose()?;
-    match below {
-        Some((_, (last, _))) if last >= file.0 => return Ok(()),
-        Some((first, (last, changed))) if last + 1 == file.0 => {
-            grave.first = FileId(first);
-            tables.delete(GRAVE_LOG, &changed);
-        }
-        _ => {}
+/// Adds a run of tombstones, merged with every run that it overlaps or touches.
+pub fn bury_run(tables: &mut Tables, mut grave: Grave) -> Result<(), Error> {
+    if grave.first > grave.last || covers(tables, grave)? {
+        return Ok(());
     }
-    if let Some(above) = file.0.checked_add(1)
-        && let Some((last, changed)) = tables.get(GRAVES, &above)?
-    {
-        grave.last = FileId(last);
+    let change = last_change(tables)? + 1;
+    loop {
+        let below = tables.range(GRAVES, ..=grave.last.0.saturating_add(1)).next_back().transpose()?;
+        let touching = below.filter(|(_, (last, _))| last.saturating_add(1) >= grave.first.0);
+        let Some((first, (last, changed))) = touching else { break };
+        grave = Grave { first: grave.first.min(FileId(first)), last: grave.last.max(FileId(last)) };
+        tables.delete(GRAVES, &first);
         tables.delete(GRAVE_LOG, &changed);
-        tables.delete(GRAVES, &above);
     }
     tables.put(GRAVES, &grave.first.0, &(grave.last.0, change));
     tables.put(GRAVE_LOG, &change, &grave);
-    cuts::forget(tables, file);
     Ok(())
+}
+
+/// Whether an id has a tombstone. After a restore it may have an inode too, if it was deleted after the backup.
+pub fn is_buried(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    covers(tables, Grave { first: file, last: file })
+}
+
+/// Those of these runs that have an id with no tombstone here.
+pub fn unknown(tables: &Tables, graves: &[Grave]) -> Result<Vec<Grave>, Error> {
+    let unless_covered =
+        |&grave| covers(tables, grave).map(|covered| (!covered).then_some(grave)).transpose();
+    graves.iter().filter_map(unless_covered).collect()
+}
+
+fn covers(tables: &Tables, grave: Grave) -> Result<bool, Error> {
+    let below = tables.range(GRAVES, ..=grave.first.0).next_back().transpose()?;
+    Ok(below.is_some_and(|(_, (last, _))| last >= grave.last.0))
+}
+
+fn last_change(tables: &Tables) -> Result<u64, Error> {
+    Ok(tables.range(GRAVE_LOG, ..).next_back().transpose()?.map_or(0, |(change, _)| change))
 }
 
 /// The cursor of a server that has every grave.
 pub fn latest(tables: &Tables) -> Result<GraveCursor, Error> {
-    Ok(GraveCursor(tables.range(GRAVE_LOG, ..).next_back().transpose()?.map_or(0, |(change, _)| change)))
+    Ok(GraveCursor(history::era(tables)?.base_cursor().0 + last_change(tables)?))
 }
 
-/// Orders that bring the graves which changed after a cursor, and no groups.
+/// Orders that bring the graves which changed after a cursor, and no groups. A cursor of an earlier era says nothing
+/// about this one's changes, so it starts again from the first.
 pub fn after(tables: &Tables, cursor: GraveCursor) -> Result<Orders, Error> {
-    let mut orders = Orders { cursor, ..Orders::default() };
-    for row in tables.range(GRAVE_LOG, cursor.0.saturating_add(1)..) {
+    let stamp = history::stamp(tables)?;
+    let base = stamp.era.base_cursor();
+    let mut orders = Orders { cursor: cursor.max(base), stamp, ..Orders::default() };
+    for row in tables.range(GRAVE_LOG, (orders.cursor.0 - base.0).saturating_add(1)..) {
         let (change, grave) = row?;
         if orders.graves.len() == PAGE {
             orders.more = true;
             break;
         }
         orders.graves.push(grave);
-        orders.cursor = GraveCursor(change);
+        orders.cursor = GraveCursor(base.0 + change);
     }
     Ok(orders)
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::cluster::{Heartbeat, Orders, Register, SeatReport};
+use protocol::cluster::{Heartbeat, Orders, Register, Registered, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
 use protocol::quorum::Standing;
 use protocol::{At, Group, Seats, ServerId};
@@ -17,9 +17,9 @@ use super::pulse::Pulse;
 use super::roster::Roster;
 use super::survey::Survey;
 use super::tables::Duty;
-use super::{Command, Service, Tuning, graves};
-use crate::Deposed;
+use super::{Command, Service, Tuning, graves, restore};
 use crate::addresses::check_registration;
+use crate::{Deposed, history};
 
 /// The longest that a heartbeat's reply is held.
 pub const HOLD: Duration = Duration::from_secs(1);
@@ -98,7 +98,11 @@ impl Service {
         &self,
         id: RequestId,
         request: Register,
-    ) -> Result<Result<Vec<Group>, AddressError>, Deposed> {
+    ) -> Result<Result<Option<Registered>, AddressError>, Deposed> {
+        if self.leader.peek(|tables| restore::must_remind(tables, &request))? {
+            return Ok(Ok(None));
+        }
+        let held: Vec<_> = request.shards.iter().map(|at| at.group).collect();
         let Register { server, boot, space, .. } = request;
         if let Err(error) = self.check_address(&request).await? {
             return Ok(Err(error));
@@ -117,7 +121,11 @@ impl Service {
         self.propose(Some(id), Command::Register { request, settlers }).await?;
 
         let roster = self.roster()?;
-        Ok(Ok(roster.groups_of(server).chain(roster.former_groups_of(server)).cloned().collect()))
+        let held = held.into_iter().filter_map(|id| roster.group(id));
+        let groups = roster.groups_of(server).chain(roster.former_groups_of(server)).chain(held);
+        let groups =
+            BTreeMap::from_iter(groups.map(|group| (group.id, group))).into_values().cloned().collect();
+        Ok(Ok(Some(Registered { groups, stamp: self.leader.peek(history::stamp)? })))
     }
 
     /// Checks that a server is the only one with its directory and its address, and notes a refusal for `status`.
@@ -134,7 +142,9 @@ impl Service {
     pub(super) async fn heartbeat(&self, report: Heartbeat) -> Result<Option<Orders>, Deposed> {
         let (report, deadline) = (Arc::new(report), Instant::now() + HOLD);
         let mut summons = self.summons.subscribe();
-        if !is_current(&*self.roster()?, &report) {
+        if !is_current(&*self.roster()?, &report)
+            || !self.leader.peek(|tables| history::covers(tables, report.seen))?
+        {
             // Only a leader may send a server off to register again.
             self.leader.confirm().await?;
             return Ok(None);

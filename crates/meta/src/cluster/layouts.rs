@@ -34,7 +34,8 @@ pub fn choose_layout(
         Some(count @ 1..) => spanning(tables::all_groups(tables)?, count as usize, seed),
         _ => None,
     };
-    let groups = some.unwrap_or_else(|| (0..charter.groups).take(MAX_GROUPS).map(GroupId).collect());
+    let mut groups = some.map_or_else(|| tables::group_ids(tables), Ok)?;
+    groups.truncate(MAX_GROUPS);
     Ok(shape(&charter, unit, groups, seed).map_err(BadLayout::from))
 }
 

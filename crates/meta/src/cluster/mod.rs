@@ -28,6 +28,7 @@ mod layouts;
 mod misconfiguration;
 mod placement;
 mod pulse;
+mod restore;
 mod retire;
 mod roster;
 mod service;
@@ -45,8 +46,9 @@ use std::time::Duration;
 pub use capacity::Capacity;
 pub use command::{Command, apply};
 pub use cuts::{generation, truncate};
-pub use graves::bury;
+pub use graves::{bury, is_buried};
 pub use layouts::choose_layout;
+pub use restore::{addresses, begin_era, forgotten_era, learn};
 pub use service::Service;
 
 /// Settings that take effect while this node leads.

@@ -58,7 +58,10 @@ pub fn new_duty(survey: &Survey, request: &Retire) -> Result<Duty, Objection> {
 
 fn check_sources(survey: &Survey, group: &Group, leaver: ServerId) -> Result<(), Objection> {
     let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
-    let sound = others.filter(|&seat| survey.standing(group, seat) == Some(Standing::CaughtUp)).count();
+    // After a restore, the others may be unable to catch up until this member is given up on.
+    let is_confirmed = super::restore::is_confirmed(group, survey.roster.era);
+    let least = if is_confirmed { Standing::CaughtUp } else { Standing::Joining };
+    let sound = others.filter(|&seat| survey.standing(group, seat) >= Some(least)).count();
     let needed = fence_quorum(group.code);
     if sound < needed { Err(Objection::WouldLoseData { group: group.id, sound, needed }) } else { Ok(()) }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use layout::GroupId;
+use protocol::history::Era;
 use protocol::{Group, ServerId};
 use vault::{Error, Tables};
 
@@ -11,9 +12,12 @@ use super::tables::{self, CHARTER, Charter, Server};
 #[derive(Default)]
 pub struct Roster {
     pub revision: u64,
+    pub era: Era,
+    /// See [`protocol::cluster::GroupList::unreported`].
+    pub unreported: u32,
     pub charter: Option<Charter>,
     pub servers: BTreeMap<ServerId, Server>,
-    /// Indexed by id.
+    /// In order of id.
     pub groups: Vec<Group>,
     seats: BTreeMap<ServerId, Vec<usize>>,
     former_seats: BTreeMap<ServerId, Vec<usize>>,
@@ -23,6 +27,8 @@ impl Roster {
     pub fn load(tables: &Tables) -> Result<Self, Error> {
         let mut roster = Self {
             revision: tables::revision(tables)?,
+            era: crate::history::era(tables)?,
+            unreported: super::restore::list_groups(tables)?.unreported,
             charter: tables.get(CHARTER, &())?,
             servers: tables::all_servers(tables)?.into_iter().map(|server| (server.id, server)).collect(),
             groups: tables::all_groups(tables)?,
@@ -40,7 +46,7 @@ impl Roster {
     }
 
     pub fn group(&self, id: GroupId) -> Option<&Group> {
-        self.groups.get(id.0 as usize)
+        self.groups.binary_search_by_key(&id, |group| group.id).ok().map(|index| &self.groups[index])
     }
 
     /// The groups in which a server has a seat.

@@ -129,6 +129,10 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
     status.findings.splice(0..0, chronicle.faults.findings());
     status.findings.extend(chronicle.users.findings(&status.users, survey.now));
     status.findings.extend(chronicle.refused.findings());
+    status.findings.splice(0..0, super::restore::findings(survey));
+    if survey.roster.unreported > 0 {
+        status.health = status.health.max(Health::Degraded);
+    }
     status
 }
 

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::command::{Amendment, Command};
 use super::placement::{self, Appetite, Move, Site};
+use super::restore;
 use super::survey::Survey;
 use super::tables::Duty;
 
@@ -39,7 +40,7 @@ impl Steward {
     pub fn decide(&mut self, survey: &Survey) -> Vec<Command> {
         self.blocked.retain(|_, &mut when| survey.now - when <= survey.tuning.short_grace());
         let mut amendments = BTreeMap::new();
-        let mut commands = Vec::new();
+        let mut commands = Vec::from_iter(restore::confirmations(survey));
 
         if survey.serving().all(|server| survey.is_steady(server.id, ARRIVAL_PAUSE)) {
             match growth(survey) {
@@ -51,6 +52,9 @@ impl Steward {
             survey.roster.groups.iter().filter_map(|group| Some((group.id, release(survey, group)?))),
         );
         amendments.extend(self.replacements(survey));
+        let roster = &survey.roster;
+        amendments
+            .retain(|&id, _| roster.group(id).is_some_and(|group| restore::is_confirmed(group, roster.era)));
         if !amendments.is_empty() {
             commands.push(Command::Amend(amendments.into_values().collect()));
         }
@@ -225,7 +229,10 @@ fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
 /// Makes as many groups as there are servers, so that each server is again in about n.
 fn growth(survey: &Survey) -> Option<Command> {
     let charter = survey.roster.charter?;
-    let missing = survey.serving().count().saturating_sub(survey.roster.groups.len());
+    let missing = survey
+        .serving()
+        .count()
+        .saturating_sub(survey.roster.groups.len() + survey.roster.unreported as usize);
     if missing == 0 || survey.awaits_a_first_report() || !all_members_up(survey) {
         return None;
     }

@@ -1,12 +1,13 @@
 //! The replicated state of the cluster. Tables 16 to 47 are this module's.
 
-use layout::{Code, GroupId, Seat};
+use layout::{Code, GroupId};
 use protocol::cluster::Grave;
-use protocol::{Boot, Epoch, Generation, Group, Member, Seats, ServerId};
+use protocol::{Boot, Generation, Group, ServerId};
 use serde::{Deserialize, Serialize};
 use vault::{Error, Table, Tables};
 
 use super::cuts::PendingCut;
+use crate::history;
 
 /// Written by format, and again when the cluster grows.
 pub const CHARTER: Table<(), Charter> = Table::new(16);
@@ -14,8 +15,8 @@ pub const CHARTER: Table<(), Charter> = Table::new(16);
 pub const REVISION: Table<(), u64> = Table::new(17);
 /// By id.
 pub const SERVERS: Table<u64, Server> = Table::new(18);
-/// By id. The ids run from zero with no gaps, and a group is never deleted, for layouts name it.
-const GROUPS: Table<u32, GroupRow> = Table::new(19);
+/// By id. A group is never deleted, because layouts name it.
+const GROUPS: Table<u32, Group> = Table::new(19);
 /// By file: its newest complete cut, if it has had one.
 pub const GENERATIONS: Table<u64, Generation> = Table::new(20);
 /// By file: the cut that is being delivered.
@@ -24,12 +25,8 @@ pub const CUTS: Table<u64, PendingCut> = Table::new(21);
 pub const GRAVES: Table<u64, (u64, u64)> = Table::new(22);
 /// The same graves, by the count of their last change.
 pub const GRAVE_LOG: Table<u64, Grave> = Table::new(23);
-/// By group: [`Group::founded`]. Groups that are older than this table have no such seats. Rows are positional, so
-/// in [`GROUPS`] this would make older rows unreadable.
-const FOUNDED: Table<u32, Seats> = Table::new(24);
-
-/// The fields of a [`Group`], in their order, but for those in [`FOUNDED`].
-type GroupRow = (GroupId, Epoch, Code, Vec<Member>, Seat);
+/// The keys of [`GROUPS`], so that a create need not read every group. Each era counts from a base of its own.
+const GROUP_IDS: Table<(), Vec<GroupId>> = Table::new(40);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,7 +34,7 @@ pub struct Charter {
     pub code: Code,
     pub unit: u32,
     pub chunk: Option<u32>,
-    /// How many groups there are.
+    /// The id of the next group.
     pub groups: u32,
     /// The first of those that were made when the cluster last grew.
     pub newest: GroupId,
@@ -75,24 +72,37 @@ impl Server {
 
 /// These groups as they are now. Unknown ids are left out.
 pub fn groups(tables: &Tables, ids: &[GroupId]) -> Result<Vec<Group>, Error> {
-    ids.iter()
-        .filter_map(|id| tables.get(GROUPS, &id.0).transpose())
-        .map(|row| group_of(tables, row?))
-        .collect()
+    ids.iter().filter_map(|id| tables.get(GROUPS, &id.0).transpose()).map(|row| checked(row?)).collect()
 }
 
 pub fn all_groups(tables: &Tables) -> Result<Vec<Group>, Error> {
-    tables.range(GROUPS, ..).map(|row| group_of(tables, row?.1)).collect()
+    tables.range(GROUPS, ..).map(|row| checked(row?.1)).collect()
 }
 
-pub fn put_group(tables: &mut Tables, Group { id, epoch, code, members, settler, founded }: Group) {
-    tables.put(GROUPS, &id.0, &(id, epoch, code, members, settler));
-    tables.put(FOUNDED, &id.0, &founded);
+pub fn put_group(tables: &mut Tables, group: Group) {
+    tables.put(GROUPS, &group.id.0, &group);
 }
 
-fn group_of(tables: &Tables, (id, epoch, code, members, settler): GroupRow) -> Result<Group, Error> {
-    let founded = tables.get(FOUNDED, &id.0)?.unwrap_or_default();
-    let group = Group { id, epoch, code, members, settler, founded };
+pub fn group_ids(tables: &Tables) -> Result<Vec<GroupId>, Error> {
+    Ok(tables.get(GROUP_IDS, &())?.unwrap_or_default())
+}
+
+/// Adds groups to [`group_ids`].
+pub fn list_groups(tables: &mut Tables, new: impl IntoIterator<Item = GroupId>) -> Result<(), Error> {
+    let ids = std::collections::BTreeSet::from_iter(group_ids(tables)?.into_iter().chain(new));
+    history::count_groups(tables, ids.len() as u32)?;
+    tables.put(GROUP_IDS, &(), &Vec::from_iter(ids));
+    Ok(())
+}
+
+/// Raises the revision.
+pub fn touch(tables: &mut Tables) -> Result<(), Error> {
+    let revision = revision(tables)?.saturating_add(1);
+    tables.put(REVISION, &(), &revision);
+    Ok(())
+}
+
+fn checked(group: Group) -> Result<Group, Error> {
     if group.is_well_formed() {
         Ok(group)
     } else {

@@ -9,11 +9,11 @@ use protocol::namespace::{
 use protocol::{FileId, Timestamp};
 use vault::Tables;
 
-use super::schema::{self, HOLDERS, HOLDS, INODES, LEASES, Node};
+use super::schema::{HOLDERS, HOLDS, INODES, LEASES, Node};
 use super::{Edit, Stop, attributes, remove, require};
 
 pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
-    let lease = LeaseId(schema::count(edit.tables, |counts| counts.last_lease += 1)?.last_lease);
+    let lease = super::ids::take_lease(edit.tables)?;
     edit.tables.put(LEASES, &lease.0, &());
     retake(edit, Retake { lease, holds: call.holds })?;
     Ok(lease)

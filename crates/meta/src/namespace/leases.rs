@@ -161,6 +161,9 @@ impl Leases {
             self.leader.peek(|tables| {
                 if term != ours {
                     Ok(Err(Setback::NewTerm(ours)))
+                } else if !self.leader.era().contains(lease.0) {
+                    // The holds that a restored service has under this lease are out of date. Its client takes a new one.
+                    Ok(Err(Setback::Lapsed))
                 } else if memory.lapsing.contains(&lease) || !holds::exists(tables, lease)? {
                     Ok(Err(Setback::Lapsed))
                 } else {

@@ -1,14 +1,13 @@
 //! New inodes and new names: create, mknod, mkdir, symlink and link.
 
 use layout::Layout;
-use protocol::FileId;
 use protocol::namespace::{
     Attributes, Blueprint, Cookie, Create, Inode, Kind, Link, MAX_LINKS, MAX_TARGET, MODE_BITS, Make, Open,
     Opened, Permissions, ROOT, Refusal, Striping,
 };
 use vault::Tables;
 
-use super::schema::{self, COUNTS, Detail, Directory, INODES, Node};
+use super::schema::{Detail, Directory, INODES, Node};
 use super::{Edit, Stop, entries, holds, require};
 use crate::cluster;
 
@@ -79,7 +78,7 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
 
 /// A layout for the next file to be made, whose id seeds it.
 pub fn choose_layout(tables: &Tables, striping: Striping) -> Result<Layout, Stop> {
-    let seed = tables.get(COUNTS, &())?.unwrap_or_default().last_inode.saturating_add(1);
+    let seed = super::ids::next_file(tables)?.0;
     let layout = cluster::choose_layout(tables, seed, striping.unit, striping.count)?;
     Ok(layout.map_err(|reason| Refusal::BadStriping(reason.to_string()))?)
 }
@@ -119,17 +118,14 @@ fn add_inode(
     permissions: Permissions,
     detail: Detail,
 ) -> Result<Node, Stop> {
-    let counts = schema::count(edit.tables, |counts| {
-        counts.last_inode = counts.last_inode.saturating_add(1);
-        counts.live_inodes = counts.live_inodes.saturating_add(1);
-    })?;
+    let id = super::ids::take_file(edit.tables)?;
     let Permissions { mode, uid, gid } = permissions;
     let (mode, links, size) = match &detail {
         Detail::Directory(_) => (mode & MODE_BITS, 2, DIRECTORY_SIZE),
         Detail::Symlink(target) => (0o777, 1, target.len() as u64),
         Detail::File { .. } | Detail::Special => (mode & MODE_BITS, 1, 0),
     };
-    let (id, now) = (FileId(counts.last_inode), edit.now.into());
+    let now = edit.now.into();
     let attributes =
         Attributes { id, kind, mode, links, uid, gid, device, size, atime: now, mtime: now, ctime: now };
     let node = Node { attributes, detail };

@@ -9,6 +9,7 @@ mod attributes;
 mod entries;
 mod find;
 mod holds;
+mod ids;
 mod leases;
 mod limbo;
 mod locks;

@@ -29,6 +29,8 @@ pub const LIMBO: Table<u64, ()> = Table::new(56);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
+    /// The leadership that the next two count for: see `ids`.
+    pub leadership: u64,
     pub last_inode: u64,
     pub last_lease: u64,
     pub live_inodes: u64,

@@ -37,6 +37,8 @@ impl Tree {
                 address,
                 domain: server.to_string(),
                 space: Space::default(),
+                seen: None,
+                shards: Vec::new(),
             };
             cluster::apply(&mut vault.lock(), cluster::Command::Register { request, settlers: Vec::new() })
                 .unwrap();

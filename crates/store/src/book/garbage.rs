@@ -36,9 +36,7 @@ pub(crate) fn bury(tables: &mut Tables, tenures: &[Tenure], orders: &Orders) -> 
         return Ok(());
     }
     for &Grave { first: FileId(first), last: FileId(last) } in &orders.graves {
-        let merged = tables.range(GRAVES, first..=last).collect::<Result<Vec<_>>>()?;
-        merged.iter().for_each(|(first, _)| tables.delete(GRAVES, first));
-        tables.put(GRAVES, &first, &last);
+        add_run(tables, first, last)?;
         for &tenure in tenures {
             if tables.range(OBJECTS, (tenure, first)..=(tenure, last)).next().is_some() {
                 tables.put(PURGES, &(tenure, first), &last);
@@ -47,6 +45,18 @@ pub(crate) fn bury(tables: &mut Tables, tenures: &[Tenure], orders: &Orders) -> 
     }
     let complete = if orders.more { before.complete } else { orders.cursor };
     tables.put(GRAVE_CURSOR, &(), &Graves { read: orders.cursor, complete });
+    Ok(())
+}
+
+/// Merges a run of tombstones with those that it overlaps. A restored service may send only part of a run that is here.
+fn add_run(tables: &mut Tables, mut first: u64, mut last: u64) -> Result<()> {
+    loop {
+        let below = tables.range(GRAVES, ..=last).next_back().transpose()?;
+        let Some((start, end)) = below.filter(|&(_, end)| end >= first) else { break };
+        tables.delete(GRAVES, &start);
+        (first, last) = (first.min(start), last.max(end));
+    }
+    tables.put(GRAVES, &first, &last);
     Ok(())
 }
 

@@ -5,6 +5,7 @@
 
 mod facts;
 mod garbage;
+mod history;
 mod log;
 mod reclaim;
 mod records;
@@ -21,6 +22,7 @@ use vault::Tables;
 
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
+pub(crate) use history::{descriptors, keep_descriptor, keep_stamp, stamp, tombstones};
 pub(crate) use log::{inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};

@@ -4,9 +4,10 @@ use std::ops::{Range, RangeInclusive};
 
 use layout::{Chunk, Code};
 use protocol::cluster::GraveCursor;
+use protocol::history::Stamp;
 use protocol::size::Outline;
 use protocol::store::{Cursor, News};
-use protocol::{Cut, Epoch, FileId, Generation, GroupId, Header, Seat, Seats, Version, WriterId};
+use protocol::{Cut, Epoch, FileId, Generation, Group, GroupId, Header, Seat, Seats, Version, WriterId};
 use serde::{Deserialize, Serialize};
 use vault::{Blob, Key, Table, Tables};
 
@@ -45,6 +46,10 @@ pub(super) const GRAVE_CURSOR: Table<(), Graves> = Table::new(15);
 pub(super) const SCRUBBED: Table<(), Vec<u8>> = Table::new(16);
 /// Objects with a marked record of a later generation than any of their cuts.
 pub(super) const UNCUT: Table<ObjectKey, ()> = Table::new(17);
+/// The latest descriptor of each group that the server is in or has left.
+pub(super) const GROUPS: Table<u32, Group> = Table::new(40);
+/// The last stamp that the metadata service gave it.
+pub(super) const STAMP: Table<(), Stamp> = Table::new(41);
 
 /// One spell in one seat. A server that comes back to a group begins a new book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

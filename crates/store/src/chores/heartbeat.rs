@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::cluster::{Heartbeat, Orders, Register, SeatReport};
+use protocol::FileId;
+use protocol::cluster::{Heartbeat, Orders, Register, Remind, SeatReport};
+use protocol::history::Stamp;
 use tokio::time::{sleep, timeout};
 use vault::{Lsn, Tables};
 
@@ -12,6 +14,8 @@ use crate::seats::Member;
 use crate::server::Server;
 
 const RETRY: Duration = Duration::from_secs(1);
+/// The most runs of tombstones in one [`Remind`].
+const REMIND_PAGE: usize = 4096;
 /// How long a heartbeat may wait for the disk. Much longer, and a slow server would be taken for a dead one.
 const DISK_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -24,7 +28,9 @@ pub(super) async fn run(server: Arc<Server>) {
 
 async fn register(server: &Arc<Server>) -> Result<()> {
     let config = &server.config;
+    let mut seen = config.meta.stamp();
     loop {
+        let shards = server.seats.lock().shards();
         let (address, domain) = (config.address.clone(), config.domain.clone());
         let register = Register {
             server: config.server,
@@ -33,14 +39,54 @@ async fn register(server: &Arc<Server>) -> Result<()> {
             address,
             domain,
             space: server.space(),
+            seen,
+            shards,
         };
         match config.meta.with_deadline(None).call(register).await {
-            Ok(Ok(groups)) => return server.vault.durable(server.take_seats(groups)?).await,
+            Ok(Ok(Some(registered))) => {
+                keep_stamp(server, registered.stamp)?;
+                return server.vault.durable(server.take_seats(registered.groups)?).await;
+            }
+            Ok(Ok(None)) => {
+                if let Some(stamp) = remind(server).await?.filter(|&stamp| Some(stamp) != seen) {
+                    seen = Some(stamp);
+                    continue;
+                }
+            }
             Ok(Err(refusal)) => _ = config.refusals.send_replace(Some(refusal)),
             Err(error) => tracing::warn!("cannot register: {error}"),
         }
         sleep(RETRY).await;
     }
+}
+
+/// Tells a service that has gone back all that this server remembers. Returns the stamp to register with, unless a
+/// call failed.
+async fn remind(server: &Server) -> Result<Option<Stamp>> {
+    tracing::warn!(
+        rare = "service reminded",
+        "the metadata service was restored; telling it this server's groups"
+    );
+    let (meta, mut from) = (server.config.meta.with_deadline(None), FileId(0));
+    loop {
+        let graves = book::tombstones(&server.vault.lock(), from, REMIND_PAGE)?;
+        let next = graves.get(REMIND_PAGE - 1).and_then(|grave| grave.last.0.checked_add(1));
+        let groups = book::descriptors(&server.vault.lock())?;
+        match (meta.call(Remind { seen: meta.stamp(), groups, graves }).await, next) {
+            (Ok(_), Some(next)) => from = FileId(next),
+            (Ok(stamp), None) => return Ok(Some(stamp)),
+            (Err(error), _) => {
+                tracing::warn!("cannot tell the metadata service this server's groups: {error}");
+                return Ok(None);
+            }
+        }
+    }
+}
+
+fn keep_stamp(server: &Server, stamp: Stamp) -> Result<()> {
+    book::keep_stamp(&mut server.vault.lock(), stamp)?;
+    server.config.meta.set_stamp(Some(stamp));
+    Ok(())
 }
 
 /// Returns when the service no longer knows this run. The service holds each reply until it has orders or
@@ -65,6 +111,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
 }
 
 async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
+    keep_stamp(server, orders.stamp)?;
     orders.groups.drain(..).for_each(|group| drop(server.learn(group)));
     // Tombstones that are passed over now come again with the next reply.
     if timeout(DISK_PATIENCE, server.vault.room()).await.is_err() {
@@ -109,6 +156,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         traffic,
         clients: server.clients.lock().take(),
         users: server.shares.take_loads(),
+        seen: server.config.meta.stamp().unwrap_or_default(),
     };
     Ok((heartbeat, tables.lsn()))
 }

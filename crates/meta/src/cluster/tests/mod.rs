@@ -80,6 +80,8 @@ impl Cluster {
             address: address.into(),
             domain: address.into(),
             space: DISK,
+            seen: None,
+            shards: Vec::new(),
         };
         self.apply(Command::Register { request, settlers: Vec::new() });
         self.running.insert(server);

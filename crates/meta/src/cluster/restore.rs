@@ -1,0 +1,208 @@
+//! How a service that has gone back learns its groups, servers and tombstones from the storage servers.
+//!
+//! Each server keeps the latest descriptor of every group that it is in or has left, and sends them all before it may
+//! register in a new era. The service adopts a descriptor whose members changed later than those of its own.
+//!
+//! The latest descriptor may be known only to servers that are down. So a group's members stay as they are until the
+//! group is *confirmed*: until a read quorum of them has registered. A change of members takes effect only once a
+//! fence quorum has it on disk, and the two quorums intersect, so by then the service has heard of every change that
+//! took effect. This is the first phase of Paxos, with the era as the ballot.
+//!
+//! For example, at 2+2 the backup lists A, B, C and D. Later C and D died, and K and L replaced them. After the
+//! restore only C and D come up at first. If they were allowed to rebuild A and B, the group would lose every write
+//! since they died. But a read quorum is three, so the service waits for A or B, either of which tells it of K and L.
+
+use layout::GroupId;
+use protocol::cluster::{Grave, GroupList, Register, Remind};
+use protocol::history::{Era, Stamp};
+use protocol::quorum::{Standing, read_quorum};
+use protocol::{Boot, Epoch, Group, ServerId};
+use vault::{Error, Tables};
+
+use super::survey::Survey;
+use super::tables::{self, CHARTER, Charter, Duty, SERVERS, Server};
+use super::{Command, Service, graves};
+use crate::{Deposed, history};
+
+impl Service {
+    /// Takes in what a server remembers. If that begins an era, this leadership ends and the server asks the next.
+    pub(super) async fn remind(&self, mut request: Remind) -> Result<Stamp, Deposed> {
+        // Every server sends much the same tombstones, and the log need not hold them all.
+        request.graves = self.leader.peek(|tables| graves::unknown(tables, &request.graves))?;
+        let leader = self.leader.clone();
+        // Not dropped with the caller, because the leadership must end if the command begins an era.
+        let (reply, replied) = tokio::sync::oneshot::channel();
+        self.leader.host().detach(async move {
+            let stamp = leader.propose(None, history::Command::Remind(request)).await;
+            if stamp.is_ok_and(|stamp| stamp.era != leader.era()) {
+                leader.tenure.resign();
+            }
+            let _caller_is_gone = reply.send(stamp);
+        });
+        let stamp = replied.await.map_err(|_| Deposed)??;
+        self.summons.send_replace(());
+        Ok(stamp)
+    }
+}
+
+/// Whether a server may know something that the tables lack.
+pub fn must_remind(tables: &Tables, request: &Register) -> Result<bool, Error> {
+    if protocol::sabotaged(protocol::Sabotage::IgnoreRestore) {
+        return Ok(false);
+    }
+    for at in &request.shards {
+        if tables::groups(tables, &[at.group])?.pop().is_none_or(|own| own.epoch < at.epoch) {
+            return Ok(true);
+        }
+    }
+    request.seen.map_or(Ok(false), |seen| Ok(!history::covers(tables, seen)?))
+}
+
+/// The latest era in which one of these descriptors was handed out and then forgotten.
+pub fn forgotten_era(tables: &Tables, reported: &[Group]) -> Result<Option<Era>, Error> {
+    let mut latest = None;
+    for group in reported {
+        if tables::groups(tables, &[group.id])?.pop().is_none_or(|own| own.epoch < group.epoch) {
+            latest = latest.max(Some(Era::of_epoch(group.epoch).max(group.lineage.last().0)));
+        }
+    }
+    Ok(latest)
+}
+
+/// Moves every group's epoch, and the id of the next group, above all that earlier eras can have handed out.
+pub fn begin_era(tables: &mut Tables, era: Era) -> Result<(), Error> {
+    for group in tables::all_groups(tables)? {
+        tables::put_group(tables, Group { epoch: group.epoch.next().max(era.first_epoch()), ..group });
+    }
+    if let Some(charter) = tables.get(CHARTER, &())? {
+        tables.put(CHARTER, &(), &Charter { groups: charter.groups.max(era.first_group().0), ..charter });
+    }
+    tables::touch(tables)
+}
+
+/// Takes in a server's descriptors and tombstones.
+pub fn learn(tables: &mut Tables, reported: Vec<Group>, buried: &[Grave]) -> Result<(), Error> {
+    buried.iter().try_for_each(|&grave| graves::bury_run(tables, grave))?;
+    let Some(charter) = tables.get(CHARTER, &())? else { return Ok(()) };
+    let is_possible =
+        |group: &Group| group.is_well_formed() && group.code == charter.code && group.id.0 < charter.groups;
+    for group in reported.into_iter().filter(is_possible) {
+        let own = tables::groups(tables, &[group.id])?.pop();
+        if own.as_ref().is_none_or(|own| own.lineage.last() < group.lineage.last()) {
+            adopt(tables, group, own.map(|own| own.epoch).unwrap_or_default())?;
+        }
+    }
+    tables::touch(tables)
+}
+
+/// Makes a server's descriptor the group's own, in an epoch after both that descriptor's and `own`.
+fn adopt(tables: &mut Tables, mut group: Group, own: Epoch) -> Result<(), Error> {
+    tracing::info!(rare = "group learnt", group = %group.id, "learnt a group's members from a storage server");
+    group.epoch = group.epoch.max(own).next().max(history::era(tables)?.first_epoch());
+    for member in &mut group.members {
+        let server = known_or_added(tables, member.server, &member.address)?;
+        (member.address, member.boot, member.joined) = (server.address, server.boot, group.epoch);
+        for former in &mut member.formers {
+            former.address = known_or_added(tables, former.server, &former.address)?.address;
+        }
+    }
+    tables::list_groups(tables, [group.id])?;
+    tables::put_group(tables, group);
+    Ok(())
+}
+
+/// A server's row. One that the service never knew gets a row to stand until it registers.
+fn known_or_added(tables: &mut Tables, id: ServerId, address: &str) -> Result<Server, Error> {
+    if let Some(known) = tables.get(SERVERS, &id.0)? {
+        return Ok(known);
+    }
+    let capacity = tables.range(SERVERS, ..).next().transpose()?.map_or(1, |(_, other)| other.capacity);
+    let server = Server {
+        id,
+        boot: Boot::default(),
+        address: address.into(),
+        domain: id.to_string(),
+        capacity,
+        duty: Duty::Serve,
+    };
+    tables.put(SERVERS, &id.0, &server);
+    Ok(server)
+}
+
+/// Whether the service knows that a group's members are the latest, so that they may change.
+pub fn is_confirmed(group: &Group, era: Era) -> bool {
+    group.lineage.last().0 >= era
+}
+
+/// Whether enough members have said what they remember. A member that an administrator has given up on counts, and
+/// so does one whose address a new server has taken. A member that has lost its disk remembers nothing.
+pub fn can_confirm(survey: &Survey, group: &Group) -> bool {
+    let has_spoken = |&seat: &_| {
+        let member = group.member(seat);
+        let remembers = |standing| standing >= Standing::Joining || !member.formers.is_empty();
+        survey.is_gone(member.server) || survey.report(group, seat).is_some_and(|it| remembers(it.standing))
+    };
+    let everyone = group.code.seats().all(|seat| survey.report(group, seat).is_some());
+    everyone || group.code.seats().filter(has_spoken).count() >= read_quorum(group.code)
+}
+
+/// The command that confirms every group that can be.
+pub fn confirmations(survey: &Survey) -> Option<Command> {
+    let ready = survey.unconfirmed_groups().filter(|group| can_confirm(survey, group));
+    let ready: Vec<_> = ready.map(|group| (group.id, group.lineage.last())).collect();
+    (!ready.is_empty()).then_some(Command::Confirm(ready))
+}
+
+/// Confirms groups, unless the service has adopted other members for them since it decided to.
+pub fn confirm(tables: &mut Tables, decided: &[(GroupId, (Era, Epoch))]) -> Result<(), Error> {
+    let era = history::era(tables)?;
+    for &(id, last_change) in decided {
+        let group = tables::groups(tables, &[id])?.pop();
+        let Some(mut group) = group.filter(|group| group.lineage.last() == last_change) else { continue };
+        group.epoch = group.epoch.next();
+        group.lineage.record(era, group.epoch);
+        tables::put_group(tables, group);
+    }
+    Ok(())
+}
+
+pub fn list_groups(tables: &Tables) -> Result<GroupList, Error> {
+    let ids = tables::group_ids(tables)?;
+    Ok(GroupList { unreported: history::stamp(tables)?.groups.saturating_sub(ids.len() as u32), ids })
+}
+
+/// Where the storage servers were last seen.
+pub fn addresses(tables: &Tables) -> Result<Vec<String>, Error> {
+    let present = tables::all_servers(tables)?.into_iter().filter(|server| server.duty != Duty::Gone);
+    Ok(present.map(|server| server.address).filter(|address| !address.is_empty()).collect())
+}
+
+/// What `status` says while the service is still learning.
+pub fn findings(survey: &Survey) -> Vec<String> {
+    let waiting = survey.unconfirmed_groups().filter(|group| !can_confirm(survey, group));
+    let describe = |group: &Group| {
+        let silent = group.members.iter().filter(|member| !survey.is_up(member.server));
+        let silent: Vec<_> =
+            silent.map(|member| format!("{} at {}", member.server, member.address)).collect();
+        format!(
+            "group {} is not rebuilt, because the metadata was restored and only {} may know its latest members; \
+             start them, or `stripeline server remove` one that is gone for good",
+            group.id,
+            silent.join(", ")
+        )
+    };
+    let unreported = (survey.roster.unreported > 0).then(|| {
+        format!(
+            "{} groups are newer than the restored metadata, and none of their servers has reported; start every \
+             storage server",
+            survey.roster.unreported
+        )
+    });
+    unreported.into_iter().chain(waiting.take(3).map(describe)).collect()
+}
+
+impl Survey {
+    fn unconfirmed_groups(&self) -> impl Iterator<Item = &Group> {
+        self.roster.groups.iter().filter(|group| !is_confirmed(group, self.roster.era))
+    }
+}

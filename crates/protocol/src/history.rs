@@ -1,0 +1,145 @@
+//! What lets the metadata service go back in time safely.
+//!
+//! The service goes back when `stripeline recover` starts it from an old copy, or when somebody puts old copies of
+//! all the voters' directories in place. The storage servers do not go back with it. They remember a [`Stamp`], from
+//! which the service can tell that it has forgotten something, and it then begins a new [`Era`].
+
+use std::fmt;
+
+use layout::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::GraveCursor;
+use crate::{Epoch, Generation};
+
+/// Counts the times that the service has gone back. (PostgreSQL calls this a timeline.)
+///
+/// The era is the top bits of each counter that the service hands out, so whatever it hands out after a restore is
+/// above whatever it has forgotten. For example, a file has had five truncates, of which a backup knows one. The
+/// next truncate after the restore is not number 2, which the servers would ignore, but number 2^40 + 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(pub u16);
+
+/// The bits below the era, in 32-bit and in 64-bit counters.
+const NARROW_BITS: u32 = 22;
+const WIDE_BITS: u32 = 40;
+
+impl Era {
+    /// The last era that fits in a 32-bit counter.
+    pub const MAX: Self = Self((1 << (u32::BITS - NARROW_BITS)) - 1);
+
+    /// The era after this one.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1)).min(Self::MAX)
+    }
+
+    /// The era whose range an epoch lies in.
+    pub fn of_epoch(epoch: Epoch) -> Self {
+        Self((epoch.0 >> NARROW_BITS) as u16)
+    }
+
+    /// Every group that is older than this era has at least this epoch in it.
+    pub fn first_epoch(self) -> Epoch {
+        Epoch(u32::from(self.0) << NARROW_BITS)
+    }
+
+    /// The least id of a group that is made in this era.
+    pub fn first_group(self) -> GroupId {
+        GroupId(u32::from(self.0) << NARROW_BITS)
+    }
+
+    /// Every truncate of this era has a later generation than this.
+    pub fn base_generation(self) -> Generation {
+        Generation(self.base())
+    }
+
+    /// The cursor of a server that has read none of this era's tombstones.
+    pub fn base_cursor(self) -> GraveCursor {
+        GraveCursor(self.base())
+    }
+
+    /// Where a 64-bit counter starts in this era.
+    pub fn base(self) -> u64 {
+        u64::from(self.0) << WIDE_BITS
+    }
+
+    /// Whether a 64-bit counter lies in this era's range.
+    pub fn contains(self, counter: u64) -> bool {
+        counter >> WIDE_BITS == u64::from(self.0)
+    }
+}
+
+impl fmt::Display for Era {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+/// Names a run of `stripeline recover`, or is zero if there has been none. A later run has a greater id.
+///
+/// Each run founds a new Raft group. The voters of any earlier one stop as soon as their node hears of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecoveryId(pub u64);
+
+impl RecoveryId {
+    /// A greater id. The random half keeps apart two runs that did not know of each other.
+    pub fn next(self, random: u32) -> Self {
+        Self((self.0 | u64::from(u32::MAX)).saturating_add(1) | u64::from(random))
+    }
+}
+
+/// A point in the service's history. Each storage server keeps the latest that it was given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The era.
+    pub era: Era,
+    /// The random number that the leader drew when it took over.
+    pub leadership: u64,
+    /// How many commands had been applied.
+    pub position: u64,
+    /// How many groups there were, so that a restored service can tell when it has heard of them all.
+    pub groups: u32,
+}
+
+/// Which changes of members a group's descriptor descends from: the epoch of the last one in each era.
+///
+/// Epochs alone cannot order descriptors after a restore, because a restored service gives a high epoch to the stale
+/// members that it remembers. The descriptor with the later change is the better one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage(Vec<(Era, Epoch)>);
+
+impl Lineage {
+    /// The last change. Members that the service has confirmed after a restore count as changed.
+    pub fn last(&self) -> (Era, Epoch) {
+        self.0.last().copied().unwrap_or_default()
+    }
+
+    /// Notes a change.
+    pub fn record(&mut self, era: Era, epoch: Epoch) {
+        self.0.retain(|&(earlier, _)| earlier < era);
+        self.0.push((era, epoch));
+    }
+
+    /// Whether the service knew of all the changes in `other` when it made these.
+    pub fn includes(&self, other: &Self) -> bool {
+        let (era, epoch) = other.last();
+        other.0.is_empty() || self.0.iter().any(|own| own.0 == era && own.1 >= epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_made_in_ignorance_of_another_is_later_but_does_not_include_it() {
+        let mut backup = Lineage::default();
+        backup.record(Era(0), Epoch(5));
+        let (mut forgotten, mut restored) = (backup.clone(), backup.clone());
+        forgotten.record(Era(0), Epoch(9));
+        restored.record(Era(1), Era(1).first_epoch());
+        assert!(forgotten.includes(&backup) && restored.includes(&backup));
+        assert!(restored.last() > forgotten.last());
+        assert!(!restored.includes(&forgotten) && !backup.includes(&forgotten));
+    }
+}

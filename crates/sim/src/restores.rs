@@ -1,0 +1,74 @@
+//! An operator puts old copies of every voter's directory in place, and tells the service nothing.
+
+use std::collections::BTreeSet;
+
+use client::namespace::OpenOptions;
+use protocol::FileId;
+use simhost::{Dice, Image};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, DIR, Role};
+use crate::scenario::demand;
+use crate::traps::{SECOND, forgetful};
+use crate::workload::Workload;
+use crate::{Failure, inspection};
+
+pub(crate) fn plan(dice: &Dice) -> crate::Plan {
+    forgetful(dice, dice.weighted(&[(1, "1+2"), (1, "2+2"), (1, "3+2")]), 6)
+}
+
+/// Restores the same copies twice. Before each restore the cluster grows, so that seats move and groups are added,
+/// and a file that the copies know is truncated and rewritten. The checker judges that file's bytes throughout.
+pub(crate) async fn restore_twice(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let mut ids = BTreeSet::new();
+    rewrite(cluster, workload).await?;
+    sleep(SECOND * 10).await;
+    let copies: Vec<_> = cluster.daemons().iter().map(|daemon| daemon.node.snapshot()).collect();
+    for _ in 0..2 {
+        take_new_id(cluster, workload, &mut ids).await?;
+        (0..3).for_each(|_| cluster.add(Role::Store));
+        sleep(SECOND * 20).await;
+        inspection::await_health(cluster).await?;
+        rewrite(cluster, workload).await?;
+
+        let empty = Image::default();
+        for (index, daemon) in cluster.daemons().iter().enumerate() {
+            daemon.node.restore_directory(copies.get(index).unwrap_or(&empty), &format!("{DIR}/voter"));
+        }
+        rewrite(cluster, workload).await?;
+        inspection::await_health(cluster).await?;
+    }
+    take_new_id(cluster, workload, &mut ids).await
+}
+
+/// Reads the file, cuts it short, and writes beyond a hole, so that an ignored truncate would show old bytes.
+async fn rewrite(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let span = cluster.plan.span;
+    let calls = async {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await?;
+        worker.read(0, span).await?;
+        worker.truncate(span / 4).await?;
+        worker.write(span / 2, span / 2).await?;
+        worker.read(0, span).await?;
+        worker.write(0, span).await
+    };
+    demand(cluster, "a rewrite", calls).await?.ok_or_else(|| Failure::Error("a rewrite failed".into()))
+}
+
+async fn take_new_id(
+    cluster: &Cluster,
+    workload: &Workload,
+    ids: &mut BTreeSet<FileId>,
+) -> Result<(), Failure> {
+    let client = workload.worker(cluster).await.client.clone();
+    let created = demand(cluster, "a create", client.create_path("new", OpenOptions::default())).await?;
+    let id = created.map_err(|error| Failure::Error(error.to_string()))?.id();
+    client.shutdown().await;
+    if ids.insert(id) { Ok(()) } else { Err(Failure::Error(format!("file id {id} came twice"))) }
+}
+
+#[test]
+fn old_copies_of_every_voter_lose_no_bytes_and_repeat_no_file_id() {
+    crate::regressions::passes(6, plan, restore_twice);
+}

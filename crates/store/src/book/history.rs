@@ -1,0 +1,36 @@
+//! What a server remembers for the metadata service, in case the service is restored from an old copy.
+
+use protocol::cluster::Grave;
+use protocol::history::Stamp;
+use protocol::{FileId, Group};
+use vault::Tables;
+
+use super::Result;
+use super::schema::{GRAVES, GROUPS, STAMP};
+
+/// The latest descriptor of each group that the server is in or has left.
+pub(crate) fn descriptors(tables: &Tables) -> Result<Vec<Group>> {
+    tables.range(GROUPS, ..).map(|row| Ok(row?.1)).collect()
+}
+
+pub(crate) fn keep_descriptor(tables: &mut Tables, group: &Group) {
+    tables.put(GROUPS, &group.id.0, group);
+}
+
+pub(crate) fn stamp(tables: &Tables) -> Result<Option<Stamp>> {
+    tables.get(STAMP, &())
+}
+
+/// Writes nothing if the stamp is the same, so that an idle server's disk stays idle.
+pub(crate) fn keep_stamp(tables: &mut Tables, new: Stamp) -> Result<()> {
+    if stamp(tables)? != Some(new) {
+        tables.put(STAMP, &(), &new);
+    }
+    Ok(())
+}
+
+/// Up to `limit` runs of tombstones, from the first that starts at or after `from`.
+pub(crate) fn tombstones(tables: &Tables, from: FileId, limit: usize) -> Result<Vec<Grave>> {
+    let rows = tables.range(GRAVES, from.0..).take(limit);
+    rows.map(|row| row.map(|(first, last)| Grave { first: FileId(first), last: FileId(last) })).collect()
+}
