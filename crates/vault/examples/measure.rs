@@ -1,4 +1,4 @@
-//! Measures the vault on a real disk: `measure DIRECTORY [append | tables | segments | access]`.
+//! Measures the vault on a real disk: `measure DIRECTORY [append | tables | segments | rebuild | access]`.
 
 #![allow(clippy::unwrap_used, reason = "a measurement that fails has nothing to report")]
 
@@ -21,6 +21,7 @@ async fn main() {
     match arguments.next().as_deref() {
         Some("tables") => tables(scratch.path()).await,
         Some("segments") => segments(scratch.path()).await,
+        Some("rebuild") => rebuild(scratch.path()).await,
         Some("access") => access(scratch.path()),
         _ => {
             append(scratch.path(), 128 << 10, 64, 256).await;
@@ -31,12 +32,17 @@ async fn main() {
     }
 }
 
-/// Wall time, and this process's CPU time in the kernel and out of it.
-struct Stopwatch(Instant, Duration);
+/// Wall time, this process's CPU time in the kernel and out of it, and the bytes that it has written.
+struct Stopwatch(Instant, Duration, u64);
 
 impl Stopwatch {
     fn start() -> Self {
-        Self(Instant::now(), Self::cpu())
+        Self(Instant::now(), Self::cpu(), Self::written())
+    }
+
+    fn written() -> u64 {
+        let io = std::fs::read_to_string("/proc/self/io").unwrap();
+        io.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
     }
 
     fn cpu() -> Duration {
@@ -49,6 +55,7 @@ impl Stopwatch {
         let (wall, cpu) = (self.0.elapsed().as_secs_f64(), (Self::cpu() - self.1).as_secs_f64());
         let (operations, gib) = (operations as f64, bytes as f64 / GIB);
         print!("{what}: {wall:.3} s, {:.0}/s, {:.2} us CPU each", operations / wall, cpu / operations * 1e6);
+        print!(", {:.0} bytes written each", (Self::written() - self.2) as f64 / operations);
         if bytes > 0 {
             print!(", {:.0} MiB/s, {:.2} s CPU per GiB", gib * 1024.0 / wall, cpu / gib);
         }
@@ -85,6 +92,7 @@ async fn append(path: &Path, size: usize, writers: u64, each: u64) {
     try_join_all((0..writers).map(|writer| tokio::spawn(write(vault.clone(), writer)))).await.unwrap();
     watch.report(&format!("append {size} bytes, {writers} writers"), count, count * size as u64);
     vault.close().await.unwrap();
+    println!("  {} bytes of disk each", allocated(path) / count);
     free(path, size as u64).await;
     Vault::wipe(&Host::real(), path).await.unwrap();
 }
@@ -139,6 +147,24 @@ async fn tables(path: &Path) {
         tables.delete(SMALL, &first);
     };
     measure("pop the first row", &pop).await;
+    vault.close().await.unwrap();
+}
+
+/// Opens a vault that has lost its index.
+async fn rebuild(path: &Path) {
+    const ROWS: u64 = 5_000_000;
+    let vault = open(path).await;
+    for row in 0..ROWS {
+        vault.room().await;
+        vault.lock().put(SMALL, &((row % 64) as u8, row), &[row; 4]);
+    }
+    vault.close().await.unwrap();
+    let mebibytes = |name| std::fs::metadata(path.join(name)).unwrap().len() >> 20;
+    println!("index {} MiB, rows {} MiB", mebibytes("index"), mebibytes("rows"));
+    std::fs::remove_file(path.join("index")).unwrap();
+    let watch = Stopwatch::start();
+    let vault = open(path).await;
+    watch.report("rebuild", ROWS, 0);
     vault.close().await.unwrap();
 }
 
