@@ -54,6 +54,8 @@ rules! {
     FreeDamaged,
     /// A member frees no fragment's space.
     LeakFragments,
+    /// A checkpoint goes into the index alone, so that the index cannot be rebuilt.
+    SkipRowLog,
     /// A client releases a lock while a change that was made under it has no outcome.
     UnlockEarly,
     /// A lock passes on once its holder's groups have new epochs, before its records are settled.

@@ -5,7 +5,7 @@
 
 use futures::future::{join, join_all};
 use protocol::status::Health;
-use simhost::{Dice, Latency, Node, Tracing};
+use simhost::{Dice, Latency, Node, Spoil, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
@@ -76,6 +76,43 @@ fn an_index_that_rots_under_a_stopped_server_is_rebuilt() {
             victim.kill();
             (0..3).for_each(|_| drop(victim.rot(|path| path.ends_with("records/index"))));
             sleep(SECOND * 2).await;
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_power_cut_that_spoils_the_end_of_every_log_and_every_index_header_loses_nothing() {
+    passes(
+        12,
+        |dice| Plan::quiet(dice, "4+2", 6),
+        async |cluster, workload| {
+            let dice = cluster.world.dice();
+            fill(workload).await;
+            workload.burst();
+            sleep(dice.millis(0..=200)).await;
+            for node in cluster.daemons().iter().map(|daemon| &daemon.node) {
+                node.power_off();
+                for vault in ["data/records/", "data/voter/"] {
+                    let mut paths = node.files().into_iter().map(|(path, _)| path);
+                    let Some(log) = paths.rfind(|path| path.starts_with(vault) && path.ends_with(".log"))
+                    else {
+                        continue;
+                    };
+                    node.used_blocks(&log)
+                        .pop()
+                        .inspect(|&last| node.spoil(&log, last, dice.pick(&Spoil::ALL)));
+                    [0, 4096].into_iter().for_each(|header| {
+                        node.spoil(&format!("{vault}index"), header, dice.pick(&Spoil::ALL))
+                    });
+                }
+            }
+            sleep(SECOND * 5).await;
+            assert!(cluster.world.count_rare("index rebuilt") >= 10);
+            assert_eq!(
+                ["log salvaged", "damaged voter set aside"].map(|it| cluster.world.count_rare(it)),
+                [0, 0]
+            );
             Ok(())
         },
     );

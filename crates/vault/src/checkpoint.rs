@@ -7,6 +7,8 @@
 use std::mem;
 use std::sync::Arc;
 
+use protocol::{Sabotage, sabotaged};
+
 use crate::batch::Boundary;
 use crate::error::Result;
 use crate::overlay::Overlay;
@@ -86,7 +88,9 @@ fn checkpoint(shared: &Shared, row_log: &mut RowLog, overlay: &Overlay, boundary
     let fresh = Litter::left_by(overlay, old.summary.boundary.next..boundary.next, &shared.segments)?;
     let checkpoint = Checkpoint { start: old.summary.boundary, end: boundary, litter: unswept.with(&fresh) };
     assert!(checkpoint.start.lsn < checkpoint.end.lsn, "checkpoints move forward");
-    row_log.append(shared, &checkpoint, overlay)?;
+    if !sabotaged(Sabotage::SkipRowLog) {
+        row_log.append(shared, &checkpoint, overlay)?;
+    }
     let new = Arc::new(old.absorb(overlay, boundary, checkpoint.litter)?);
     {
         let mut state = shared.state.lock();

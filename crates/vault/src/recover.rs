@@ -23,7 +23,7 @@ use crate::scan::Span;
 use crate::segments::{Position, SegmentId, Segments};
 use crate::state::{Shared, State};
 use crate::tables::BLOBS;
-use crate::{checkpoint, format};
+use crate::{checkpoint, format, sweep};
 
 /// While this empty file exists, the vault has lost durable changes, and its owner has not yet acted on that.
 pub(crate) const INCOMPLETE: &str = "incomplete";
@@ -118,7 +118,7 @@ fn load_index(
                 .map(|index| (index, false))
                 .map_err(|cause| both_failed(&cause, error))
         }
-        Err(error) => Err(both_failed(&"it is missing or old", error)),
+        Err(error) => directory.remove(index::DRAFT).and(Err(both_failed(&"it is missing or old", error))),
     }
 }
 
@@ -223,6 +223,10 @@ fn resume(shared: &Shared, rows: Option<Found>, end: Boundary) -> Result<()> {
         shared.segments.writer(segment)?.sync().map_err(Error::failed_sync)?;
     }
     RowLog::start(shared, rows)?;
+    // The checkpoint needs room, and if it fails the sweeper never starts.
+    if shared.directory.space().free < shared.options.reserve_bytes {
+        sweep::finish(shared)?;
+    }
     checkpoint::after_replay(shared)?;
     // A torn tail goes for good, so that nothing of it can ever seem to follow a later batch.
     let kept = block_ceiling(end.next.offset + HEADER_BYTES);

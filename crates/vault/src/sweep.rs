@@ -109,6 +109,14 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
     }
 }
 
+/// Sweeps all that is waiting, before any task runs.
+pub(crate) fn finish(shared: &Shared) -> Result<()> {
+    while !shared.state.lock().litter.0.is_empty() {
+        sweep_next(shared, SegmentId::default())?;
+    }
+    Ok(())
+}
+
 /// Returns whose turn is next.
 fn sweep_next(shared: &Shared, turn: SegmentId) -> Result<SegmentId> {
     let mut state = shared.state.lock();

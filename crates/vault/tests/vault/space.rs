@@ -244,6 +244,31 @@ fn a_disk_with_no_room_at_all_fails_as_full_and_not_as_corrupt() {
 }
 
 #[test]
+fn a_full_disk_opens_if_a_crash_left_freed_space_to_give_back() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        let blobs = fill(&vault, 50).await;
+        settle().await;
+        let row_log = allocated(&node, "rows");
+        node.set_disk_latency(Latency { usual: 100, slow_share: 0.0, slow: 100 });
+        blobs.iter().for_each(|&blob| vault.lock().free_blob(blob));
+        while allocated(&node, "rows") == row_log {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        // A batch that is left to replay makes the opening checkpoint.
+        vault.lock().put(ROWS, &0, &vec![1]);
+        commit(&vault).await.unwrap();
+        disk(&node).remove("ballast").unwrap();
+        // The simulated disk frees no file that the dead process still has open.
+        drop(vault);
+        settle().await;
+        assert!(allocated(&node, ".log") > 20 * BLOB as u64, "the sweep has finished");
+        node.set_capacity(node.used());
+        open(&node).await.unwrap();
+    });
+}
+
+#[test]
 fn an_idle_vault_leaves_its_disk_alone() {
     simulate(0, async |node| {
         let vault = open(&node).await.unwrap();
