@@ -103,6 +103,8 @@ checkpoint ends with a third sync that makes the copies alike.
 
 ## A rotten index costs a whole rebuild
 
+*No longer so: see [engine-damage.md](engine-damage.md), which also revises the section above.*
+
 One bad page of the index makes the server erase everything and rejoin blank. That is safe, and is the path that a new disk takes, but it
 moves k times the server's share, and the group has a fragment less until then. The log cannot make the index anew, for its table changes are
 swept once they are checkpointed, and a blob does not say whose it is. Two cheaper ways, neither built nor measured:

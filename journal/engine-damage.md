@@ -1,0 +1,55 @@
+# Surviving a bad sector
+
+## The problem
+
+Any damage to the index or the log made a server or a voter erase its directory and rejoin empty. That is safe for one node. An outside review showed
+that the causes are not independent: one bad sector on each of three servers lost an old, healed file, and an index behind a symbolic link
+(which the directory listing skipped) made all twelve servers delete everything.
+
+## Rebuilding the index
+
+| option | why not, or why |
+|---|---|
+| Store each record's key beside its fragment, and scan | It recovers no marks, cuts, floors or trust, and nothing at all for a voter. It reads the whole disk, and finds freed fragments that were never punched. Not built. |
+| Keep table changes in the log, with a rolling dump | A segment could not go until the next dump ended, so freed space would come back late, and the sweep would have to find every header between its holes. Not built. |
+| A second redb | Twice the checkpoint's CPU. Not built. |
+| **Append each checkpoint to a sequential file, and rewrite that from the index when it has doubled** | Chosen. The commit path and the sweep do not change, the changes are already merged and sorted, and either file repairs the other. |
+
+The file is written before the index, so the index is only a cache. Later work may checkpoint into redb less often, or without its syncs.
+
+## Two copies of a batch
+
+Table changes since the last checkpoint exist only in the log, and the last batch has no successor to carry a copy. So each batch ends with
+its header and changes again, from the next block boundary. On paper, padding that copy to a block would take a lone 6,000-byte fragment from two
+blocks to three for as long as it lives. Instead the next batch starts right after the copy, and rewrites that block with the same first bytes.
+
+## Torn, or synced and then damaged
+
+A last batch whose blob fails its checksum could be either. Keeping it always is wrong: after a power cut on every server, torn fragments
+would count as held. Dropping only the bad fragment is wrong too, because later changes in the batch may rest on it (a mark, and what the mark
+frees). Only a second write after the sync can tell, and waiting for that would double every commit's latency. So it is written unsynced, once the log has
+been idle for 2 ms, and a busy log's next header serves instead.
+
+**What is left:** if a sector with fragment bytes of the very last batch is spoilt, and neither a marker nor any byte of a next batch has reached the
+medium, that server drops the whole batch. It is then an old disk. The protocol allows for one in a group, and does not for many. A voter has no blobs, so this cannot happen to one.
+
+## Cost
+
+`measure DIR append`, in the optimised development profile, two alternating runs of each on a machine with a load of about 50. The bytes
+repeat to within 1%. The CPU does not, and these runs cannot show a change of less than about a third.
+
+| blob, with 8 table operations | bytes written each, before | after | bytes of disk each, before | after | CPU us each, before | after |
+|---|---|---|---|---|---|---|
+| 128 KiB, 64 writers | 132,600 | 132,910 | 132,570 | 132,770 | 114, 110 | 119, 139 |
+| 6,000 bytes, 64 writers | 6,530 | 6,855 | 6,510 | 6,695 | 62, 102 | 66, 89 |
+| 6,000 bytes, 1 writer | 16,450 | 20,600 | 8,740 | 8,840 | 207, 227 | 250, 187 |
+
+A commit still makes one write and one sync. A checkpoint makes one more of each. Five million rows took 544 MiB as an index and 126 MiB in the row log, and the index was
+rebuilt in 20 s (`measure DIR rebuild`, one run). The server is down meanwhile.
+
+## What failed
+
+- Replay took a file that ended before the next batch's place for one that was cut short. But a tear can now take a batch's second copy with the file's
+  length, and leave the first whole. Seed 35 of `a_failed_write_or_sync_is_final_and_loses_nothing_durable` found it. **A wrong guess:** that only a
+  later opening could see the short file. Extending it at opening is needed too, but did not fix the seed.
+- Opening ends with a checkpoint, which needs room, and the sweep that could make room started only afterwards. On a nearly full disk it now runs first.
