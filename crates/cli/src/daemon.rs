@@ -100,7 +100,15 @@ impl Daemon {
         let Entrance { meta, key } = self.access.resolve()?;
         let mut tuning = Tuning::default();
         tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);
-        Ok(Config { dir: self.dir.clone(), listen: self.listen.clone(), advertise, meta, key, tuning })
+        Ok(Config {
+            dir: self.dir.clone(),
+            listen: self.listen.clone(),
+            advertise,
+            meta,
+            key,
+            build: crate::build().into(),
+            tuning,
+        })
     }
 }
 

@@ -45,7 +45,7 @@ Examples:
 
 /// Stripeline, a parallel file system for checkpoints.
 #[derive(Parser)]
-#[command(version, after_help = EXAMPLES)]
+#[command(version = build(), after_help = EXAMPLES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -167,4 +167,14 @@ fn run() -> anyhow::Result<()> {
 #[test]
 fn the_flags_are_consistent() {
     <Cli as clap::CommandFactory>::command().debug_assert();
+}
+
+/// Names this build, as in `0.1.0 (commit 1a2b3c4, wire format 7, disk format 2)`.
+fn build() -> &'static str {
+    static BUILD: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+        let (version, commit) = (env!("CARGO_PKG_VERSION"), env!("STRIPELINE_COMMIT"));
+        let (wire, disk) = (transport::WIRE_VERSION, node::DISK_VERSION);
+        format!("{version} (commit {commit}, wire format {wire}, disk format {disk})")
+    });
+    &BUILD
 }

@@ -23,6 +23,7 @@ pub(crate) struct Context {
     pub node: Voter,
     pub domain: String,
     pub process: Process,
+    pub build: String,
     /// This node's own link to the service. Its directory says which cluster the node belongs to.
     pub link: MetaLink,
     /// The requests that this process has served, by kind.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use consensus::{Deposed, Tenure};
 use host::Host;
+use parking_lot::Mutex;
 use protocol::history::Era;
-use protocol::meta::{Answer, ClusterId, Directory, Question, RequestId, Voter};
+use protocol::meta::{Answer, ClusterId, Directory, Question, RequestId, Volunteer, Voter};
 use protocol::wire;
 use transport::ClusterKey;
 use vault::Tables;
@@ -23,11 +24,21 @@ pub struct Leader {
     cluster: ClusterId,
     /// As of the start of the tenure.
     present: Present,
+    /// The build that each metadata node has reported in this tenure, by address.
+    metadata_builds: Arc<Mutex<BTreeMap<String, String>>>,
 }
 
 impl Leader {
     pub(crate) fn new(tenure: Tenure, context: Arc<Context>, cluster: ClusterId, present: Present) -> Self {
-        Self { tenure, context, cluster, present }
+        Self { tenure, context, cluster, present, metadata_builds: Arc::default() }
+    }
+
+    pub(crate) fn note_metadata_build(&self, Volunteer { address, build }: &Volunteer) {
+        self.metadata_builds.lock().insert(address.clone(), build.clone());
+    }
+
+    pub(crate) fn metadata_builds(&self) -> BTreeMap<String, String> {
+        self.metadata_builds.lock().clone()
     }
 
     pub(crate) fn directory(&self) -> Directory {

@@ -50,7 +50,8 @@ impl Office {
     pub async fn serve(&self, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
         match request {
             Request::Service(ServiceRequest::Volunteer(volunteer)) => {
-                self.volunteers.note(volunteer.0);
+                self.leader.note_metadata_build(&volunteer);
+                self.volunteers.note(volunteer.address);
                 Ok(wire::encode(&()))
             }
             Request::Service(ServiceRequest::Counters(_)) => Ok(wire::encode(&self.leader.requests())),

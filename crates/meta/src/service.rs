@@ -39,6 +39,8 @@ pub struct Config {
     pub domain: String,
     /// What it answers when asked who it is.
     pub process: Process,
+    /// Which build it is.
+    pub build: String,
     /// The addresses that it was given.
     pub seeds: Vec<String>,
     /// The cluster key.
@@ -60,7 +62,7 @@ pub struct MetaService {
 impl MetaService {
     /// Starts it. It answers nobody until its handlers are served.
     pub fn start(host: &Host, config: Config) -> Self {
-        let Config { dir, node, domain, process, seeds, key, link, voter, cluster } = config;
+        let Config { dir, node, domain, process, build, seeds, key, link, voter, cluster } = config;
         let address = node.address.clone();
         let replica =
             consensus::Config { dir, address, key: key.clone(), apply: command::apply, tuning: voter };
@@ -73,6 +75,7 @@ impl MetaService {
                 node,
                 domain,
                 process,
+                build,
                 link,
                 requests: Mutex::default(),
                 requests_by_user: Mutex::default(),
@@ -170,7 +173,10 @@ async fn volunteer(front: &Front) -> Infallible {
     loop {
         if front.replica.is_fit_to_lead() {
             // A refusal is the greeter's to report.
-            drop(link.call(Volunteer(context.node.address.clone())).await);
+            drop(
+                link.call(Volunteer { address: context.node.address.clone(), build: context.build.clone() })
+                    .await,
+            );
         }
         sleep(VOLUNTEER_EVERY).await;
     }

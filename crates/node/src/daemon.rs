@@ -60,6 +60,7 @@ impl Daemon {
             address: config.advertise.clone(),
             domain: domain.clone(),
             process: home.process().id,
+            build: config.build.clone(),
             refusals,
             key: config.key.clone(),
             meta: link.clone(),
@@ -86,6 +87,13 @@ impl Daemon {
         refused: watch::Receiver<Option<AddressError>>,
     ) -> Result<Self, Error> {
         let (id, role) = (home.identity().server, home.identity().role);
+        // The voter and the store open later, by when the node would have changed its directory.
+        for dir in [Some(VOTER), (role == Role::Storage).then_some(RECORDS)].into_iter().flatten() {
+            let dir = config.dir.join(dir);
+            if let Some(found) = Vault::other_format(host, &dir).await {
+                return Err(Error::OtherFormat { dir, found });
+            }
+        }
         let previous = home.identity().address.as_ref().unwrap_or(&config.advertise);
         meta::check_vacant(host, &config.key, id, &config.advertise, previous).await?;
         let server = (role == Role::Storage).then_some(id);
@@ -187,16 +195,13 @@ async fn start_meta(
     domain: String,
     process: Process,
 ) -> Result<MetaService, Error> {
-    // The voter opens in the background, where a refusal would only be logged.
     let dir = config.dir.join(VOTER);
-    if let Some(found) = Vault::newer_format(host, &dir).await {
-        return Err(Error::NewerFormat { dir, found });
-    }
     let meta = meta::Config {
         dir,
         node: Voter { address: config.advertise.clone(), server },
         domain,
         process,
+        build: config.build.clone(),
         seeds: config.meta.clone(),
         key: config.key.clone(),
         link,

@@ -12,11 +12,11 @@ use host::{Access, Disk, Host};
 use protocol::meta::{Directory, Process};
 use protocol::{ProcessId, ServerId, wire};
 use serde::{Deserialize, Serialize};
+use vault::DISK_VERSION;
 
 use crate::{Error, RECORDS};
 
 const MAGIC: &[u8; 16] = b"stripeline node\n";
-const FORMAT: u32 = 1;
 /// In the order in which they are written, so the first is never the older.
 const COPIES: [&str; 2] = ["identity", "identity.spare"];
 const DRAFT: &str = "identity.new";
@@ -54,7 +54,7 @@ pub(crate) struct Identity {
 #[derive(Debug, PartialEq, Eq)]
 enum Copy {
     Intact(Identity),
-    Newer(u32),
+    OtherFormat(u32),
     Damaged,
 }
 
@@ -82,7 +82,7 @@ impl Home {
         let copies = read(&*disk).map_err(trouble)?;
         let identity = match copies.iter().find(|copy| **copy != Copy::Damaged) {
             Some(Copy::Intact(identity)) => identity.clone(),
-            Some(&Copy::Newer(found)) => return Err(Error::NewerFormat { dir, found }),
+            Some(&Copy::OtherFormat(found)) => return Err(Error::OtherFormat { dir, found }),
             _ if copies.is_empty() && !has_records(&host, &dir, role).map_err(trouble)? => {
                 Identity { role, server: ServerId(host.random()), directory: None, address: None }
             }
@@ -141,7 +141,7 @@ fn read(disk: &dyn Disk) -> io::Result<Vec<Copy>> {
 }
 
 fn write(disk: &dyn Disk, identity: &Identity) -> io::Result<()> {
-    let bytes = encode(FORMAT, identity);
+    let bytes = encode(DISK_VERSION, identity);
     for name in COPIES {
         let draft = disk.open(DRAFT, Access::Cached)?;
         draft.set_length(0)?;
@@ -166,8 +166,8 @@ fn decode(bytes: &[u8]) -> Option<Copy> {
     let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum)?;
     let (format, identity) = body.strip_prefix(MAGIC)?.split_first_chunk()?;
     match u32::from_le_bytes(*format) {
-        FORMAT => wire::decode(identity).ok().map(Copy::Intact),
-        other => Some(Copy::Newer(other)),
+        DISK_VERSION => wire::decode(identity).ok().map(Copy::Intact),
+        other => Some(Copy::OtherFormat(other)),
     }
 }
 
@@ -200,14 +200,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_directory_in_use_or_of_another_role_or_a_newer_format_is_refused() {
+    async fn a_directory_in_use_or_of_another_role_or_another_format_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let home = Home::open(&Host::real(), dir.path(), Role::Storage).await.unwrap();
         assert!(matches!(open(dir.path(), Role::Storage).await, Err(Error::InUse(_))));
         let identity = home.identity().clone();
         drop(home);
         assert!(matches!(open(dir.path(), Role::Metadata).await, Err(Error::WrongRole { .. })));
-        std::fs::write(dir.path().join(COPIES[0]), encode(FORMAT + 1, &identity)).unwrap();
-        assert!(matches!(open(dir.path(), Role::Storage).await, Err(Error::NewerFormat { .. })));
+        std::fs::write(dir.path().join(COPIES[0]), encode(DISK_VERSION + 1, &identity)).unwrap();
+        assert!(matches!(open(dir.path(), Role::Storage).await, Err(Error::OtherFormat { .. })));
     }
 }

@@ -50,7 +50,7 @@ impl Keeper {
     /// Opens the store and keeps it open. It fails only for what trying again cannot mend.
     pub async fn start(host: &Host, config: store::Config, door: Arc<Door>) -> Result<Self, store::Error> {
         let first = Store::open(host, config.clone()).await;
-        if let Err(error @ (store::Error::InUse(_) | store::Error::NewerFormat { .. })) = first {
+        if let Err(error @ (store::Error::InUse(_) | store::Error::OtherFormat { .. })) = first {
             return Err(error);
         }
         let (stop, stopping) = watch::channel(());

@@ -25,6 +25,7 @@ use transport::ClusterKey;
 
 pub use daemon::Daemon;
 pub use identity::Role;
+pub use vault::DISK_VERSION;
 
 const VOTER: &str = "voter";
 const RECORDS: &str = "records";
@@ -42,6 +43,8 @@ pub struct Config {
     pub meta: Vec<String>,
     /// The cluster key.
     pub key: ClusterKey,
+    /// Which build it is, for `status`.
+    pub build: String,
     /// Sizes and times.
     pub tuning: Tuning,
 }
@@ -71,9 +74,14 @@ pub enum Error {
         /// Whose it is.
         found: Role,
     },
-    /// A later release wrote the directory.
-    #[error("{} is in format {found}, which is newer than this release can read; upgrade it", dir.display())]
-    NewerFormat {
+    /// The directory has another version of the format, and is left untouched.
+    #[error(
+        "{} is in format {found}, and this build reads only format {}; nothing was changed, so run the build that \
+         wrote it",
+        dir.display(),
+        vault::DISK_VERSION
+    )]
+    OtherFormat {
         /// The directory.
         dir: PathBuf,
         /// Its format.

@@ -40,6 +40,8 @@ pub struct Register {
     pub boot: Boot,
     /// The process that it runs in, which is the one that must answer at its address.
     pub process: ProcessId,
+    /// Which build it is, as `stripeline --version` says.
+    pub build: String,
     /// Where it listens.
     pub address: String,
     /// Its failure domain.

@@ -317,9 +317,14 @@ crate::calls! {
     }
 }
 
-/// A metadata node, at this address, is up and would like to vote. It says so every few seconds.
+/// A metadata node is up and would like to vote. It says so every few seconds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Volunteer(pub String);
+pub struct Volunteer {
+    /// Where it listens.
+    pub address: String,
+    /// Which build it is.
+    pub build: String,
+}
 
 /// Asks how many requests of each kind the leader's process has served.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -39,6 +39,8 @@ pub struct Status {
     pub leader: String,
     /// The addresses of its voters.
     pub voters: Vec<String>,
+    /// The build of each metadata node that this leader has heard from, by address.
+    pub metadata_builds: BTreeMap<String, String>,
     /// Whether every voter answers the leader and has caught up with it.
     pub voters_whole: bool,
     /// The requests that this leader has served, by kind.
@@ -81,6 +83,8 @@ pub struct ServerStatus {
     pub address: String,
     /// Its failure domain.
     pub domain: String,
+    /// The build that it last ran.
+    pub build: String,
     /// What it is doing.
     pub state: ServerState,
     /// The groups in which it has a seat.

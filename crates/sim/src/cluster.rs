@@ -160,6 +160,7 @@ impl Cluster {
             dir: DIR.into(),
             listen: daemon.address(),
             advertise: daemon.address(),
+            build: "simulated".into(),
             meta: self.contacts(),
             key: self.key.clone(),
             tuning: self.plan.tuning(),

@@ -51,6 +51,8 @@ pub struct Config {
     pub domain: String,
     /// The process that it runs in.
     pub process: ProcessId,
+    /// Which build it is.
+    pub build: String,
     /// Where it reports that the metadata service has refused its address. It then tries again.
     pub refusals: watch::Sender<Option<AddressError>>,
     /// The cluster key.

@@ -28,7 +28,7 @@ use crate::{ClusterKey, Credential, Error, MAX_CLAIM, Service};
 
 const MAGIC: [u8; 8] = *b"STRPLINE";
 /// Covers the frames and everything that they carry.
-const VERSION: u16 = 6;
+pub const WIRE_VERSION: u16 = 7;
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// A public key and a tag.
 const NOISE_HELLO: usize = 32 + TAG;
@@ -42,7 +42,7 @@ pub(crate) enum Refusal {
     Io(#[from] io::Error),
     #[error("it does not speak our protocol")]
     Stranger,
-    #[error("it speaks wire version {0}, not {VERSION}")]
+    #[error("it speaks wire version {0}, not {WIRE_VERSION}")]
     Version(u16),
     #[error("it asked for a service that is not offered to it")]
     NoService,
@@ -62,7 +62,7 @@ impl Refusal {
         match self {
             Self::Io(error) => Error::Unreachable { address, reason: error.to_string() },
             Self::Stranger => Error::Stranger { address },
-            Self::Version(theirs) => Error::Version { address, ours: VERSION, theirs },
+            Self::Version(theirs) => Error::Version { address, ours: WIRE_VERSION, theirs },
             Self::NoService => Error::NoService { address, service },
             Self::WrongKey => Error::WrongKey { address },
             Self::TooManyConnections => Error::TooManyConnections { address },
@@ -229,13 +229,13 @@ async fn expect_preamble(stream: &mut Stream) -> Result<(), Refusal> {
 }
 
 fn preamble() -> Vec<u8> {
-    [&MAGIC[..], &VERSION.to_le_bytes()].concat()
+    [&MAGIC[..], &WIRE_VERSION.to_le_bytes()].concat()
 }
 
 async fn read_preamble(stream: &mut Stream) -> Result<(), Refusal> {
     let [magic @ .., low, high] = read::<10>(stream).await?;
     match (magic, u16::from_le_bytes([low, high])) {
-        (MAGIC, VERSION) => Ok(()),
+        (MAGIC, WIRE_VERSION) => Ok(()),
         (MAGIC, theirs) => Err(Refusal::Version(theirs)),
         _ => Err(Refusal::Stranger),
     }

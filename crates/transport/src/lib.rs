@@ -21,6 +21,7 @@ use bytes::Bytes;
 
 pub use error::Error;
 pub use frame::{MAX_BULK, MAX_HEAD};
+pub use handshake::WIRE_VERSION;
 pub use key::{BadKey, ClusterKey, Credential, MAX_CLAIM};
 pub use link::{Link, Pending};
 pub use server::{Caller, Handler, Limit, Reservation, serve};

@@ -10,13 +10,15 @@ pub enum Error {
     /// Someone else has the directory open.
     #[error("{} is in use by another process", .0.display())]
     InUse(PathBuf),
-    /// A later release wrote the directory, which is left untouched.
-    #[error("the data is in format {found}, and this release reads only format {supported}: upgrade it")]
-    NewerFormat {
+    /// The directory has another version of the format, and is left untouched.
+    #[error(
+        "the data is in format {found}, and this build reads only format {}; nothing was changed, so run the build \
+         that wrote it",
+        crate::DISK_VERSION
+    )]
+    OtherFormat {
         /// The directory's format.
         found: u32,
-        /// Ours.
-        supported: u32,
     },
     /// A file is damaged, missing or out of place.
     #[error("the stored data is corrupt: {0}")]

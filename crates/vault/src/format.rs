@@ -20,7 +20,9 @@ const SPARE: &str = "format.spare";
 const DRAFT: &str = "format.new";
 const VOID: &str = "void";
 const MAGIC: u64 = u64::from_be_bytes(*b"SLVAULT\n");
-const VERSION: u32 = 1;
+/// The version of everything in a node's directory: these files, and all that is stored in their tables. A test
+/// fails if any of that changes and this does not.
+pub const DISK_VERSION: u32 = 2;
 
 /// Checks the vault's format, beginning an empty vault first if there is none.
 pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identity> {
@@ -74,10 +76,10 @@ fn identify(directory: &Directory) -> Result<Option<Identity>> {
     failure.filter(|_| identity.is_none()).map_or(Ok(identity), Err)
 }
 
-/// The vault's version, if it is later than ours.
-pub(crate) fn newer(directory: &Directory) -> Option<u32> {
+/// The vault's version, if it is not ours.
+pub(crate) fn other(directory: &Directory) -> Option<u32> {
     match identify(directory) {
-        Err(Error::NewerFormat { found, .. }) => Some(found),
+        Err(Error::OtherFormat { found }) => Some(found),
         _ => None,
     }
 }
@@ -147,7 +149,7 @@ pub(crate) fn mend(directory: &Directory, identity: Identity) -> Result<()> {
 
 fn write(directory: &Directory, name: &str, identity: Identity) -> Result<()> {
     let mut bytes = Vec::new();
-    (MAGIC, VERSION, identity.0).encode(&mut bytes);
+    (MAGIC, DISK_VERSION, identity.0).encode(&mut bytes);
     checksum(&bytes).encode(&mut bytes);
     directory.remove(DRAFT)?;
     let file = directory.file(DRAFT, Access::Cached)?;
@@ -166,8 +168,8 @@ fn read(directory: &Directory, name: &str) -> Result<Identity> {
         return Err(damaged());
     }
     match Key::decode(&mut body) {
-        Some((MAGIC, VERSION)) => u64::decode(&mut body).map(Identity).ok_or_else(damaged),
-        Some((MAGIC, found)) if found > VERSION => Err(Error::NewerFormat { found, supported: VERSION }),
+        Some((MAGIC, DISK_VERSION)) => u64::decode(&mut body).map(Identity).ok_or_else(damaged),
+        Some((MAGIC, found)) => Err(Error::OtherFormat { found }),
         _ => Err(damaged()),
     }
 }

@@ -54,6 +54,7 @@ use host::{Host, Task};
 
 pub use batch::{Blob, Lsn};
 pub use error::Error;
+pub use format::DISK_VERSION;
 pub use key::Key;
 pub use options::Options;
 pub use raw::Frozen;
@@ -116,10 +117,10 @@ impl Vault {
         Ok(Self { shared, workers: Arc::new(Some(workers).into()) })
     }
 
-    /// The format of the vault in `path`, if a later release wrote it. Any other trouble is for `open` to find.
-    pub async fn newer_format(host: &Host, path: &Path) -> Option<u32> {
+    /// The format of the vault in `path`, if it is not this build's. Any other trouble is for `open` to find.
+    pub async fn other_format(host: &Host, path: &Path) -> Option<u32> {
         let (machine, path) = (host.clone(), path.to_owned());
-        host.unblock(move || format::newer(&*Directory::open(&machine, &path).ok()?)).await
+        host.unblock(move || format::other(&*Directory::open(&machine, &path).ok()?)).await
     }
 
     /// Erases the vault in `path`, which must not be open. A crash leaves all of it or none.

@@ -1,5 +1,7 @@
 //! `status`: health, what is wrong, rebuild progress, and the servers.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -52,6 +54,7 @@ fn report(status: &Status) -> String {
         ("Traffic", traffic(status)),
         ("Metadata", format!("led by {}, of {} voters", status.leader, status.voters.len())),
     ]);
+    let lines = lines.chain(builds(status).into_iter().map(|build| ("Build", build)));
     let summary: String = lines
         .filter(|(_, text)| !text.is_empty())
         .map(|(label, text)| format!("{label:<10}{text}\n"))
@@ -59,6 +62,23 @@ fn report(status: &Status) -> String {
     let headings = ["SERVER", "ADDRESS", "DOMAIN", "GROUPS", "USED", "TO HEAL", "STATE"];
     let servers = table(headings, 3, status.servers.iter().map(row));
     format!("{summary}\n{servers}{}", users(&status.users, MOST_USERS))
+}
+
+/// A line for each build that is running. The most common comes first, and the others name their nodes.
+fn builds(status: &Status) -> Vec<String> {
+    let servers = status.servers.iter().map(|server| (&server.address, &server.build));
+    let mut nodes = BTreeMap::<_, Vec<&str>>::new();
+    for (address, build) in status.metadata_builds.iter().chain(servers) {
+        nodes.entry(build).or_default().push(address);
+    }
+    let mut nodes = Vec::from_iter(nodes);
+    nodes.sort_by_key(|(_, addresses)| Reverse(addresses.len()));
+    let line = |(nth, (build, addresses)): (usize, &(&String, Vec<&str>))| match nth {
+        0 if nodes.len() == 1 => format!("{build} on every node"),
+        0 => format!("{build} on {} nodes", addresses.len()),
+        _ => format!("{build} on {}", addresses.join(", ")),
+    };
+    nodes.iter().enumerate().map(line).collect()
 }
 
 fn health(status: &Status) -> String {

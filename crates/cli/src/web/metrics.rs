@@ -23,7 +23,10 @@ impl Metrics {
     /// What every daemon reports.
     pub fn of_this_process() -> Self {
         let mut metrics = Self::new();
-        let version = vec![("version", env!("CARGO_PKG_VERSION").to_owned())];
+        let version = vec![
+            ("version", env!("CARGO_PKG_VERSION").to_owned()),
+            ("commit", env!("STRIPELINE_COMMIT").to_owned()),
+        ];
         metrics.gauges("build", "The version that runs", [(version, 1.0)]);
         let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
         let pages = statm.split(' ').nth(1).and_then(|pages| pages.parse::<usize>().ok()).unwrap_or(0);

@@ -116,16 +116,16 @@ fn a_directory_of_another_cluster_is_refused() {
 }
 
 #[test]
-fn a_directory_of_a_newer_release_is_refused_and_left_alone() {
+fn a_directory_of_an_older_or_a_newer_format_is_refused_and_left_alone() {
     let target = Target::new();
-    for (node, verb) in DAEMONS {
+    for ((node, verb), version) in DAEMONS.into_iter().flat_map(|daemon| [(daemon, 1), (daemon, 99)]) {
         target.cluster.stop(node).unwrap();
         let home = target.cluster.home(node);
         let mut formats = contents(&home);
         formats.retain(|path, _| path.ends_with("format"));
-        formats.iter().for_each(|(path, bytes)| fs::write(path, from_the_future(bytes)).unwrap());
+        formats.iter().for_each(|(path, bytes)| fs::write(path, with_version(bytes, version)).unwrap());
         let before = contents(&home);
-        assert_refused(&mut target.intruder(verb, &home), 1, "upgrade");
+        assert_refused(&mut target.intruder(verb, &home), 1, &format!("is in format {version}"));
         assert!(contents(&home) == before);
         formats.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         target.cluster.up().unwrap();
@@ -134,8 +134,8 @@ fn a_directory_of_a_newer_release_is_refused_and_left_alone() {
 }
 
 /// A vault's `format` file is its magic, its version, more, and a checksum.
-fn from_the_future(format: &[u8]) -> Vec<u8> {
-    let body = [&format[..8], &99_u32.to_be_bytes(), &format[12..format.len() - 4]].concat();
+fn with_version(format: &[u8], version: u32) -> Vec<u8> {
+    let body = [&format[..8], &version.to_be_bytes(), &format[12..format.len() - 4]].concat();
     [&body[..], &crc_fast::crc32_iscsi(&body).to_be_bytes()].concat()
 }
 

@@ -1,6 +1,5 @@
-//! Pins what is on disk. `golden/disks.bin` is a whole cluster's disks, and every later build must run on them.
-//!
-//! If this fails, so would an upgrade. Raise the format's version, and read the old one too, rather than bless.
+//! Pins what is on disk. `golden/disks-VERSION.bin` is a whole cluster's disks, on which every build of that version
+//! must run, and `golden/disk-VERSION.txt` has the definition of every table and stored type.
 
 use std::io;
 use std::path::Path;
@@ -82,8 +81,14 @@ fn make_disks() -> Vec<u8> {
 }
 
 #[test]
-fn a_cluster_runs_on_the_disks_that_the_first_release_wrote() {
-    let saved: Vec<Saved> = wire::decode(&crate::golden("disks.bin", make_disks)).expect("the file is whole");
+fn no_table_or_stored_type_changes_unnoticed() {
+    crate::assert_pinned("disk", "vault::DISK_VERSION", vault::DISK_VERSION, &crate::schema::stored());
+}
+
+#[test]
+fn a_cluster_runs_on_the_disks_that_the_first_build_of_this_version_wrote() {
+    let saved: Vec<Saved> = wire::decode(&crate::golden("disks", vault::DISK_VERSION, "bin", make_disks))
+        .expect("the file is whole");
     simulate(async |world| {
         saved.iter().try_for_each(|file| restore(&world, file)).expect("the disks are sound");
         for name in NAMES {

@@ -1,6 +1,6 @@
 //! Pins the messages. The encoding is positional, so nodes of two releases could misread each other silently.
 //!
-//! Each line of `golden/wire.txt` is a digest of many forged values of a type: their bytes, and their names.
+//! `golden/wire-VERSION.txt` has a digest of many forged values of each main type, and then every definition.
 
 use std::fmt::Debug;
 
@@ -66,10 +66,6 @@ fn no_message_changes_unnoticed() {
             namespace::Request, namespace::Answer<namespace::Opened>, namespace::Entry, namespace::Capacity,
             namespace::Credentials, namespace::Setback, namespace::Verdict,
         };
-    let pinned = String::from_utf8(crate::golden("wire.txt", || now.clone().into())).expect("it is text");
-    let changed: Vec<_> = now.lines().filter(|line| !pinned.contains(line)).collect();
-    assert!(
-        changed.is_empty(),
-        "{changed:#?} changed. Unless only a name did, raise transport's VERSION; then run this with BLESS=1"
-    );
+    let now = now + &crate::schema::sent();
+    crate::assert_pinned("wire", "transport::WIRE_VERSION", transport::WIRE_VERSION.into(), &now);
 }

@@ -116,10 +116,10 @@ fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]
 /// The server's new row. Its domain is the one that it reports, even if that puts two members of a group in one
 /// domain: the steward then moves one of them.
 fn admit(tables: &Tables, request: Register) -> Result<Server, Error> {
-    let Register { server: id, boot, address, domain, space, .. } = request;
+    let Register { server: id, boot, build, address, domain, space, .. } = request;
     let draining = tables.get(SERVERS, &id.0)?.is_some_and(|known| known.duty == Duty::Drain);
     let duty = if draining { Duty::Drain } else { Duty::Serve };
-    Ok(Server { id, boot, address, domain, capacity: space.total, duty })
+    Ok(Server { id, boot, build, address, domain, capacity: space.total, duty })
 }
 
 /// Leaves `server` as the only one at its address. Requests name no server, so one process that was listed

@@ -118,6 +118,7 @@ fn known_or_added(tables: &mut Tables, id: ServerId, address: &str) -> Result<Se
     }
     let capacity = tables.range(SERVERS, ..).next().transpose()?.map_or(1, |(_, other)| other.capacity);
     let server = Server {
+        build: String::new(),
         id,
         boot: Boot::default(),
         address: address.into(),

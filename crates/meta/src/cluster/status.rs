@@ -80,6 +80,7 @@ impl Service {
         let mut status = Status {
             leader: self.leader.address().to_owned(),
             voters: voters.into_iter().map(|voter| voter.address).collect(),
+            metadata_builds: self.leader.metadata_builds(),
             voters_whole: self.leader.voters_whole(),
             requests: self.leader.requests(),
             ..describe(survey, &self.chronicle.lock(), &plan, &voting)
@@ -119,6 +120,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
         history: chronicle.history.iter().copied().collect(),
         leader: String::new(),
         voters: Vec::new(),
+        metadata_builds: BTreeMap::new(),
         voters_whole: false,
         requests: BTreeMap::new(),
     };
@@ -143,6 +145,7 @@ fn server_status(survey: &Survey, server: &Server, votes: bool, slow: bool) -> S
         id: server.id,
         address: server.address.clone(),
         domain: server.domain.clone(),
+        build: server.build.clone(),
         state: state(survey, server, votes),
         seats: survey.roster.groups_of(server.id).len(),
         former_seats: survey.roster.former_groups_of(server.id).len(),

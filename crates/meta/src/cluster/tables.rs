@@ -45,6 +45,7 @@ pub struct Charter {
 pub struct Server {
     pub id: ServerId,
     pub boot: Boot,
+    pub build: String,
     pub address: String,
     pub domain: String,
     pub capacity: u64,

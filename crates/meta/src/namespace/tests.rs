@@ -34,6 +34,7 @@ impl Tree {
                 server,
                 boot: Boot(1),
                 process: Default::default(),
+                build: String::new(),
                 address,
                 domain: server.to_string(),
                 space: Space::default(),

@@ -61,7 +61,15 @@ impl Site {
             tuning.voter.snapshot_every = 32;
             tuning.store.vault = vault::Options::tiny();
             let (listen, meta) = (address.clone(), addresses(known));
-            let config = Config { dir: "/node".into(), listen, advertise: address, meta, key: key(), tuning };
+            let config = Config {
+                dir: "/node".into(),
+                listen,
+                advertise: address,
+                meta,
+                key: key(),
+                build: "test".into(),
+                tuning,
+            };
             let node = match name.starts_with('m') {
                 true => Daemon::metadata(&host, config).await,
                 false => Daemon::storage(&host, config, None).await,

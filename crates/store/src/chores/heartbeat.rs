@@ -36,6 +36,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
             server: config.server,
             boot: server.boot,
             process: config.process,
+            build: config.build.clone(),
             address,
             domain,
             space: server.space(),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use host::{BLOCK, DiskFile};
 use rand::Rng;
 use simhost::{Node, Spoil, Stop};
-use stripeline_vault::{Error, Options, Vault};
+use stripeline_vault::{DISK_VERSION, Error, Options, Vault};
 
 use crate::machine::{DIRECTORY, commit, disk, file, open, open_with, settle, simulate, while_running};
 use crate::model::{Contents, FILES, Model, ROWS};
@@ -428,14 +428,19 @@ fn a_copy_of_a_batch_in_another_place_is_not_replayed() {
 }
 
 #[test]
-fn a_newer_format_is_refused_untouched() {
-    simulate(0, async |node| {
-        populate(&node, 5).await;
-        let mut format = b"SLVAULT\n\0\0\0\x02 and whatever a later release puts here".to_vec();
-        format.extend((crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &format) as u32).to_be_bytes());
-        file(&node, "format").write_at(0, &format).unwrap();
-        let before = node.files();
-        assert!(matches!(open(&node).await, Err(Error::NewerFormat { found: 2, supported: 1 })));
-        assert_eq!(node.files(), before);
-    });
+fn an_older_or_a_newer_format_is_refused_untouched() {
+    for version in [DISK_VERSION - 1, DISK_VERSION + 1] {
+        simulate(0, async |node| {
+            populate(&node, 5).await;
+            let mut format =
+                [b"SLVAULT\n", &version.to_be_bytes()[..], b"whatever that build put here"].concat();
+            format.extend(
+                (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &format) as u32).to_be_bytes(),
+            );
+            file(&node, "format").write_at(0, &format).unwrap();
+            let before = node.files();
+            assert!(matches!(open(&node).await, Err(Error::OtherFormat { found }) if found == version));
+            assert_eq!(node.files(), before);
+        });
+    }
 }

@@ -134,3 +134,16 @@ fn a_browser_shows_the_health_and_the_server_that_is_down() {
     );
     assert_eq!(page.matches("<polyline").count(), 3);
 }
+
+#[test]
+fn status_shows_the_build_that_each_node_reports_as_its_version() {
+    let cluster = launch(Plan::servers(5));
+    let version = cluster.run(&["--version"]).unwrap();
+    let build = version.trim().strip_prefix("stripeline ").unwrap();
+    assert!(build.contains(&format!("wire format {}", transport::WIRE_VERSION)), "{build}");
+    let metadata_node = cluster.address(Node::Meta(0));
+    let status =
+        await_status(&cluster, "its build", |status| status["metadata_builds"][&metadata_node] == build);
+    assert!(super::servers(&status).iter().all(|server| server["build"] == build));
+    assert!(cluster.run(&["status"]).unwrap().contains(&format!("{build} on every node")));
+}

@@ -77,6 +77,7 @@ impl Cluster {
             server: ServerId(server),
             boot,
             process: Default::default(),
+            build: String::new(),
             address: address.into(),
             domain: address.into(),
             space: DISK,
