@@ -44,4 +44,8 @@ None of them could be deleted without weakening a test of promise 3 or of one qu
 can hold 256 threads, and a request waits for it for 250 ms or 5 s. A queue for those threads was rejected: a request that waits in it
 may hold a directory's or a page's lock in the kernel, which other users need.
 
+This has a price. The kernel asks for attributes at each level of a path, and each of those requests now changes threads twice. In debug builds on a
+busy machine, 3,000 `stat` calls of a file five levels down cost the mount 6.9 s of processor time, against 3.4 s before. The later build
+also encrypts, so that is an upper bound. Reads and writes make no such look.
+
 Before the fix, neither attacker in `hostile_callers.rs` got all her calls back in two minutes. pjdfstest passed 8,798 of 8,798 afterwards.

@@ -29,7 +29,7 @@ pub fn ancestors(tables: &Tables, mut parent: FileId, height: usize) -> Result<V
     let mut ancestors = Vec::new();
     while parent != ROOT {
         ancestors.push(parent);
-        require(ancestors.len() + height < MAX_DEPTH, Refusal::TooDeep)?;
+        require(ancestors.len() < MAX_DEPTH.saturating_sub(height), Refusal::TooDeep)?;
         parent = Node::load(tables, parent)?.directory()?.parent;
     }
     Ok(ancestors)
@@ -96,7 +96,7 @@ impl Edit<'_, '_> {
 
     /// Makes a directory taller than a child of this height, and so on upward. The root never moves, so it needs none.
     fn raise_heights(&mut self, mut id: FileId, mut child_height: usize) -> Result<(), Stop> {
-        while id != ROOT {
+        while id != ROOT && child_height < MAX_DEPTH {
             let mut node = Node::load(self.tables, id)?;
             let directory = node.directory()?;
             if directory.height > child_height {
