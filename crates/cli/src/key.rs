@@ -14,15 +14,21 @@ use crate::process;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  stripeline keygen /etc/stripeline/key")]
+  stripeline keygen /etc/stripeline/key
+  stripeline keygen --encrypt-data /etc/stripeline/key")]
 pub struct Keygen {
     /// Where to put it. Copy this file to every node
     file: PathBuf,
+    /// Encrypt file data on the network, as names always are. This adds a line, `encrypt-data`, to the file
+    #[arg(long)]
+    encrypt_data: bool,
 }
 
 impl Keygen {
     pub fn run(self) -> Result<()> {
-        let key = process::block_on(async { Ok(ClusterKey::generate(&Host::real())) })?;
+        let key = process::block_on(async {
+            Ok(ClusterKey::generate(&Host::real()).with_data_encryption(self.encrypt_data))
+        })?;
         let name = self.file.display();
         let written =
             File::options().write(true).create_new(true).mode(0o600).open(&self.file).and_then(|mut file| {

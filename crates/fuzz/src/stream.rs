@@ -14,7 +14,7 @@ use crate::{Tape, simulate};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// The lengths of the parts of a handshake and of a frame, so that edits often fall between them.
-const STRIDES: [u64; 10] = [78, 59, 62, 16, 32, 52, 1, 14, 10, 40_000];
+const STRIDES: [u64; 10] = [79, 60, 63, 16, 32, 52, 1, 14, 10, 40_000];
 
 enum Edit {
     Pass(u64),
@@ -32,7 +32,7 @@ impl Handler for Echo {
 }
 
 pub(crate) fn tamper(tape: &mut Tape) {
-    let (up, down, key) = (edits(tape), edits(tape), key());
+    let (up, down, key) = (edits(tape), edits(tape), key().with_data_encryption(tape.below(2) == 1));
     simulate(async |world| {
         let [server, relay, caller] = ["server", "relay", "caller"].map(|name| world.node(name).boot());
         let _port =

@@ -2,12 +2,14 @@
 //!
 //! The nonce is the number of the segment, which is never sent. So a segment that is changed, dropped, repeated or
 //! moved fails its tag. Each direction of each connection has its own key, from the handshake.
+//!
+//! A segment that is authenticated but not encrypted is the associated data of an empty message, which is GMAC.
 
 use std::io;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-use crate::frame::malformed;
+use crate::frame::{Protection, malformed};
 
 /// The length of an authentication tag.
 pub(crate) const TAG: usize = 16;
@@ -22,6 +24,8 @@ pub(crate) struct Ciphers {
 }
 
 pub(crate) struct Cipher {
+    /// What the two ends agreed for the bulk of messages. All else is encrypted.
+    pub(crate) bulk: Protection,
     secret: [u8; 32],
     key: LessSafeKey,
     segments: u64,
@@ -29,9 +33,9 @@ pub(crate) struct Cipher {
 }
 
 impl Cipher {
-    pub(crate) fn new(secret: [u8; 32]) -> Self {
+    pub(crate) fn new(secret: [u8; 32], bulk: Protection) -> Self {
         let key = UnboundKey::new(&AES_256_GCM, &secret).expect("the key has the right length");
-        Self { secret, key: LessSafeKey::new(key), segments: 0, bytes_under_key: 0 }
+        Self { bulk, secret, key: LessSafeKey::new(key), segments: 0, bytes_under_key: 0 }
     }
 
     /// Encrypts the next segment where it lies, and returns its tag.
@@ -39,6 +43,20 @@ impl Cipher {
         let nonce = self.next_nonce(segment.len());
         let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), segment);
         tag.expect("a segment is short enough").as_ref().try_into().expect("a tag has 16 bytes")
+    }
+
+    /// Returns the tag of the next segment, which is sent as it is.
+    pub(crate) fn authenticate(&mut self, segment: &[u8]) -> [u8; TAG] {
+        let nonce = self.next_nonce(segment.len());
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(segment), &mut []);
+        tag.expect("a segment is short enough").as_ref().try_into().expect("a tag has 16 bytes")
+    }
+
+    pub(crate) fn seal_in_place(&mut self, segment: &mut [u8], protection: Protection) -> [u8; TAG] {
+        match protection {
+            Protection::Encrypted => self.encrypt_in_place(segment),
+            Protection::Authenticated => self.authenticate(segment),
+        }
     }
 
     /// Encrypts the next segment onto the end of `output`, in one pass, and returns its tag.
@@ -51,16 +69,20 @@ impl Cipher {
         tag
     }
 
-    /// Decrypts the next segment where it lies. After a failure the connection must be closed.
-    pub(crate) fn decrypt(&mut self, segment: &mut [u8], tag: &[u8]) -> io::Result<()> {
+    /// Checks the next segment, and decrypts it where it lies. After a failure the connection must be closed.
+    pub(crate) fn open(&mut self, segment: &mut [u8], tag: &[u8], protection: Protection) -> io::Result<()> {
         let nonce = self.next_nonce(segment.len());
-        let opened = self.key.open_in_place_separate_tag(nonce, Aad::empty(), tag, segment);
+        let (clear, encrypted): (&[u8], &mut [u8]) = match protection {
+            Protection::Encrypted => (&[], segment),
+            Protection::Authenticated => (segment, &mut []),
+        };
+        let opened = self.key.open_in_place_separate_tag(nonce, Aad::from(clear), tag, encrypted);
         opened.map(drop).map_err(|_| malformed("a frame was damaged or forged on the way"))
     }
 
     fn next_nonce(&mut self, length: usize) -> Nonce {
         if self.bytes_under_key >= BYTES_PER_KEY {
-            *self = Self::new(blake3::derive_key("stripeline: next connection key", &self.secret));
+            *self = Self::new(blake3::derive_key("stripeline: next connection key", &self.secret), self.bulk);
         }
         let mut nonce = [0; 12];
         nonce[4..].copy_from_slice(&self.segments.to_be_bytes());
@@ -73,30 +95,35 @@ impl Cipher {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use Protection::Encrypted;
 
     #[test]
     fn a_segment_is_accepted_only_in_its_place() {
-        let mut sender = Cipher::new([1; 32]);
+        let mut sender = Cipher::new([1; 32], Encrypted);
         let (mut first, mut second) = (*b"first", Vec::new());
         let tags = [sender.encrypt_in_place(&mut first), sender.encrypt_onto(b"second", &mut second)];
-        assert!(Cipher::new([1; 32]).decrypt(&mut second.clone(), &tags[1]).is_err(), "one was skipped");
+        assert!(
+            Cipher::new([1; 32], Encrypted).open(&mut second.clone(), &tags[1], Encrypted).is_err(),
+            "one was skipped"
+        );
 
-        let mut receiver = Cipher::new([1; 32]);
-        receiver.decrypt(&mut first.clone(), &tags[0]).unwrap();
-        receiver.decrypt(&mut second, &tags[1]).unwrap();
+        let mut receiver = Cipher::new([1; 32], Encrypted);
+        receiver.open(&mut first.clone(), &tags[0], Encrypted).unwrap();
+        receiver.open(&mut second, &tags[1], Encrypted).unwrap();
         assert_eq!(second, b"second");
-        assert!(receiver.decrypt(&mut first, &tags[0]).is_err(), "one was repeated");
+        assert!(receiver.open(&mut first, &tags[0], Encrypted).is_err(), "one was repeated");
     }
 
     #[test]
     fn both_ends_move_to_a_new_key_together() {
-        let nearly_spent = || Cipher { bytes_under_key: BYTES_PER_KEY - 30, ..Cipher::new([1; 32]) };
+        let nearly_spent =
+            || Cipher { bytes_under_key: BYTES_PER_KEY - 30, ..Cipher::new([1; 32], Encrypted) };
         let (mut sender, mut receiver) = (nearly_spent(), nearly_spent());
         let mut tags = std::collections::BTreeSet::new();
         for _ in 0..5 {
             let mut segment = *b"same";
             let tag = sender.encrypt_in_place(&mut segment);
-            receiver.decrypt(&mut segment, &tag).unwrap();
+            receiver.open(&mut segment, &tag, Encrypted).unwrap();
             assert!(tags.insert(tag), "a key and nonce came twice");
         }
         assert_ne!(sender.secret, [1; 32]);

@@ -1,9 +1,10 @@
-//! A message on the wire: a prefix with its tag, the body, and the body's tags. All of it is encrypted.
+//! A message on the wire: a prefix with its tag, the body, and the body's tags.
 //!
-//! The prefix is the call's id (u64), the head's length and the bulk's length (u32 each), little-endian. It has a tag
-//! of its own, so its lengths are authenticated, and checked against the limits, before anything is allocated.
+//! The prefix is the call's id (u64), the head's length and the bulk's length (u32 each), little-endian. It is encrypted
+//! with a tag of its own, so its lengths are authenticated, and checked against the limits, before anything is allocated.
 //!
-//! The body is the head and then the bulk. It is encrypted in segments, so that a sender needs only a small buffer.
+//! The body is the head and then the bulk. Each is sealed in segments, so that a sender needs only a small buffer.
+//! The head is always encrypted, and the bulk has the connection's [`Protection`].
 //! Their tags all come at the end, so that a receiver can decrypt the body where it lands, with no gaps to close.
 
 use std::io;
@@ -17,8 +18,16 @@ use crate::cipher::{Cipher, TAG};
 pub const MAX_HEAD: usize = 4 << 20;
 /// The longest bulk.
 pub const MAX_BULK: usize = 40 << 20;
-/// The length of each segment of a body but the last.
-pub(crate) const SEGMENT: usize = 64 << 10;
+/// The length of each segment of a head or a bulk but the last.
+pub(crate) const SEGMENT: usize = 32 << 10;
+
+/// What is done to a segment. Either way, nobody can change it unnoticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Protection {
+    Encrypted,
+    /// Sent as it is, with a tag. That is for file data alone, unless the cluster key asks for its encryption.
+    Authenticated,
+}
 
 /// Pairs a reply with its request, on one link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,7 +70,7 @@ impl Prefix {
 
     pub(crate) fn decrypt(mut bytes: [u8; Self::LEN], cipher: &mut Cipher) -> io::Result<Self> {
         let (fields, tag) = bytes.split_at_mut(Self::FIELDS);
-        cipher.decrypt(fields, tag)?;
+        cipher.open(fields, tag, Protection::Encrypted)?;
         let mut rest = &*fields;
         let call = CallId(rest.get_u64_le());
         let (head, bulk) = (rest.get_u32_le() as usize, rest.get_u32_le() as usize);
@@ -78,16 +87,27 @@ impl Prefix {
 
     /// The length of what follows the prefix.
     pub(crate) fn body_and_tags(&self) -> usize {
-        self.body() + self.body().div_ceil(SEGMENT) * TAG
+        self.body() + (self.head.div_ceil(SEGMENT) + self.bulk.div_ceil(SEGMENT)) * TAG
+    }
+
+    /// The length and the protection of the segment that begins at this offset in the body.
+    pub(crate) fn segment_at(&self, offset: usize, bulk: Protection) -> (usize, Protection) {
+        let (end, protection) =
+            if offset < self.head { (self.head, Protection::Encrypted) } else { (self.body(), bulk) };
+        (SEGMENT.min(end - offset), protection)
     }
 
     /// Turns what followed this prefix into the message.
-    pub(crate) fn decrypt_body(&self, mut bytes: Vec<u8>, cipher: &mut Cipher) -> io::Result<Message> {
+    pub(crate) fn open_body(&self, mut bytes: Vec<u8>, cipher: &mut Cipher) -> io::Result<Message> {
         assert_eq!(bytes.len(), self.body_and_tags(), "every segment has its tag");
         let (body, tags) = bytes.split_at_mut(self.body());
-        for (segment, tag) in body.chunks_mut(SEGMENT).zip(tags.chunks(TAG)) {
-            cipher.decrypt(segment, tag)?;
+        let mut offset = 0;
+        for tag in tags.chunks(TAG) {
+            let (length, protection) = self.segment_at(offset, cipher.bulk);
+            cipher.open(&mut body[offset..offset + length], tag, protection)?;
+            offset += length;
         }
+        assert_eq!(offset, self.body(), "every byte was checked");
         bytes.truncate(self.body());
         let mut head = Bytes::from(bytes);
         let bulk = if self.bulk == 0 { Vec::new() } else { vec![head.split_off(self.head)] };
@@ -106,8 +126,9 @@ mod tests {
     #[test]
     fn a_genuine_prefix_is_refused_if_a_length_is_over_the_limit() {
         let is_accepted = |head, bulk| {
-            let bytes = Prefix { call: CallId(1), head, bulk }.encrypt(&mut Cipher::new([1; 32]));
-            Prefix::decrypt(bytes, &mut Cipher::new([1; 32])).is_ok()
+            let bytes = Prefix { call: CallId(1), head, bulk }
+                .encrypt(&mut Cipher::new([1; 32], Protection::Encrypted));
+            Prefix::decrypt(bytes, &mut Cipher::new([1; 32], Protection::Encrypted)).is_ok()
         };
         assert!(is_accepted(MAX_HEAD, MAX_BULK));
         assert!(!is_accepted(MAX_HEAD + 1, 0) && !is_accepted(0, MAX_BULK + 1));

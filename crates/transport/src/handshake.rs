@@ -1,8 +1,8 @@
 //! Both ends prove that they hold the same secret, and agree on keys for this connection alone, in one round trip.
 //!
 //! ```text
-//! caller  hello    magic, version u16, service u8, guest u8, claim length u16, claim, Noise message 1
-//! server  answer   magic, version u16, Noise message 2, which carries the verdict
+//! caller  hello    magic, version u16, service u8, guest u8, claim length u16, claim, Noise message 1, with an option
+//! server  answer   magic, version u16, Noise message 2, with the verdict and the option
 //! caller  confirm  the tag of an empty segment; then requests, without waiting
 //! ```
 //!
@@ -10,6 +10,9 @@
 //! exchange of one-time keys, mixed with a pre-shared key, which is derived from the caller's credential. All that
 //! precedes message 1 is the Noise prologue, so none of it can be changed. Someone who relays a handshake learns no
 //! key, and can only pass on frames that they cannot read. A hello can be replayed, but not the confirmation.
+//!
+//! The option says whether bulk is encrypted, which it is if either end asks. The metadata service and Raft always
+//! do, because their bulk holds names.
 //!
 //! Magic and version come first in every version, so that a mismatch can always be named.
 
@@ -23,6 +26,7 @@ use snow::{HandshakeState, types};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::cipher::{Cipher, Ciphers, TAG};
+use crate::frame::Protection;
 use crate::key::fill_random;
 use crate::{ClusterKey, Credential, Error, MAX_CLAIM, Service};
 
@@ -30,10 +34,10 @@ const MAGIC: [u8; 8] = *b"STRPLINE";
 /// Covers the frames and everything that they carry.
 pub const WIRE_VERSION: u16 = 7;
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
-/// A public key and a tag.
-const NOISE_HELLO: usize = 32 + TAG;
-/// A public key, the verdict and a tag.
-const NOISE_ANSWER: usize = 32 + 1 + TAG;
+/// A public key, the option and a tag.
+const NOISE_HELLO: usize = 32 + 1 + TAG;
+/// A public key, the verdict, the option and a tag.
+const NOISE_ANSWER: usize = 32 + 2 + TAG;
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]
@@ -87,26 +91,27 @@ pub(crate) async fn introduce(
 ) -> Result<Ciphers, Refusal> {
     let prologue = prologue(service as u8, credential.claim());
     let mut noise = start_noise(host, credential, &prologue, |builder| builder.build_initiator());
-    let hello: [u8; NOISE_HELLO] = write_noise(&mut noise, &[])?;
+    let hello: [u8; NOISE_HELLO] = write_noise(&mut noise, &[credential.encrypts_data.into()])?;
     stream.writer.write_all(&[&prologue[..], &hello].concat()).await?;
 
     read_preamble(stream).await?;
-    let (answer, mut verdict) = (read::<NOISE_ANSWER>(stream).await?, [0]);
-    noise.read_message(&answer, &mut verdict).map_err(|_| Refusal::WrongKey)?;
-    if verdict != [Verdict::Accepted as u8] {
-        return Err(Refusal::for_verdict(verdict[0]));
+    let (answer, mut payload) = (read::<NOISE_ANSWER>(stream).await?, [0; 2]);
+    noise.read_message(&answer, &mut payload).map_err(|_| Refusal::WrongKey)?;
+    let [verdict, encrypts_bulk] = payload;
+    if verdict != Verdict::Accepted as u8 {
+        return Err(Refusal::for_verdict(verdict));
     }
 
-    let (to_server, to_caller) = noise.dangerously_get_raw_split();
-    let mut sending = Cipher::new(to_server);
+    let [mut sending, receiving] = split(&mut noise, encrypts_bulk != 0);
     stream.writer.write_all(&sending.encrypt_in_place(&mut [])).await?;
-    Ok(Ciphers { sending, receiving: Cipher::new(to_caller) })
+    Ok(Ciphers { sending, receiving })
 }
 
 /// The server's side: a hello that was made with the right secret, though perhaps long ago and by someone else.
 pub(crate) struct Hello {
     pub(crate) service: u8,
     pub(crate) claim: Option<Bytes>,
+    encrypts_bulk: bool,
     noise: Box<HandshakeState>,
 }
 
@@ -127,12 +132,14 @@ impl Hello {
         let credential = claim.clone().map_or_else(|| key.clone().into(), |claim| key.credential_for(claim));
         let prologue = prologue(service, claim.as_ref());
         let mut noise = start_noise(host, &credential, &prologue, |builder| builder.build_responder());
-        if noise.read_message(&message, &mut []).is_err() {
+        let mut caller_asks = [0];
+        if noise.read_message(&message, &mut caller_asks).is_err() {
             // An answer that cannot be decrypted tells the caller that the keys differ.
             stream.writer.write_all(&[&preamble()[..], &[1; NOISE_ANSWER]].concat()).await?;
             return Err(Refusal::WrongKey);
         }
-        Ok(Self { service, claim, noise })
+        let encrypts_bulk = caller_asks != [0] || key.encrypts_data || service != Service::Store as u8;
+        Ok(Self { service, claim, encrypts_bulk, noise })
     }
 
     /// Tells the caller why it is not served, and returns that.
@@ -143,16 +150,23 @@ impl Hello {
     /// Accepts the caller, and waits for its proof that the hello was no replay.
     pub(crate) async fn accept(mut self, stream: &mut Stream) -> Result<Ciphers, Refusal> {
         self.answer(stream, Verdict::Accepted).await?;
-        let (to_server, to_caller) = self.noise.dangerously_get_raw_split();
-        let mut receiving = Cipher::new(to_server);
-        receiving.decrypt(&mut [], &read::<TAG>(stream).await?).map_err(|_| Refusal::WrongKey)?;
-        Ok(Ciphers { sending: Cipher::new(to_caller), receiving })
+        let [mut receiving, sending] = split(&mut self.noise, self.encrypts_bulk);
+        let confirmation = read::<TAG>(stream).await?;
+        receiving.open(&mut [], &confirmation, Protection::Encrypted).map_err(|_| Refusal::WrongKey)?;
+        Ok(Ciphers { sending, receiving })
     }
 
     async fn answer(&mut self, stream: &mut Stream, verdict: Verdict) -> io::Result<()> {
-        let answer: [u8; NOISE_ANSWER] = write_noise(&mut self.noise, &[verdict as u8])?;
+        let answer: [u8; NOISE_ANSWER] =
+            write_noise(&mut self.noise, &[verdict as u8, self.encrypts_bulk.into()])?;
         stream.writer.write_all(&[&preamble()[..], &answer].concat()).await
     }
+}
+
+/// The ciphers toward the server and toward the caller, from a finished exchange.
+fn split(noise: &mut HandshakeState, encrypts_bulk: bool) -> [Cipher; 2] {
+    let bulk = if encrypts_bulk { Protection::Encrypted } else { Protection::Authenticated };
+    <[_; 2]>::from(noise.dangerously_get_raw_split()).map(|secret| Cipher::new(secret, bulk))
 }
 
 /// The hello, up to its Noise message.

@@ -80,7 +80,7 @@ impl Inbox {
         }
         let whole = self.arriving.take_if(|body| body.bytes.len() == body.prefix.body_and_tags());
         let Some(Body { prefix, bytes }) = whole else { return Ok(None) };
-        Ok(Some((prefix.call, prefix.decrypt_body(bytes, &mut self.cipher)?)))
+        Ok(Some((prefix.call, prefix.open_body(bytes, &mut self.cipher)?)))
     }
 
     /// Reads once, and says how much. Call it only when nothing is offered and nothing can be taken.

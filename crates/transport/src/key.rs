@@ -1,4 +1,6 @@
 //! The cluster key, and the credentials that come from it. Neither ever prints its secret.
+//!
+//! The key also says whether file data is encrypted, so that no command or guest can forget to ask for that.
 
 use std::fmt;
 
@@ -8,16 +10,21 @@ use serde::{Deserialize, Serialize};
 
 /// The longest claim that a guest may present.
 pub const MAX_CLAIM: usize = 4096;
+/// Follows the digits in a key file, to have file data encrypted too.
+const ENCRYPT_DATA: &str = "encrypt-data";
 
 /// The secret that every daemon and mount of one cluster holds.
 #[derive(Clone)]
 pub struct ClusterKey {
     secret: [u8; 32],
+    pub(crate) encrypts_data: bool,
 }
 
 /// The text is not a key.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("a cluster key is 64 hexadecimal digits; make one with `stripeline keygen`")]
+#[error(
+    "a cluster key is 64 hexadecimal digits, and then perhaps `encrypt-data`; make one with `stripeline keygen`"
+)]
 pub struct BadKey;
 
 impl ClusterKey {
@@ -25,22 +32,33 @@ impl ClusterKey {
     pub fn generate(host: &Host) -> Self {
         let mut secret = [0; 32];
         fill_random(host, &mut secret);
-        Self { secret }
+        Self::from_bytes(secret)
     }
 
     /// The key with these bytes.
     pub fn from_bytes(secret: [u8; 32]) -> Self {
-        Self { secret }
+        Self { secret, encrypts_data: false }
+    }
+
+    /// The same key, for a node that does or does not insist that file data be encrypted.
+    pub fn with_data_encryption(self, encrypts_data: bool) -> Self {
+        Self { encrypts_data, ..self }
     }
 
     /// Reads a key file's text.
     pub fn from_hex(text: &str) -> Result<Self, BadKey> {
-        Ok(Self::from_bytes(blake3::Hash::from_hex(text.trim()).map_err(|_| BadKey)?.into()))
+        let (digits, encrypts_data) = match text.split_whitespace().collect::<Vec<_>>()[..] {
+            [digits] => (digits, false),
+            [digits, ENCRYPT_DATA] => (digits, true),
+            _ => return Err(BadKey),
+        };
+        Ok(Self { secret: blake3::Hash::from_hex(digits).map_err(|_| BadKey)?.into(), encrypts_data })
     }
 
     /// A key file's text.
     pub fn to_hex(&self) -> String {
-        blake3::Hash::from(self.secret).to_hex().to_string()
+        let digits = blake3::Hash::from(self.secret).to_hex();
+        if self.encrypts_data { format!("{digits}\n{ENCRYPT_DATA}") } else { digits.to_string() }
     }
 
     /// Signs `bytes`. A signature for one context says nothing about another.
@@ -61,7 +79,11 @@ impl ClusterKey {
 
     /// The credential that a guest with this claim must hold.
     pub(crate) fn credential_for(&self, claim: Bytes) -> Credential {
-        Credential { secret: self.mac("delegate", &claim), claim: Some(claim) }
+        Credential {
+            secret: self.mac("delegate", &claim),
+            claim: Some(claim),
+            encrypts_data: self.encrypts_data,
+        }
     }
 }
 
@@ -76,6 +98,7 @@ impl fmt::Debug for ClusterKey {
 pub struct Credential {
     secret: [u8; 32],
     claim: Option<Bytes>,
+    pub(crate) encrypts_data: bool,
 }
 
 impl Credential {
@@ -86,7 +109,7 @@ impl Credential {
 
     /// The cluster key, unless this is a guest's credential.
     pub fn key(&self) -> Option<ClusterKey> {
-        self.claim.is_none().then_some(ClusterKey { secret: self.secret })
+        self.claim.is_none().then_some(ClusterKey { secret: self.secret, encrypts_data: self.encrypts_data })
     }
 
     /// What the handshake proves that both ends know.
@@ -97,7 +120,7 @@ impl Credential {
 
 impl From<ClusterKey> for Credential {
     fn from(key: ClusterKey) -> Self {
-        Self { secret: key.secret, claim: None }
+        Self { secret: key.secret, claim: None, encrypts_data: key.encrypts_data }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Framed, encrypted, multiplexed calls between nodes. It knows nothing of what they say.
+//! Framed, authenticated, multiplexed calls between nodes. It knows nothing of what they say.
 //!
 //! One port serves several [`Service`]s, and a [`Link`] is one connection to one of them, so Raft,
 //! metadata and data never queue behind one another. Each end of a connection is one task, however many
@@ -50,9 +50,10 @@ impl fmt::Display for Service {
 /// A request or a reply.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Message {
-    /// What it says: at most [`MAX_HEAD`] bytes.
+    /// What it says: at most [`MAX_HEAD`] bytes. It is always encrypted.
     pub head: Bytes,
     /// File data, kept apart from the head so that it is not copied: at most [`MAX_BULK`] in all. They arrive as one part, or none.
+    /// To and from the storage service it is authenticated, but encrypted only if the cluster key says so.
     pub bulk: Vec<Bytes>,
 }
 

@@ -1,12 +1,11 @@
-//! The sending half of a connection: frames in, encrypted bytes out, in few writes.
+//! The sending half of a connection: frames in, as few writes as possible out.
 //!
-//! A frame is encrypted only when the socket has taken all that came before, and a few segments at a time, into a
-//! buffer that belongs to the thread. So the bytes are still in the processor's cache when the kernel copies them,
-//! and a connection keeps only what its socket refused. The owner bounds the queue, by [`Outbox::len`].
+//! A frame is sealed only when the socket has taken all that came before, and a few segments at a time, so the
+//! bytes are still in the processor's cache when the kernel copies them. Bulk that is only authenticated is sent
+//! from where it lies. The owner bounds the queue, by [`Outbox::len`].
 
-use std::cell::Cell;
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -15,28 +14,28 @@ use tokio::io::AsyncWrite;
 
 use crate::Message;
 use crate::cipher::Cipher;
-use crate::frame::{CallId, Prefix, SEGMENT};
+use crate::frame::{CallId, Prefix, Protection, SEGMENT};
 
-/// Segments are encrypted until there is this much to write. It is a little over a power of two, as fragments are.
-const WRITE_SIZE: usize = 260 << 10;
-
-thread_local! {
-    static WRITE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
+/// Segments are sealed until there is this much to write. It is a little over a power of two, as fragments are.
+const WRITE_SIZE: usize = 520 << 10;
+/// Up to this length, copying a segment is cheaper than a slice of its own in the write.
+const SHORT: usize = 1024;
+const SLICES_PER_WRITE: usize = 128;
 
 pub(crate) struct Outbox {
     writer: Box<dyn AsyncWrite + Send + Unpin>,
     cipher: Cipher,
-    /// Encrypted bytes that the socket has not yet taken.
-    unwritten: Bytes,
-    /// The parts that `unwritten` came from. They are kept until it is sent, because they may hold a reservation.
-    encrypted_parts: Vec<Bytes>,
-    /// The frames that are not yet wholly encrypted, and the parts of their bodies, none of which is empty.
+    /// The frames that are not yet wholly sealed, and the parts of their bodies, none of which is empty.
     frames: VecDeque<Prefix>,
     parts: VecDeque<Bytes>,
-    /// How much of the first frame's body is encrypted, and the tags of that much.
+    /// How much of the first frame's body is sealed, and the tags of that much.
     offset: usize,
     tags: Vec<u8>,
+    /// What is ready for the socket: `sealed`, of which none is empty, and then `gathered`.
+    sealed: VecDeque<Bytes>,
+    gathered: Vec<u8>,
+    /// The parts that those came from. They are kept until all is sent, because they may hold a reservation.
+    sealed_parts: Vec<Bytes>,
     len: usize,
 }
 
@@ -45,12 +44,13 @@ impl Outbox {
         Self {
             writer,
             cipher,
-            unwritten: Bytes::new(),
-            encrypted_parts: Vec::new(),
             frames: VecDeque::new(),
             parts: VecDeque::new(),
             offset: 0,
             tags: Vec::new(),
+            sealed: VecDeque::new(),
+            gathered: Vec::new(),
+            sealed_parts: Vec::new(),
             len: 0,
         }
     }
@@ -76,75 +76,100 @@ impl Outbox {
         if self.is_empty() {
             return Poll::Pending;
         }
-        let written = if self.unwritten.is_empty() {
-            ready!(self.encrypt_and_write(context))?
-        } else {
-            let written = ready!(Pin::new(&mut self.writer).poll_write(context, &self.unwritten))?;
-            self.unwritten.advance(written);
-            written
-        };
-        if self.unwritten.is_empty() {
-            self.unwritten = Bytes::new();
-            self.encrypted_parts.clear();
+        if self.sealed.is_empty() {
+            self.seal_one_write();
         }
-        self.len -= written;
+        let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+        let count = self.sealed.len().min(SLICES_PER_WRITE);
+        for (slice, bytes) in slices.iter_mut().zip(&self.sealed) {
+            *slice = IoSlice::new(bytes);
+        }
+        let written = ready!(Pin::new(&mut self.writer).poll_write_vectored(context, &slices[..count]))?;
+        self.advance(written);
         Poll::Ready(if written == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(written) })
     }
 
-    fn encrypt_and_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        let mut buffer = WRITE_BUFFER.take();
-        while buffer.len() < WRITE_SIZE
+    fn seal_one_write(&mut self) {
+        let is_all_gathered = self.cipher.bulk == Protection::Encrypted;
+        self.gathered.reserve(self.len.min(if is_all_gathered { WRITE_SIZE + 2 * SEGMENT } else { SHORT }));
+        let mut bytes = 0;
+        while bytes < WRITE_SIZE
             && let Some(&prefix) = self.frames.front()
         {
-            self.encrypt_next(prefix, &mut buffer);
+            bytes += self.seal_next(prefix);
         }
-        let outcome = Pin::new(&mut self.writer).poll_write(context, &buffer);
-        let written = if let Poll::Ready(Ok(written)) = outcome { written } else { 0 };
-        self.unwritten = Bytes::copy_from_slice(&buffer[written..]);
-        buffer.clear();
-        WRITE_BUFFER.set(buffer);
-        outcome
+        self.finish_gathering();
     }
 
-    /// Appends the first frame's next segment, with the prefix before its first and the tags after its last.
-    fn encrypt_next(&mut self, prefix: Prefix, buffer: &mut Vec<u8>) {
+    /// Seals the first frame's next segment, with the prefix before its first and the tags after its last.
+    /// Returns about how many bytes that made.
+    fn seal_next(&mut self, prefix: Prefix) -> usize {
         if self.offset == 0 {
-            buffer.extend_from_slice(&prefix.encrypt(&mut self.cipher));
+            self.gathered.extend_from_slice(&prefix.encrypt(&mut self.cipher));
         }
-        let length = SEGMENT.min(prefix.body() - self.offset);
+        let (length, protection) = prefix.segment_at(self.offset, self.cipher.bulk);
         if length > 0 {
-            self.encrypt_segment(length, buffer);
+            self.seal_segment(length, protection);
             self.offset += length;
         }
         if self.offset == prefix.body() {
-            buffer.append(&mut self.tags);
+            self.gathered.append(&mut self.tags);
             self.frames.pop_front();
             self.offset = 0;
         }
+        length + Prefix::LEN
     }
 
-    /// A segment that spans several parts is copied together first.
-    fn encrypt_segment(&mut self, length: usize, buffer: &mut Vec<u8>) {
-        let tag = if let Some(segment) = self.parts[0].get(..length) {
-            let tag = self.cipher.encrypt_onto(segment, buffer);
-            self.consume(length);
-            tag
+    fn seal_segment(&mut self, length: usize, protection: Protection) {
+        let tag = if length <= SHORT || self.parts[0].len() < length {
+            let start = self.gather(length);
+            self.cipher.seal_in_place(&mut self.gathered[start..], protection)
+        } else if protection == Protection::Encrypted {
+            let segment = self.take(length);
+            self.cipher.encrypt_onto(&segment, &mut self.gathered)
         } else {
-            let start = buffer.len();
-            while buffer.len() < start + length {
-                let piece = self.parts[0].len().min(start + length - buffer.len());
-                buffer.extend_from_slice(&self.parts[0][..piece]);
-                self.consume(piece);
-            }
-            self.cipher.encrypt_in_place(&mut buffer[start..])
+            let segment = self.take(length);
+            let tag = self.cipher.authenticate(&segment);
+            self.finish_gathering();
+            self.sealed.push_back(segment);
+            tag
         };
         self.tags.extend_from_slice(&tag);
     }
 
-    fn consume(&mut self, length: usize) {
-        match self.parts.pop_front_if(|part| part.len() == length) {
-            Some(part) => self.encrypted_parts.push(part),
-            None => self.parts[0].advance(length),
+    /// Copies the next bytes of the parts to the end of `gathered`, and says where they begin.
+    fn gather(&mut self, length: usize) -> usize {
+        let start = self.gathered.len();
+        while self.gathered.len() < start + length {
+            let piece = self.take(self.parts[0].len().min(start + length - self.gathered.len()));
+            self.gathered.extend_from_slice(&piece);
+        }
+        start
+    }
+
+    /// The next bytes of the first part.
+    fn take(&mut self, length: usize) -> Bytes {
+        let Some(part) = self.parts.pop_front_if(|part| part.len() == length) else {
+            return self.parts[0].split_to(length);
+        };
+        self.sealed_parts.push(part.clone());
+        part
+    }
+
+    fn finish_gathering(&mut self) {
+        if !self.gathered.is_empty() {
+            self.sealed.push_back(std::mem::take(&mut self.gathered).into());
+        }
+    }
+
+    fn advance(&mut self, mut written: usize) {
+        self.len -= written;
+        while let Some(bytes) = self.sealed.pop_front_if(|bytes| bytes.len() <= written) {
+            written -= bytes.len();
+        }
+        match self.sealed.front_mut() {
+            Some(bytes) => bytes.advance(written),
+            None => self.sealed_parts.clear(),
         }
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 /// The caller's hello and confirmation.
-const HANDSHAKE: usize = 62 + 16;
+const HANDSHAKE: usize = 63 + 16;
 
 /// Counts its requests, and the most bytes that it has held at once.
 #[derive(Default)]
@@ -256,16 +256,13 @@ fn calls_work_within_a_second_of_the_power_coming_back() {
 fn a_flipped_bit_in_any_byte_of_a_frame_closes_only_that_connection() {
     simulate(async |world, meter| {
         let bystander = link(&world, "bystander");
-        for target in HANDSHAKE..HANDSHAKE + 32 + 4 + 16 {
+        for target in HANDSHAKE..HANDSHAKE + 32 + 5 + 3 + 2 * 16 {
             let bit = 1 << world.dice().range(0..8);
             let flip = move |offset, piece: &mut [u8]| {
                 piece.get_mut(target.wrapping_sub(offset)).into_iter().for_each(|byte| *byte ^= bit);
                 Duration::ZERO
             };
-            assert!(matches!(
-                relayed(&world, flip).await.call(Message::new("ping")).await,
-                Err(Error::Lost { .. })
-            ));
+            assert!(matches!(relayed(&world, flip).await.call(write(3)).await, Err(Error::Lost { .. })));
             assert_eq!(meter.requests.swap(0, Relaxed), 0);
             bystander.call(Message::default()).await.unwrap();
             meter.requests.store(0, Relaxed);

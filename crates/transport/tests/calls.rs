@@ -50,8 +50,13 @@ async fn call(address: &str, service: Service, credential: impl Into<Credential>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn concurrent_calls_of_every_size_get_their_own_replies() {
+    echo_every_size(key()).await;
+    echo_every_size(key().with_data_encryption(true)).await;
+}
+
+async fn echo_every_size(callers_key: ClusterKey) {
     let (_server, address) = server().await;
-    let link = Link::new(&Host::real(), &address, Service::Store, key().into());
+    let link = Link::new(&Host::real(), &address, Service::Store, callers_key.into());
     let noise: Bytes = (0..MAX_BULK as u32).map(|at| (at.wrapping_mul(2_654_435_761) >> 24) as u8).collect();
     let sizes = (0..2000).map(|n| n * n % 70_001).chain([0, 1, MAX_BULK, 0, 1 << 20, 5]);
     let calls = sizes.enumerate().map(|(n, size)| {
@@ -68,6 +73,33 @@ async fn a_wrong_key_is_named() {
     let (_server, address) = server().await;
     let outcome = call(&address, Service::Store, ClusterKey::from_bytes([8; 32])).await;
     assert_eq!(outcome, Err(Error::WrongKey { address }));
+}
+
+#[tokio::test]
+async fn bulk_is_encrypted_if_either_end_asks_or_it_is_not_file_data() {
+    let is_seen = async |service, caller_asks, server_asks| {
+        let ((listener, relay), (_, address)) = (free_port().await, free_port().await);
+        let _server = serve_at(&address, key().with_data_encryption(server_asks)).await;
+        let link = Link::new(&Host::real(), &relay, service, key().with_data_encryption(caller_asks).into());
+        let mut call = link.call(Message { head: "head".into(), bulk: vec![vec![b'x'; 5000].into()] });
+        let mut ends = [listener.accept().await.unwrap().0, TcpStream::connect(address).await.unwrap()];
+        let mut heard = Vec::new();
+        loop {
+            let ([caller, server], mut up, mut down) = (&mut ends, Vec::new(), Vec::new());
+            tokio::select! {
+                reply = &mut call => break drop(reply.unwrap()),
+                _ = caller.read_buf(&mut up) => server.write_all(&up).await.unwrap(),
+                _ = server.read_buf(&mut down) => caller.write_all(&down).await.unwrap(),
+            }
+            heard.extend([up, down].concat());
+        }
+        assert!(!heard.windows(4).any(|bytes| bytes == b"head"));
+        heard.windows(16).any(|bytes| bytes == [b'x'; 16])
+    };
+    assert!(is_seen(Service::Store, false, false).await);
+    assert!(!is_seen(Service::Store, true, false).await);
+    assert!(!is_seen(Service::Store, false, true).await);
+    assert!(!is_seen(Service::Raft, false, false).await);
 }
 
 #[tokio::test]
@@ -116,14 +148,14 @@ async fn a_caller_with_a_false_proof_is_not_served() {
     let (_server, address) = server().await;
     let (listener, relay) = free_port().await;
     let _call = Link::new(&Host::real(), &relay, Service::Store, key().into()).call(Message::default());
-    let mut hello = [0; 62];
+    let mut hello = [0; 63];
     listener.accept().await.unwrap().0.read_exact(&mut hello).await.unwrap();
 
     let mut socket = TcpStream::connect(address).await.unwrap();
     socket.write_all(&hello).await.unwrap();
-    let mut answer = [0; 59];
+    let mut answer = [0; 60];
     socket.read_exact(&mut answer).await.unwrap();
-    let reflected = &answer[59 - 16..];
+    let reflected = &answer[60 - 16..];
     socket.write_all(reflected).await.unwrap();
     assert_eq!(socket.read(&mut answer).await.unwrap(), 0);
 }
@@ -153,6 +185,8 @@ fn a_key_survives_its_text_form() {
     let text = format!("{}\n", key().to_hex());
     assert_eq!(ClusterKey::from_hex(&text).unwrap().mac("a", b"b"), key().mac("a", b"b"));
     assert!(ClusterKey::from_hex("0123").is_err());
+    let with_option = format!("{text}encrypt-data");
+    assert_eq!(ClusterKey::from_hex(&with_option).unwrap().to_hex(), with_option);
     assert!(ClusterKey::from_hex(&format!("{text}more\n")).is_err());
     assert_ne!(key().mac("a", b"b"), key().mac("ab", b""));
 }

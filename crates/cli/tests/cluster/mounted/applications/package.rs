@@ -63,7 +63,7 @@ fn a_cluster_runs_from_the_installed_files() {
     let machine = |index| format!("127.{second}.{third}.{index}");
     assert_refused(&mut root.shell("mount.stripeline stripeline mnt -o log=log"), 32, "no cluster is named");
     succeed(&mut root.shell(&format!(
-        r#"stripeline keygen etc/stripeline/key
+        r#"stripeline keygen --encrypt-data etc/stripeline/key
            sed -i 's/^#meta = .*/meta = ["{}:7400"]/' etc/stripeline/stripeline.toml"#,
         machine(1)
     )));

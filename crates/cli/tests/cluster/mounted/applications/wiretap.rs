@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use super::super::succeed;
 use super::Site;
-use crate::fixture::BINARY;
+use crate::fixture::{BINARY, key};
 
 const NAME: &str = "a-name-to-keep-secret";
 const THROUGH_MOUNT: &str = "written by a mount. ";
@@ -68,8 +68,9 @@ fn overhear(mut from: TcpStream, mut to: TcpStream, heard: Heard) {
 }
 
 /// Writes a file through a mount and another around it, reads them back, and says which secrets were seen.
-fn overheard() -> [bool; 3] {
+fn overheard(encrypts_data: bool) -> [bool; 3] {
     let (cluster, heard) = (Cluster::scratch(BINARY, Plan::servers(5).mounts(2)).unwrap(), Heard::default());
+    fs::write(cluster.key_file(), key(&cluster).with_data_encryption(encrypts_data).to_hex()).unwrap();
     let wiretap = Wiretap::before(&cluster, &heard);
     let site = Site { cluster: cluster.on_network(wiretap).unwrap(), workshop: TempDir::new().unwrap() };
     site.cluster.up().unwrap();
@@ -90,6 +91,7 @@ fn overheard() -> [bool; 3] {
 }
 
 #[test]
-fn neither_names_nor_bytes_are_seen_on_the_wire() {
-    assert_eq!(overheard(), [false; 3]);
+fn names_are_never_seen_on_the_wire_and_file_data_only_if_it_is_not_encrypted() {
+    assert_eq!(overheard(false), [false, true, true]);
+    assert_eq!(overheard(true), [false; 3]);
 }
