@@ -1,5 +1,9 @@
-//! Bounds the memory that requests in flight can hold, however many callers there are.
+//! Bounds what requests in flight can hold, by user and in all, however many callers there are.
+//!
+//! A request borrows from its user's share first, and only then from the whole. So one user's backlog waits in that
+//! user's own queue, and requests that never finish hold no more than one share.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,39 +15,54 @@ use tokio::time::{Instant, timeout_at};
 /// What even the smallest request costs: its task, its headers and its messages.
 const OVERHEAD: usize = 32 << 10;
 
-/// A spent budget that has lent nothing for this long is stuck.
+/// A spent share that has lent nothing for this long is stuck.
 const STUCK: Duration = Duration::from_secs(1);
 
 /// A number of bytes, lent out in order of asking.
 pub(crate) struct Budget {
     free: Arc<Semaphore>,
-    total: usize,
+    per_user: usize,
+    shares: Mutex<BTreeMap<u32, Arc<Share>>>,
+}
+
+struct Share {
+    free: Arc<Semaphore>,
     last_lent: Mutex<Instant>,
 }
 
 /// Bytes on loan, until it is dropped.
-pub(crate) type Loan = OwnedSemaphorePermit;
+pub(crate) struct Loan {
+    _permits: [OwnedSemaphorePermit; 2],
+    _share: Arc<Share>,
+}
 
 impl Budget {
-    pub(crate) fn new(total: usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(total)), total, last_lent: Mutex::new(Instant::now()) }
+    /// Lends `per_user` bytes to each user, and `shares` times as much in all.
+    pub(crate) fn new(per_user: usize, shares: usize) -> Self {
+        Self { free: Arc::new(Semaphore::new(per_user * shares)), per_user, shares: Mutex::default() }
     }
 
     /// Borrows at once, if nobody is waiting and there is room.
-    pub(crate) fn try_borrow(&self, bytes: usize) -> Option<Loan> {
-        self.free.clone().try_acquire_many_owned(self.cost(bytes)).ok().map(|loan| self.lend(loan))
+    pub(crate) fn try_borrow(&self, user: u32, bytes: usize) -> Option<Loan> {
+        let share = self.share(user);
+        let take = |free: &Arc<Semaphore>| free.clone().try_acquire_many_owned(self.cost(bytes)).ok();
+        let permits = [take(&share.free)?, take(&self.free)?];
+        Some(share.lend(permits))
     }
 
     /// Waits for room.
-    pub(crate) async fn borrow(&self, bytes: usize) -> Loan {
-        let loan = self.free.clone().acquire_many_owned(self.cost(bytes)).await;
-        self.lend(loan.expect("a budget is never closed"))
+    pub(crate) async fn borrow(&self, user: u32, bytes: usize) -> Loan {
+        let (share, cost) = (self.share(user), self.cost(bytes));
+        let own = share.free.clone().acquire_many_owned(cost).await;
+        let common = self.free.clone().acquire_many_owned(cost).await;
+        share.lend([own, common].map(|permit| permit.expect("a budget is never closed")))
     }
 
-    /// Waits for room, as long as those ahead are getting theirs.
-    pub(crate) async fn borrow_unless_stuck(&self, bytes: usize) -> Option<Loan> {
-        let mut borrow = pin!(self.borrow(bytes));
-        let stuck_at = || *self.last_lent.lock() + STUCK;
+    /// Waits for room, as long as the user's requests that are ahead are getting theirs.
+    pub(crate) async fn borrow_unless_stuck(&self, user: u32, bytes: usize) -> Option<Loan> {
+        let share = self.share(user);
+        let mut borrow = pin!(self.borrow(user, bytes));
+        let stuck_at = || *share.last_lent.lock() + STUCK;
         while Instant::now() < stuck_at() {
             if let Ok(loan) = timeout_at(stuck_at(), &mut borrow).await {
                 return Some(loan);
@@ -52,12 +71,45 @@ impl Budget {
         None
     }
 
-    fn lend(&self, loan: Loan) -> Loan {
-        *self.last_lent.lock() = Instant::now();
-        loan
+    fn share(&self, user: u32) -> Arc<Share> {
+        let mut shares = self.shares.lock();
+        if !shares.contains_key(&user) {
+            // Every loan and every waiter holds a reference, so this forgets only idle users.
+            shares.retain(|_, share| Arc::strong_count(share) > 1);
+        }
+        let new =
+            || Share { free: Arc::new(Semaphore::new(self.per_user)), last_lent: Mutex::new(Instant::now()) };
+        shares.entry(user).or_insert_with(|| Arc::new(new())).clone()
     }
 
     fn cost(&self, bytes: usize) -> u32 {
-        (bytes + OVERHEAD).min(self.total) as u32
+        (bytes + OVERHEAD).min(self.per_user) as u32
+    }
+}
+
+impl Share {
+    fn lend(self: Arc<Self>, permits: [OwnedSemaphorePermit; 2]) -> Loan {
+        *self.last_lent.lock() = Instant::now();
+        Loan { _permits: permits, _share: self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_users_backlog_delays_no_other_user_until_every_share_is_spent() {
+        let budget = Budget::new(1 << 20, 2);
+        let first = budget.borrow(1, 1 << 20).await;
+        let mut backlog = pin!(budget.borrow(1, 0));
+        assert!(backlog.as_mut().now_or_never().is_none());
+
+        let _second = budget.try_borrow(2, 1 << 20).expect("another user has a share");
+        assert!(budget.try_borrow(3, 0).is_none(), "the whole is bounded too");
+        drop(first);
+        assert!(backlog.now_or_never().is_some());
     }
 }

@@ -67,13 +67,13 @@ impl Volume {
     /// The result keeps its share of the budget until it is dropped.
     pub(crate) async fn read(&self, file: FileHandle, offset: u64, length: usize) -> Result<Loaned> {
         let file = self.files.get(file)?;
-        let loan = self.borrow_in_time(&self.reads, 2 * length).await?;
+        let loan = self.borrow_in_time(&self.reads, file.user, 2 * length).await?;
         Ok(Loaned { bytes: file.handle.read(offset, length).await?, _loan: loan })
     }
 
     /// Waits for room, until the deadline.
-    pub(crate) async fn borrow_in_time(&self, budget: &Budget, bytes: usize) -> Result<Loan> {
-        Ok(self.client.servers().in_time(budget.borrow(bytes).map(Ok)).await?)
+    pub(crate) async fn borrow_in_time(&self, budget: &Budget, user: u32, bytes: usize) -> Result<Loan> {
+        Ok(self.client.servers().in_time(budget.borrow(user, bytes).map(Ok)).await?)
     }
 
     /// Copies the first part of a range. Left to itself, the kernel would do that in writes of 64 KiB.
@@ -92,7 +92,8 @@ impl Volume {
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if !read.bytes.is_empty() {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
-            let _loan = self.borrow_in_time(&self.writes, encoded_size(&target, read.bytes.len())).await?;
+            let cost = encoded_size(&target, read.bytes.len());
+            let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
             target.handle.write(to.1, &read.bytes).await?;
         }
         Ok(read.bytes.len() as u64)

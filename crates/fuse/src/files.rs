@@ -4,20 +4,28 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use client::Handle;
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
+use client::{Handle, PerUser};
 use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags};
 use parking_lot::RwLock;
 use protocol::guest::Right;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::lanes::{Place, file_of};
 use crate::names::Found;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
+/// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
+/// so the kernel's limits do not bound them.
+const MAX_OPEN_PER_USER: usize = 1 << 17;
+
 /// One open file description.
 pub(crate) struct OpenFile {
     pub handle: Handle,
+    /// Who opened it. Its reads and writes are charged to that user.
+    pub user: u32,
+    _slot: OwnedSemaphorePermit,
     place: Place,
     /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
@@ -46,16 +54,43 @@ impl OpenFile {
 }
 
 /// The open files, by the numbers that the kernel knows them by.
-#[derive(Default)]
 pub(crate) struct OpenFiles {
     files: RwLock<HashMap<FileHandle, Arc<OpenFile>>>,
     opened: AtomicU64,
+    slots: PerUser,
+}
+
+/// A user's right to open one more file.
+struct Slot {
+    user: u32,
+    permit: OwnedSemaphorePermit,
+}
+
+impl Default for OpenFiles {
+    fn default() -> Self {
+        Self { files: RwLock::default(), opened: AtomicU64::new(0), slots: PerUser::new(MAX_OPEN_PER_USER) }
+    }
 }
 
 impl OpenFiles {
-    fn insert(&self, handle: Handle, place: Place, flags: OpenFlags) -> FileHandle {
+    fn reserve(&self, user: u32) -> Result<Slot> {
+        let Some(permit) = self.slots.try_acquire(user) else {
+            tracing::warn!(user, "refused an open, because the user has {MAX_OPEN_PER_USER} files open here");
+            return Err(Errno::ENFILE.into());
+        };
+        Ok(Slot { user, permit })
+    }
+
+    fn insert(&self, slot: Slot, handle: Handle, place: Place, flags: OpenFlags) -> FileHandle {
         let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
-        let file = OpenFile { handle, place, flags, failed_write: false.into() };
+        let file = OpenFile {
+            handle,
+            user: slot.user,
+            _slot: slot.permit,
+            place,
+            flags,
+            failed_write: false.into(),
+        };
         self.files.write().insert(number, Arc::new(file));
         number
     }
@@ -73,6 +108,7 @@ impl OpenFiles {
 
 impl Volume {
     pub(crate) async fn open(&self, caller: &Caller, node: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
+        let slot = self.files.reserve(caller.uid)?;
         let place = self.lanes.enter(node, caller.uid, caller.thread, self.wants_own_lane(flags))?;
         let (client, file) = (self.client_for(caller), file_of(node));
         let opened = if has(flags, libc::O_TRUNC) {
@@ -80,7 +116,7 @@ impl Volume {
         } else {
             client.open_for(file, access(flags)).await
         };
-        Ok(self.files.insert(opened.map_err(Failure::of_inode)?, place, flags))
+        Ok(self.files.insert(slot, opened.map_err(Failure::of_inode)?, place, flags))
     }
 
     /// The kernel believes that the name is free, but another node may have just taken it. Unless that file
@@ -93,6 +129,7 @@ impl Volume {
         permissions: Permissions,
         flags: OpenFlags,
     ) -> Result<(Found, FileHandle)> {
+        let slot = self.files.reserve(caller.uid)?;
         let (client, exclusive) = (self.client_for(caller), has(flags, libc::O_EXCL));
         let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
         let created = client.create(file_of(parent), name, permissions, options).await;
@@ -112,7 +149,7 @@ impl Volume {
         self.routes.of(caller).route.remember(attributes);
         self.trails.leave(caller, Step::Created);
         let place = self.lanes.enter_any(attributes.id, caller.thread, self.wants_own_lane(flags));
-        Ok((Found { node: place.node(), attributes }, self.files.insert(created.handle, place, flags)))
+        Ok((Found { node: place.node(), attributes }, self.files.insert(slot, created.handle, place, flags)))
     }
 
     /// Appends take turns in any case.

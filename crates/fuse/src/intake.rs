@@ -4,6 +4,7 @@
 //! requests stay in the kernel. But readers must not wait for a cluster that is stuck: even a killed process
 //! needs its closes answered before it can end. So once the budget has stopped moving, writes wait in
 //! nameless local files. They are not answered until they are on the servers, so nothing is lost with those.
+//! Those files have a budget too, and a write that finds no room in it fails with `ENOBUFS`.
 
 use std::fs::File;
 use std::io;
@@ -19,19 +20,27 @@ use crate::budget::Loan;
 use crate::data::Write;
 use crate::volume::{Result, Volume};
 
+/// A parked write counts for at least this much, because it also takes one of the mount's descriptors.
+const LEAST_PARKED: usize = 1 << 20;
+
 impl Volume {
     /// Returns the rest of the work. It may block, so it must not be called from a task.
     pub(crate) fn take_in(self: &Arc<Self>, write: Write, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
-        let (runtime, cost) = (Handle::current(), write.cost());
-        let at_once = self.writes.try_borrow(cost);
-        if let Some(loan) = at_once.or_else(|| runtime.block_on(self.writes.borrow_unless_stuck(cost))) {
+        let (runtime, user, cost) = (Handle::current(), write.file.user, write.cost());
+        let at_once = self.writes.try_borrow(user, cost);
+        if let Some(loan) = at_once.or_else(|| runtime.block_on(self.writes.borrow_unless_stuck(user, cost)))
+        {
             return holding(loan, self.start_write(&write, bytes));
         }
+        let Some(room) = self.parked.try_borrow(user, bytes.len().max(LEAST_PARKED)) else {
+            tracing::warn!(user, "refused a write, because too many already wait in temporary files");
+            return ready(Err(Errno::ENOBUFS.into())).boxed();
+        };
         match park(bytes) {
-            Ok(parked) => self.clone().resume(write, parked).boxed(),
+            Ok(parked) => holding(room, self.clone().resume(write, parked).boxed()),
             Err(error) => {
                 tracing::warn!("cannot park a write in a temporary file, so other calls must wait: {error}");
-                match runtime.block_on(self.borrow_in_time(&self.writes, cost)) {
+                match runtime.block_on(self.borrow_in_time(&self.writes, user, cost)) {
                     Ok(loan) => holding(loan, self.start_write(&write, bytes)),
                     Err(failure) => ready(Err(failure)).boxed(),
                 }
@@ -40,7 +49,7 @@ impl Volume {
     }
 
     async fn resume(self: Arc<Self>, write: Write, parked: File) -> Result<()> {
-        let _loan = self.borrow_in_time(&self.writes, write.cost() + write.length).await?;
+        let _loan = self.borrow_in_time(&self.writes, write.file.user, write.cost() + write.length).await?;
         let mut bytes = vec![0; write.length];
         let unpark = move || parked.read_exact_at(&mut bytes, 0).map(|()| bytes);
         let Ok(Ok(bytes)) = tokio::task::spawn_blocking(unpark).await else {

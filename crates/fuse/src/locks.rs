@@ -31,7 +31,7 @@ impl LockRequest {
             LockType::Unlock => return None,
         };
         let (family, range, pid) = (self.family, self.range.clone(), self.pid);
-        Some(Lock { family, owner: LockOwner(self.owner.0), mode, range, pid })
+        Some(Lock { family, owner: LockOwner(self.owner.0), mode, range, pid, uid: 0 })
     }
 }
 

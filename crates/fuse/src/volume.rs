@@ -19,11 +19,17 @@ use crate::sizes::Padding;
 use crate::told::Told;
 use crate::trails::Trails;
 
-/// Encoded bytes of the writes that have not been answered.
+/// Encoded bytes of one user's writes that have not been answered.
 const WRITE_BUDGET: usize = 72 << 20;
 
-/// Fragments and results of the reads that have not been answered.
+/// Fragments and results of one user's reads that have not been answered.
 const READ_BUDGET: usize = 64 << 20;
+
+/// All users together may hold this many users' shares of each.
+const FULL_SHARES: usize = 3;
+
+/// The bytes of one user's writes that may wait in local files: 512 of the largest. All users may have twice that.
+const PARKED_BUDGET: usize = 2 << 30;
 
 pub(crate) struct Volume {
     pub client: Client,
@@ -43,6 +49,7 @@ pub(crate) struct Volume {
     pub set_id: SetIdFiles,
     pub writes: Budget,
     pub reads: Budget,
+    pub parked: Budget,
 }
 
 impl Volume {
@@ -61,8 +68,9 @@ impl Volume {
             routes: Routes::new(mount_point),
             told: Told::default(),
             set_id: SetIdFiles::default(),
-            writes: Budget::new(WRITE_BUDGET),
-            reads: Budget::new(READ_BUDGET),
+            writes: Budget::new(WRITE_BUDGET, FULL_SHARES),
+            reads: Budget::new(READ_BUDGET, FULL_SHARES),
+            parked: Budget::new(PARKED_BUDGET, 2),
         }
     }
 }

@@ -325,7 +325,7 @@ impl Worker {
         let (handle, file) = self.file()?;
         let (family, owner) = (LockFamily::Range, LockOwner(self.workload.0.dice.word()));
         let ledger = &self.workload.0.ledger;
-        let lock = Lock { family, owner, mode: LockMode::Exclusive, range: Lock::EVERYTHING, pid: 0 };
+        let lock = Lock { family, owner, mode: LockMode::Exclusive, range: Lock::EVERYTHING, pid: 0, uid: 0 };
         if self.judged("a lock", handle.lock(lock)).await.is_some() {
             tracing::debug!("has the lock on file {file}");
             ledger.lock().lock_holders.insert(file, owner);

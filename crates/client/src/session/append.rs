@@ -20,6 +20,7 @@ impl Handle {
             mode: LockMode::Exclusive,
             range: Lock::EVERYTHING,
             pid: 0,
+            uid: 0,
         };
         self.0.watch.session.in_time(turn.lock(lock)).await??;
         let change = turn.0.watch.begin_change()?;

@@ -31,6 +31,8 @@ pub(super) struct Watch {
     pub session: Arc<Session>,
     pub id: FileId,
     pub descriptor: Descriptor,
+    /// Who opened it.
+    pub user: u32,
 }
 
 impl Handle {
@@ -103,8 +105,9 @@ impl Handle {
     }
 
     fn new(client: &Client, id: FileId, (descriptor, file): (Descriptor, File)) -> Self {
-        let watch = Arc::new(Watch { session: client.session().clone(), id, descriptor });
-        let file = file.guarded(watch.clone()).for_user(client.credentials().uid);
+        let user = client.credentials().uid;
+        let watch = Arc::new(Watch { session: client.session().clone(), id, descriptor, user });
+        let file = file.guarded(watch.clone()).for_user(user);
         Self(Arc::new(Opened { client: client.clone(), file, watch }))
     }
 }
@@ -119,7 +122,7 @@ impl Deref for Handle {
 
 impl Drop for Opened {
     fn drop(&mut self) {
-        let Watch { session, id, descriptor } = &*self.watch;
+        let Watch { session, id, descriptor, .. } = &*self.watch;
         let state = &mut *session.state.lock();
         let Some(open) = state.files.get_mut(id) else { return };
         open.descriptors.remove(descriptor);

@@ -36,6 +36,12 @@ impl Holdings {
         self.held.len() + self.leaving.len() + self.wishes.len()
     }
 
+    /// How many of those are this user's.
+    pub fn len_of_user(&self, user: u32) -> usize {
+        let held = self.held.iter().map(|(lock, _)| lock).chain(self.leaving.iter().map(|(_, lock)| lock));
+        held.chain(self.wishes.iter().map(|wish| &wish.lock)).filter(|lock| lock.uid == user).count()
+    }
+
     /// What is held, and what is wished for.
     pub fn lists(&self) -> (Vec<Lock>, Vec<Wish>) {
         let held = self.held.iter().map(|(lock, _)| lock).chain(self.leaving.iter().map(|(_, lock)| lock));
@@ -200,7 +206,7 @@ mod tests {
     const FD: Descriptor = Descriptor(1);
 
     fn lock(mode: LockMode, range: RangeInclusive<u64>) -> Lock {
-        Lock { family: LockFamily::Range, owner: OWNER, mode, range, pid: 0 }
+        Lock { family: LockFamily::Range, owner: OWNER, mode, range, pid: 0, uid: 0 }
     }
 
     fn sorted(holdings: &Holdings) -> Vec<Lock> {

@@ -57,11 +57,21 @@ impl Watch {
         Ok(&mut state.files.get_mut(&self.id).ok_or(Refusal::NotFound)?.holdings)
     }
 
-    /// Refuses one more lock, if the file or the client is at its limit.
+    /// Refuses one more lock, if the file or the client is at its limit, or the user at their share of either.
+    ///
+    /// A user other than root must have fewer locks than are still free. So of 16,384, one user can take 8,192, a
+    /// second 4,096, and so on, and a user who has none is refused only when none is left.
     fn check_room(&self, state: &mut State) -> Result<()> {
-        let in_all: usize = state.files.values().map(|open| open.holdings.len()).sum();
-        let has_room = in_all < Claim::MAX_LOCKS_IN_ALL && self.holdings(state)?.len() < Claim::MAX_LOCKS;
-        if has_room { Ok(()) } else { Err(Refusal::TooManyLocks.into()) }
+        // `own < limit - taken` is `taken + own < limit`: the user's own locks count twice.
+        let weigh = |holdings: &Holdings| {
+            holdings.len() + if self.user == 0 { 0 } else { holdings.len_of_user(self.user) }
+        };
+        let in_all: usize = state.files.values().map(|open| weigh(&open.holdings)).sum();
+        if in_all < Claim::MAX_LOCKS_IN_ALL && weigh(self.holdings(state)?) < Claim::MAX_LOCKS {
+            return Ok(());
+        }
+        tracing::warn!(user = self.user, file = %self.id, "refused a lock, because the user or the mount has too many");
+        Err(Refusal::TooManyLocks.into())
     }
 
     /// Returns whether the owner had any of the range.
@@ -125,7 +135,7 @@ impl Watch {
 
     fn wish(&self, lock: Lock, patience: Patience) -> Result<Asking<'_>> {
         let state = &mut *self.session.state.lock();
-        let wish = Wish { ticket: Ticket(state.next()), lock, patience };
+        let wish = Wish { ticket: Ticket(state.next()), lock: Lock { uid: self.user, ..lock }, patience };
         self.check_room(state)?;
         let holdings = self.holdings(state)?;
         if wish.lock.range.is_empty() {

@@ -187,7 +187,7 @@ mod tests {
     const C: LeaseId = LeaseId(3);
 
     fn lock(mode: LockMode, range: RangeInclusive<u64>) -> Lock {
-        Lock { family: LockFamily::Range, owner: LockOwner(7), mode, range, pid: 0 }
+        Lock { family: LockFamily::Range, owner: LockOwner(7), mode, range, pid: 0, uid: 0 }
     }
 
     fn holding(serial: u64, held: &[Lock]) -> Claim {

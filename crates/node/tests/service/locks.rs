@@ -14,7 +14,7 @@ use crate::site::{Site, scenario, seconds};
 const OWNER: LockOwner = LockOwner(1);
 
 fn lock(mode: LockMode, range: RangeInclusive<u64>) -> Lock {
-    Lock { family: LockFamily::Range, owner: OWNER, mode, range, pid: 42 }
+    Lock { family: LockFamily::Range, owner: OWNER, mode, range, pid: 42, uid: 0 }
 }
 
 fn everything() -> Lock {

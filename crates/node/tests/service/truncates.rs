@@ -23,6 +23,7 @@ fn everything() -> Lock {
         mode: LockMode::Exclusive,
         range: Lock::EVERYTHING,
         pid: 42,
+        uid: 0,
     }
 }
 

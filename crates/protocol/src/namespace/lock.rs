@@ -48,6 +48,8 @@ pub struct Lock {
     pub range: RangeInclusive<u64>,
     /// The holder's process, for `F_GETLK` to show.
     pub pid: u32,
+    /// The user whose share of locks it counts against. The client fills in whoever opened the descriptor.
+    pub uid: u32,
 }
 
 impl Lock {

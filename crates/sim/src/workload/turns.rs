@@ -56,7 +56,7 @@ impl Worker {
     }
 
     pub(crate) fn new_lock(&self, family: LockFamily, mode: LockMode, range: RangeInclusive<u64>) -> Lock {
-        Lock { family, owner: LockOwner(self.workload.0.dice.word()), mode, range, pid: 0 }
+        Lock { family, owner: LockOwner(self.workload.0.dice.word()), mode, range, pid: 0, uid: 0 }
     }
 
     pub(crate) async fn begin_turn(&self, lock: &Lock) -> Option<Turn> {

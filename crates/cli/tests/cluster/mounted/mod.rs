@@ -3,6 +3,7 @@
 mod applications;
 mod coherence;
 mod growth;
+mod hoarders;
 mod hostile_callers;
 mod locks;
 mod permissions;
