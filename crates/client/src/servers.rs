@@ -143,6 +143,11 @@ impl Servers {
 
     /// Names the service to ask for a group if too few of its members answer: they may have been replaced.
     pub fn set_directory(&self, meta: MetaLink) {
+        let shared = Arc::downgrade(&self.0);
+        meta.fall_back_on(move || {
+            let Some(shared) = shared.upgrade() else { return Vec::new() };
+            shared.peers.lock().keys().map(|(_, address)| address.clone()).collect()
+        });
         if let Ok(mut directory) = self.0.directory.try_lock() {
             *directory = Some(meta);
         }

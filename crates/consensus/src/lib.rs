@@ -4,8 +4,9 @@
 //! [`Tenure`], through which commands are proposed, the tables are read and the voters are changed. The
 //! commands are opaque here: an [`Apply`] function gives them meaning.
 //!
-//! Two things are added to Raft. A retried request takes effect once (`answers`). And a voter's id lives and dies
-//! with its vault, so one that was wiped returns as a stranger (`replica`).
+//! Three things are added to Raft. A retried request takes effect once (`answers`). A voter's id lives and dies
+//! with its vault, so one that was wiped returns as a stranger (`replica`). And voters find one another by id, wherever
+//! they have moved (`addresses`).
 //!
 //! # One old disk loses nothing
 //!
@@ -25,6 +26,7 @@
 //! ```
 
 mod abdication;
+mod addresses;
 mod answers;
 mod forgery;
 mod log;

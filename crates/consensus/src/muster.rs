@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_millis(20);
 const REST: Duration = Duration::from_secs(1);
 
 pub(crate) struct Muster {
-    network: Network,
+    pub network: Network,
     vault: Vault,
     vote: Vote,
     begun: AtomicU64,

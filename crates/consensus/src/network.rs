@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use transport::{ClusterKey, Link, Message, Service};
 
+use crate::addresses::AddressBook;
 use crate::scrutiny::{fit_to, is_reachable};
 use crate::snapshot::{Image, Page, Snapshot};
 use crate::types::{SnapshotMeta, Types, Vote, VoterId};
@@ -83,29 +84,41 @@ pub(crate) struct Network {
     key: ClusterKey,
     id: VoterId,
     address: String,
+    pub addresses: AddressBook,
     message_bytes: usize,
     links: Arc<Mutex<BTreeMap<String, Link>>>,
 }
 
 impl Network {
-    pub fn new(host: &Host, config: &crate::Config, id: VoterId) -> Self {
+    pub fn new(host: &Host, config: &crate::Config, addresses: &AddressBook, id: VoterId) -> Self {
         Self {
             host: host.clone(),
             key: config.key.clone(),
             id,
             address: config.address.clone(),
+            addresses: addresses.clone(),
             message_bytes: config.tuning.message_bytes,
             links: Arc::default(),
         }
     }
 
-    pub fn peer(&self, id: VoterId, address: &str) -> Peer {
+    /// A voter whose address in the membership is `recorded`.
+    pub fn peer(&self, id: VoterId, recorded: &str) -> Peer {
+        Peer { network: self.clone(), id, recorded: recorded.into() }
+    }
+
+    /// Where a member is now, as far as this voter knows.
+    pub fn locate(&self, id: VoterId, recorded: &str) -> String {
+        if id == self.id { self.address.clone() } else { self.addresses.resolve(id, recorded) }
+    }
+
+    fn link(&self, address: &str) -> Link {
         let mut links = self.links.lock();
         if links.len() > MAX_LINKS {
             links.clear();
         }
         let connect = || Link::new(&self.host, address, Service::Raft, self.key.clone().into());
-        Peer { network: self.clone(), id, link: links.entry(address.into()).or_insert_with(connect).clone() }
+        links.entry(address.into()).or_insert_with(connect).clone()
     }
 }
 
@@ -121,7 +134,7 @@ impl RaftNetworkFactory<Types> for Network {
 pub(crate) struct Peer {
     network: Network,
     id: VoterId,
-    link: Link,
+    recorded: String,
 }
 
 impl Peer {
@@ -134,7 +147,8 @@ impl Peer {
     ) -> Result<T, Silence> {
         let letter =
             Letter { to: self.id, from: self.network.id, address: self.network.address.clone(), body };
-        let call = self.link.call(Message::new(wire::encode(&letter)));
+        let link = self.network.link(&self.network.locate(self.id, &self.recorded));
+        let call = link.call(Message::new(wire::encode(&letter)));
         let message = timeout(patience, call).await.map_err(Silence::failed)?.map_err(Silence::failed)?;
         let reply = wire::decode::<Reply>(&message.head).map_err(Silence::failed)??;
         let reply = wire::decode(&reply).map_err(Silence::failed)?;

@@ -13,13 +13,14 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use openraft::async_runtime::WatchReceiver;
-use protocol::meta::Voter;
+use protocol::meta::{Voter, VoterAddress};
 use protocol::wire;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Caller, Handler, Message};
 use vault::Vault;
 
+use crate::addresses::AddressBook;
 use crate::network::{Letter, Reply, Silence};
 use crate::pulse::Pulse;
 use crate::seat::{Failure, Seat};
@@ -46,6 +47,7 @@ struct Shared {
     seat: watch::Sender<Option<Arc<Seat>>>,
     tenure: watch::Sender<Option<Tenure>>,
     pulse: Pulse,
+    addresses: AddressBook,
     /// Why the voter failed, until its vault is open again.
     fault: watch::Sender<Option<String>>,
 }
@@ -71,6 +73,7 @@ impl Replica {
             seat: watch::Sender::new(None),
             tenure: watch::Sender::new(None),
             pulse: Pulse::default(),
+            addresses: AddressBook::default(),
             fault: watch::Sender::new(None),
         });
         let keeper = host.spawn(shared.clone().keep());
@@ -132,7 +135,21 @@ impl Replica {
     pub fn leader(&self) -> Option<String> {
         let metrics = self.shared.seat.borrow().as_ref()?.raft.server_metrics();
         let metrics = metrics.borrow_watched();
-        Some(metrics.membership_config.get_node(&metrics.current_leader?)?.address.clone())
+        let leader = metrics.current_leader?;
+        Some(self.shared.addresses.resolve(leader, &metrics.membership_config.get_node(&leader)?.address))
+    }
+
+    /// Where voters have lately been heard from, this node's included.
+    pub fn addresses(&self) -> Vec<VoterAddress> {
+        if let Some(seat) = &*self.shared.seat.borrow() {
+            self.shared.addresses.heard_from(seat.id, self.shared.config.address.clone());
+        }
+        self.shared.addresses.list()
+    }
+
+    /// Takes in another node's [`Self::addresses`].
+    pub fn learn_addresses(&self, addresses: Vec<VoterAddress>) {
+        addresses.into_iter().for_each(|address| self.shared.addresses.learn(address));
     }
 
     /// Wipes the voter if it has been left behind: the committed voters as of `version` do not include this
@@ -250,10 +267,10 @@ impl Shared {
 
     /// Runs the vault's voter until it fails, or until a wish ends it.
     async fn occupy(&self, vault: &Vault) -> Result<Wish, Failure> {
-        let seat = match Seat::resume(&self.host, &self.config, vault).await? {
+        let seat = match Seat::resume(&self.host, &self.config, &self.addresses, vault).await? {
             Some(seat) => Arc::new(seat),
             None if *self.wish.borrow() != Wish::Enlist => return Ok(Wish::Dismiss),
-            None => Arc::new(Seat::create(&self.host, &self.config, vault).await?),
+            None => Arc::new(Seat::create(&self.host, &self.config, &self.addresses, vault).await?),
         };
         tracing::debug!(voter = %seat.id, "a voter starts");
         self.seat.send_replace(Some(seat.clone()));
@@ -279,6 +296,7 @@ impl Shared {
 
     async fn answer(&self, request: Message) -> Reply {
         let letter: Letter = wire::decode(&request.head).map_err(Silence::failed)?;
+        self.addresses.heard_from(letter.from, letter.address.clone());
         let seat = self.seat.borrow().clone().ok_or(Silence::Stranger)?;
         seat.answer(letter).await
     }

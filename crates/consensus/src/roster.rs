@@ -24,8 +24,10 @@ pub fn may_be_seated(count: usize) -> bool {
 pub struct Member {
     /// Its vault.
     pub id: VoterId,
-    /// Its node.
+    /// Its node, at the address where it was last heard from.
     pub node: Voter,
+    /// Whether the membership records another address.
+    pub has_moved: bool,
     /// Whether it votes, or is only learning.
     pub votes: bool,
     /// Whether it is the leader itself.
@@ -46,9 +48,11 @@ impl Tenure {
             let leads = id == metrics.id;
             let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&id)?);
             let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&id)?);
+            let address = self.network().locate(id, &node.address);
             Member {
                 id,
-                node: node.clone(),
+                has_moved: address != node.address,
+                node: Voter { address, ..node.clone() },
                 votes: voting.contains(&id),
                 leads,
                 silence: if leads { Some(Duration::ZERO) } else { heard.map(|heard| heard.elapsed()) },
@@ -72,6 +76,7 @@ impl Tenure {
 
     /// Starts sending the log to a node, or notes that a member has moved.
     pub async fn admit(&self, id: VoterId, node: Voter) -> Result<(), Deposed> {
+        self.network().addresses.heard_from(id, node.address.clone());
         self.change(ChangeMembers::SetNodes(BTreeMap::from([(id, node)]))).await
     }
 

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use vault::Vault;
 
+use crate::addresses::AddressBook;
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::network::{Body, Letter, Network, Reply, Silence};
@@ -51,25 +52,41 @@ pub(crate) struct Seat {
 
 impl Seat {
     /// Starts the voter that a vault holds, if it holds one.
-    pub async fn resume(host: &Host, config: &Config, vault: &Vault) -> Result<Option<Self>, Failure> {
+    pub async fn resume(
+        host: &Host,
+        config: &Config,
+        addresses: &AddressBook,
+        vault: &Vault,
+    ) -> Result<Option<Self>, Failure> {
         snapshot::recover(vault).await?;
         let Some(id) = vault.lock().get(ID, &())? else { return Ok(None) };
         check_own(&vault.lock())?;
-        Self::start(host, config, vault, id).await.map(Some)
+        Self::start(host, config, addresses, vault, id).await.map(Some)
     }
 
     /// Makes a voter in a vault that has none. Its id is on disk before anyone hears of it, because the first
     /// voters of a cluster are seated before they have an entry.
-    pub async fn create(host: &Host, config: &Config, vault: &Vault) -> Result<Self, Failure> {
+    pub async fn create(
+        host: &Host,
+        config: &Config,
+        addresses: &AddressBook,
+        vault: &Vault,
+    ) -> Result<Self, Failure> {
         let id = VoterId(host.random());
         vault.lock().put(ID, &(), &id);
         let lsn = vault.lock().lsn();
         vault.durable(lsn).await?;
-        Self::start(host, config, vault, id).await
+        Self::start(host, config, addresses, vault, id).await
     }
 
-    async fn start(host: &Host, config: &Config, vault: &Vault, id: VoterId) -> Result<Self, Failure> {
-        let network = Network::new(host, config, id);
+    async fn start(
+        host: &Host,
+        config: &Config,
+        addresses: &AddressBook,
+        vault: &Vault,
+        id: VoterId,
+    ) -> Result<Self, Failure> {
+        let network = Network::new(host, config, addresses, id);
         let log =
             Log { host: host.clone(), vault: vault.clone(), message_bytes: config.tuning.message_bytes };
         let machine = Machine::new(vault.clone(), config.apply);
@@ -202,7 +219,7 @@ mod tests {
             };
             let grants = host.clone().spawn(async move {
                 let vault = Vault::open(&host, &config.dir, vault::Options::tiny()).await.unwrap();
-                let seat = Seat::create(&host, &config, &vault).await.unwrap();
+                let seat = Seat::create(&host, &config, &AddressBook::default(), &vault).await.unwrap();
                 let ask =
                     async |term| seat.vote(VoteRequest::new(Vote::new(term, VoterId(7)), None)).await.is_ok();
                 (tokio::join!(biased; ask(1), ask(1)), ask(1).await, ask(2).await)

@@ -123,6 +123,10 @@ impl Tenure {
         &self.0.raft
     }
 
+    pub(crate) fn network(&self) -> &Network {
+        &self.0.muster.network
+    }
+
     /// Tries until it succeeds or the tenure ends.
     async fn persist<T, E, F>(&self, attempt: impl Fn() -> F) -> Result<T, Deposed>
     where

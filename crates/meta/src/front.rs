@@ -73,6 +73,10 @@ impl Front {
             Question::Enlist if own.is_some() => self.enlist().await,
             Question::Enlist if knows.is_none() => self.enlist_for_format().await,
             Question::Enlist => None,
+            Question::Addresses(addresses) => {
+                self.replica.learn_addresses(addresses);
+                Some((Verdict::Answered, wire::encode(&self.replica.addresses())))
+            }
             Question::Format(format) => self.format(format).await,
             Question::Call(id, request) => self.call(id, request).await,
             Question::Inspect => Some((Verdict::Answered, wire::encode(&self.report()))),

@@ -22,6 +22,7 @@ mod leader;
 mod lobby;
 mod namespace;
 mod office;
+mod rendezvous;
 mod service;
 mod voters;
 

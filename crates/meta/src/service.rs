@@ -20,7 +20,7 @@ use crate::front::Front;
 use crate::greeter::{self, WrongCluster};
 use crate::lobby::Lobby;
 use crate::office::Office;
-use crate::{Deposed, Leader, cluster, command, format, history};
+use crate::{Deposed, Leader, cluster, command, format, history, rendezvous};
 
 /// How often a metadata node tells the leader that it is up, and fit to lead.
 const VOLUNTEER_EVERY: Duration = Duration::from_secs(1);
@@ -123,6 +123,7 @@ async fn run(front: Arc<Front>, seeds: Vec<String>, tuning: cluster::Tuning) -> 
         wrong = greeter::greet(&front, &seeds) => wrong,
         never = lead(&front, &tuning) => match never {},
         never = volunteer(&front), if front.context.node.server.is_none() => match never {},
+        never = rendezvous::run(&front, &seeds) => match never {},
         never = retire(&front) => match never {},
     }
 }
@@ -189,8 +190,9 @@ async fn volunteer(front: &Front) -> Infallible {
 async fn retire(front: &Front) -> Infallible {
     loop {
         sleep(RETIREMENT / 2).await;
-        let address = &front.context.node.address;
-        let elsewhere = |voters: &[Voter]| voters.iter().all(|voter| voter.address != *address);
+        // Addresses prove nothing, because this node may have moved. So any metadata node may be this one.
+        let elsewhere =
+            |voters: &[Voter]| voters.iter().all(|voter| voter.server != front.context.node.server);
         if front.context.link.leader().is_some()
             && let Some(directory) =
                 front.context.directory().filter(|directory| elsewhere(&directory.voters))

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use layout::Code;
@@ -118,6 +119,19 @@ pub enum Question {
     Call(RequestId, Request),
     /// What it knows and holds of the service. The reply is a [`NodeReport`].
     Inspect,
+    /// Where voters have lately been heard from. The reply is the same news from the node that was asked.
+    Addresses(Vec<VoterAddress>),
+}
+
+/// Where a voter has lately been heard from. Nodes pass this on, so that voters which have moved find one another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VoterAddress {
+    /// The voter's id.
+    pub voter: u64,
+    /// Where it said that it listens.
+    pub address: String,
+    /// How much longer that may be believed. Later news has more time left, so no two clocks need agree.
+    pub time_to_live: Duration,
 }
 
 /// What one node knows and holds of the metadata service. It needs no leader.

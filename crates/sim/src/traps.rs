@@ -23,7 +23,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
     match rule {
         Sabotage::WaitForNoFormer | Sabotage::TrustOldDisk => {
             let trouble = async |cluster: &_, workload: &_| forget_while(cluster, workload, estrange).await;
-            stage(seed, Tracing::Off, |dice| forgetful(dice, "2+2", 5), trouble)
+            stage(seed, Tracing::Off, |dice| forgetful(dice, "1+2", 5), trouble)
         }
         Sabotage::FillUnderCompaction => stage(seed, Tracing::Off, compacting_at_once, fill_in_late),
         Sabotage::TrustCaller => {

@@ -6,6 +6,7 @@
 
 mod bad_drive;
 mod mounted {
+    mod addresses;
     mod bad_sectors;
     mod clients;
     mod damaged_directories;

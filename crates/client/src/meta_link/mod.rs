@@ -155,6 +155,11 @@ impl MetaLink {
         *self.shared.stamp.lock() = stamp;
     }
 
+    /// Names a way to list the storage servers, which are asked for the leader when no other known node answers.
+    pub(crate) fn fall_back_on(&self, servers: impl Fn() -> Vec<String> + Send + Sync + 'static) {
+        self.shared.map.lock().servers = Arc::new(servers);
+    }
+
     /// The address of the node that has answered as the leader in the last few seconds.
     pub fn leader(&self) -> Option<String> {
         let leader = self.shared.map.lock().leader.clone()?;

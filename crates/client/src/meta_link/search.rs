@@ -20,6 +20,8 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_
 const PATIENCE: Duration = Duration::from_secs(4);
 /// The most addresses that one search tries at once.
 const MAX_PROBES: usize = 256;
+/// The most addresses that a message reports on.
+const MAX_DESCRIBED: usize = 16;
 
 /// A node that has said that it leads.
 #[derive(Clone)]
@@ -34,6 +36,8 @@ pub(super) struct Map {
     seeds: Vec<String>,
     /// The best directory heard of while the link has none of its own.
     rumour: Option<Directory>,
+    /// Lists the storage servers that the link's owner knows.
+    pub servers: Arc<dyn Fn() -> Vec<String> + Send + Sync>,
     pub leader: Option<Leader>,
     /// Why there is none, for messages.
     pub trouble: String,
@@ -42,7 +46,7 @@ pub(super) struct Map {
 impl Map {
     pub fn new(seeds: Vec<String>) -> Self {
         let trouble = format!("no answer from {}", seeds.join(", "));
-        Self { seeds, rumour: None, leader: None, trouble }
+        Self { seeds, rumour: None, servers: Arc::new(Vec::new), leader: None, trouble }
     }
 
     pub fn hear_of(&mut self, directory: Directory) {
@@ -118,7 +122,8 @@ impl Shared {
             delay = HEAD_START;
         }
         loop {
-            for address in self.places().into_iter().chain(findings.values().filter_map(named)) {
+            let leads = findings.values().filter_map(named).chain(self.last_resorts(&findings));
+            for address in self.places().into_iter().chain(leads) {
                 if probed.len() < MAX_PROBES && probed.insert(address.clone()) {
                     probes.push(self.probe(Probe { link: self.link(&address), address, delay }));
                 }
@@ -164,6 +169,16 @@ impl Shared {
         voters.map(|voter| &voter.address).chain(&map.seeds).cloned().collect()
     }
 
+    /// The storage servers, once no node of this cluster has answered at any other place. The voters may all have
+    /// moved, and any node can say where to.
+    fn last_resorts(&self, findings: &BTreeMap<String, Finding>) -> Vec<String> {
+        let is_dead_end = |place: &String| {
+            matches!(findings.get(place), Some(Err(_) | Ok(Verdict::Blank { .. } | Verdict::Foreign(_))))
+        };
+        let servers = self.map.lock().servers.clone();
+        if self.places().iter().all(is_dead_end) { servers() } else { Vec::new() }
+    }
+
     pub(super) fn cluster_heard_of(&self) -> Option<ClusterId> {
         let own = self.edition().map(|edition| edition.cluster);
         own.or_else(|| Some(self.map.lock().rumour.as_ref()?.cluster))
@@ -203,5 +218,5 @@ fn describe(findings: &BTreeMap<String, Finding>) -> String {
         Err(Some(error)) => error.to_string(),
         Err(None) => format!("{address} does not answer"),
     };
-    findings.iter().map(describe).collect::<Vec<_>>().join(", ")
+    findings.iter().take(MAX_DESCRIBED).map(describe).collect::<Vec<_>>().join(", ")
 }

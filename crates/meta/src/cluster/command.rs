@@ -16,6 +16,10 @@ use super::tables::{self, CHARTER, Charter, Duty, SERVERS, Server};
 use super::{cuts, restore};
 use crate::history;
 
+/// The address of a server whose place another known server has taken, until it registers again. It has no port, so
+/// a call to it fails at once.
+const UNKNOWN_ADDRESS: &str = "(unknown)";
+
 /// A change to the cluster's tables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -87,18 +91,24 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
 
 fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {
     let groups = tables::all_groups(tables)?;
+    let is_new = tables.get(SERVERS, &request.server.0)?.is_none();
     let server = admit(tables, request)?;
     tables.put(SERVERS, &server.id.0, &server);
 
+    // A new server replaces the one that had its address. A known server has only moved, and so may the other have.
     let mut ousted = tables::all_servers(tables)?;
     ousted.retain(|other| other.address == server.address && other.id != server.id);
     for other in ousted {
-        tables.put(SERVERS, &other.id.0, &Server { duty: Duty::Gone, ..other });
+        let other = match is_new {
+            true => Server { duty: Duty::Gone, ..other },
+            false => Server { address: UNKNOWN_ADDRESS.into(), ..other },
+        };
+        tables.put(SERVERS, &other.id.0, &other);
     }
 
     for before in groups {
         let mut group = before.clone();
-        readdress(&mut group, &server);
+        readdress(&mut group, &server, if is_new { "" } else { UNKNOWN_ADDRESS });
         if let Some(seat) = group.seat_of(server.id) {
             let member = &mut group.members[seat.index()];
             (member.boot, member.joined) = (server.boot, before.epoch.next());
@@ -123,13 +133,13 @@ fn admit(tables: &Tables, request: Register) -> Result<Server, Error> {
 }
 
 /// Leaves `server` as the only one at its address. Requests name no server, so one process that was listed
-/// twice would be counted as two members.
-fn readdress(group: &mut Group, server: &Server) {
+/// twice would be counted as two members. Any other gets `vacated`: an empty address says that it is gone for good.
+fn readdress(group: &mut Group, server: &Server, vacated: &str) {
     let update = |id: ServerId, address: &mut String| {
         if id == server.id {
             address.clone_from(&server.address);
         } else if *address == server.address {
-            address.clear();
+            *address = vacated.into();
         }
     };
     for member in &mut group.members {

@@ -137,11 +137,11 @@ fn outlives_its_metadata_nodes(voters: &[Voter]) -> bool {
     metadata_nodes == 0 || voters.len() >= 2 * metadata_nodes + MIN_DOMAINS
 }
 
-/// Adds nodes until there are `seats`. No address and no server gets two.
+/// Adds nodes until there are `seats`. No node gets two. A server is known by its id, wherever it is.
 fn fill(chosen: &mut Vec<Voter>, seats: usize, nodes: impl Iterator<Item = Voter>) {
     for node in nodes {
         let same =
-            |it: &Voter| it.address == node.address || (it.server.is_some() && it.server == node.server);
+            |it: &Voter| it.server == node.server && (it.server.is_some() || it.address == node.address);
         if chosen.len() < seats && !chosen.iter().any(same) {
             chosen.push(node);
         }

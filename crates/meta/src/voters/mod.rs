@@ -67,6 +67,11 @@ impl Whip {
     /// Takes one step toward the right voters, and says whether they were right already.
     pub async fn step(&mut self, candidates: Vec<Candidate>) -> Result<bool, Deposed> {
         let members = self.leader.tenure.members();
+        if let Some(moved) = members.iter().find(|member| member.has_moved && is_fresh(member)) {
+            tracing::info!(voter = %moved.id, address = moved.node.address, "a voter has moved");
+            self.leader.tenure.admit(moved.id, moved.node.clone()).await?;
+            return Ok(false);
+        }
         self.met.retain(|id, _| members.iter().any(|member| member.id == *id));
         for member in &members {
             self.met.entry(member.id).or_insert_with(Instant::now);
@@ -101,7 +106,16 @@ impl Whip {
         member.silence.unwrap_or_else(since_met) < GRACE
     }
 
-    fn field(&self, members: &[Member], candidates: Vec<Candidate>) -> Field {
+    fn field(&self, members: &[Member], mut candidates: Vec<Candidate>) -> Field {
+        // A server that has moved answers as a voter before it registers. It must not lose its seat meanwhile.
+        for candidate in &mut candidates {
+            let on_server = members.iter().filter(|member| member.node.server == Some(candidate.server));
+            if let Some(member) = on_server.min_by_key(|member| member.silence.unwrap_or(Duration::MAX))
+                && (is_fresh(member) || candidate.standing != Standing::Up)
+            {
+                candidate.address.clone_from(&member.node.address);
+            }
+        }
         let nodes = |votes, answers| {
             let those = members.iter().filter(move |it| it.votes == votes && self.answers(it) == answers);
             those.map(|member| member.node.clone())
@@ -131,7 +145,11 @@ impl Whip {
             match id {
                 Some(id) if members.iter().any(|it| it.id == id && it.node == *node) => {}
                 Some(id) => {
-                    tracing::info!(rare = "new voter", voter = %id, address = node.address, "sending the log to a new voter");
+                    if members.iter().any(|it| it.id == id) {
+                        tracing::info!(voter = %id, address = node.address, "a voter has moved");
+                    } else {
+                        tracing::info!(rare = "new voter", voter = %id, address = node.address, "sending the log to a new voter");
+                    }
                     self.leader.tenure.admit(id, node.clone()).await?;
                     admitted = true;
                 }
@@ -217,6 +235,7 @@ mod tests {
         let member = |id, server, leads| Member {
             id: VoterId(id),
             node: Voter { address: id.to_string(), server },
+            has_moved: false,
             votes: true,
             leads,
             silence: Some(Duration::ZERO),
