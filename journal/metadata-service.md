@@ -40,6 +40,8 @@ and is now usually [a cheaper round](small-files.md#a-cheaper-proof-of-leadershi
 
 ## A voter that restarts
 
+*The inquiry that this section describes has been replaced by [an even number of voters](even-voters.md).*
+
 The design says that such a voter does not *vote* until it has caught up or asked around. That is not quite enough:
 if it acknowledges entries meanwhile, a disk that has forgotten a later term gives a deposed leader its majority
 back (`an_old_disk_gives_a_deposed_leader_no_majority`). So it takes no part in Raft until a majority plus one have

@@ -40,6 +40,11 @@ pub enum Standing {
 }
 
 impl Candidate {
+    /// Whether it is this node, at whatever address.
+    fn is(&self, node: &Voter) -> bool {
+        node.server == Some(self.server)
+    }
+
     pub(super) fn node(&self) -> Voter {
         Voter { address: self.address.clone(), server: Some(self.server) }
     }
@@ -107,7 +112,7 @@ impl Field {
 
     /// One live server from each domain, sitting voters first.
     fn storage_servers(&self) -> impl Iterator<Item = Voter> {
-        let sitting = self.answering.iter().filter_map(|node| self.staying().find(|it| it.node() == *node));
+        let sitting = self.answering.iter().filter_map(|node| self.staying().find(|it| it.is(node)));
         let up =
             self.staying().filter(|it| it.standing == Standing::Up && !self.shunned.contains(&it.address));
         let mut domains = BTreeSet::new();
@@ -117,7 +122,7 @@ impl Field {
     /// How many domains could have a voter. A silent server counts only while it is one: each new leader gives
     /// it a fresh grace, so a dead one would otherwise change the voters, and with them the leader, for ever.
     fn domains(&self) -> usize {
-        let sits = |it: &Candidate| self.answering.iter().chain(&self.silent).any(|node| *node == it.node());
+        let sits = |it: &Candidate| self.answering.iter().chain(&self.silent).any(|node| it.is(node));
         let present = self.staying().filter(|it| it.standing == Standing::Up || sits(it));
         present.map(|candidate| &candidate.domain).collect::<BTreeSet<_>>().len()
     }
@@ -127,7 +132,7 @@ impl Field {
     }
 
     fn stays(&self, node: &Voter) -> bool {
-        self.staying().any(|candidate| candidate.node() == *node)
+        self.staying().any(|candidate| candidate.is(node))
     }
 }
 
@@ -210,6 +215,13 @@ mod tests {
         field.candidates[4].standing = Standing::Silent;
         field.volunteers = nodes("m1");
         assert_eq!(field.choose(), nodes("s1 s2 s3 s4"));
+    }
+
+    #[test]
+    fn a_server_that_has_registered_at_another_address_keeps_its_seat() {
+        let mut field = field(9, "m1 s5 s6 s7 s8 s9", "");
+        field.candidates[8].address = "elsewhere".into();
+        assert_eq!(field.choose().last(), Some(&field.candidates[8].node()));
     }
 
     #[test]
