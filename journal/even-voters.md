@@ -36,8 +36,11 @@ one lie that the even number allows for.
 
 ## Small clusters
 
-With four domains the metadata node cannot vote: losing it and a server would leave two of four. If one of those four servers is then drained or given up, the metadata node
+With four domains the metadata node cannot vote: losing it and a server would leave two of four. So none of those four servers can be drained. If one dies and the administrator removes it, the metadata node
 takes its seat, because any live voter is better than a dead one, and `status` says that a server should be added.
+
+**A mistake.** At first it also took the seat of a server that was draining, or had been silent past the grace. The simulator's bent plans lost the quorum for good in 2 of their first 32 seeds:
+the metadata node and a server were then wiped together, and the server that had only been away no longer had a vote.
 
 That change showed how many tests had assumed that the metadata node leads a cluster of four servers. Some failed, and some would have passed without testing anything.
 They now have five.

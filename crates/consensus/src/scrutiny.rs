@@ -53,9 +53,16 @@ pub(crate) fn check_own(tables: &Tables) -> Result<(), vault::Error> {
     let term = tables.get(VOTE, &())?.map(|vote| vote.leader_id.term);
     let mut counts = applied.into_iter().chain(log::last_id(tables)?).map(|id| id.index).chain(term);
     let mut is_possible = counts.all(|count| count < 2 * NEVER) && purged <= applied;
+    // The entries that have yet to be applied must all be there.
+    let mut unapplied = applied.map_or(0, |applied| applied.index.saturating_add(1));
+    is_possible &= purged.is_none_or(|purged| purged.index < unapplied);
     let mut before: Option<LogId> = None;
     for row in tables.range(LOG, ..) {
         let (index, Entry { log_id: id, .. }) = row?;
+        if index >= unapplied {
+            is_possible &= index == unapplied;
+            unapplied = index.saturating_add(1);
+        }
         let follows = before.replace(id).is_none_or(|before| before < id);
         is_possible &= id.index == index
             && follows

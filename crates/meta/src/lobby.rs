@@ -99,10 +99,10 @@ impl Lobby {
 fn check(code: Option<Code>, count: usize, what: &str) -> Result<(), FormatError> {
     let (needed, purpose, reason) = match code {
         Some(code) if code.n() > MIN_DOMAINS => (code.n(), format!("code {code}"), ""),
-        _ => (MIN_DOMAINS, "a file system".into(), ", so that its metadata survives the loss of any one"),
+        _ => (MIN_DOMAINS, "a file system".into(), ", to keep its metadata safe"),
     };
     if count < needed {
-        let problem = format!("{purpose} needs at least {needed} {what}{reason}, and there are {count}");
+        let problem = format!("{purpose} needs at least {needed} {what}, not {count}{reason}");
         return Err(FormatError::Impossible(problem));
     }
     Ok(())

@@ -341,6 +341,9 @@ pub enum Objection {
         /// How many seats it has.
         width: usize,
     },
+    /// The metadata service needs it as one of its four voters.
+    #[error("the metadata service needs four storage servers, and fewer would be left; add a server first")]
+    TooFewVoters,
     /// The other servers' disks are too full.
     #[error(
         "it holds {needed} bytes, and the other servers have room for {room}; add a server or delete files"

@@ -7,7 +7,6 @@ use checker::{Summary, Violation};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::{Retire, Retirement};
-use protocol::status::{ServerState, ServerStatus};
 use simhost::{Abort, Dice, Tracing, World};
 use tokio::time::{sleep, timeout};
 
@@ -120,24 +119,16 @@ async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Drains and removes the last server. A format needs four, so this is how a scenario gets a cluster of three.
+/// Loses and removes the last server. A format needs four, so this is how a scenario gets a cluster of three.
 async fn shrink(cluster: &Cluster) -> Result<(), Failure> {
     let leaver = cluster.with_role(Role::Store).pop().expect("there are four");
     let status = inspection::status(cluster).await.map_err(Failure::Error)?;
     let server =
         status.servers.iter().find(|it| it.address == leaver.address()).expect("it has registered").id;
-    let retire = async |how| {
-        while cluster.service().call(Retire { server, how }).await != Ok(Ok(())) {
-            sleep(Duration::from_secs(1)).await;
-        }
-    };
-    retire(Retirement::Drain).await;
-    let is_needed = |it: &ServerStatus| it.id == server && (it.votes || it.state != ServerState::Drained);
-    while inspection::status(cluster).await.map_err(Failure::Error)?.servers.iter().any(is_needed) {
+    cluster.scrap(&leaver);
+    while cluster.service().call(Retire { server, how: Retirement::Remove }).await != Ok(Ok(())) {
         sleep(Duration::from_secs(1)).await;
     }
-    cluster.scrap(&leaver);
-    retire(Retirement::Remove).await;
     inspection::await_health(cluster).await
 }
 

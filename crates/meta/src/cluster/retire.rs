@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use protocol::cluster::{Objection, Retire, Retirement};
-use protocol::meta::RequestId;
+use protocol::meta::{MIN_DOMAINS, RequestId};
 use protocol::quorum::{Standing, fence_quorum};
 use protocol::{Group, ServerId};
 
@@ -52,6 +52,10 @@ pub fn new_duty(survey: &Survey, request: &Retire) -> Result<Duty, Objection> {
             check_spare(survey, group, server)?;
         }
         check_room(survey, server.id)?;
+        let others = survey.roster.servers.values().filter(|it| it.id != server.id && it.duty == Duty::Serve);
+        if duty == Duty::Drain && others.count() < MIN_DOMAINS {
+            return Err(Objection::TooFewVoters);
+        }
     }
     Ok(duty)
 }

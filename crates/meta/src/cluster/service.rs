@@ -105,6 +105,7 @@ impl Service {
             let standing = match server.duty {
                 Duty::Serve if survey.is_up(server.id) => Standing::Up,
                 Duty::Serve if !survey.is_overdue(server.id, self.tuning.grace) => Standing::Silent,
+                Duty::Gone => Standing::Gone,
                 _ => Standing::Leaving,
             };
             Candidate {

@@ -35,8 +35,10 @@ pub enum Standing {
     Up,
     /// They do not, but it is expected back.
     Silent,
-    /// It is being drained, or has been removed, replaced or given up.
+    /// It is being drained, or has been silent for longer than the grace. It may yet return.
     Leaving,
+    /// An administrator has removed it, or a new server has replaced it.
+    Gone,
 }
 
 impl Candidate {
@@ -84,11 +86,17 @@ impl Field {
         while !chosen.len().is_multiple_of(2) || !outlives_its_metadata_nodes(&chosen) {
             chosen.remove(chosen.iter().rposition(is_metadata_node).unwrap_or(chosen.len() - 1));
         }
-        // Too few domains are left. Any node that runs is then a better fourth voter than one that is gone.
+        // Too few domains are left, so less fitting servers must make up the four.
         fill(&mut chosen, MIN_DOMAINS, self.storage_servers());
         fill(&mut chosen, MIN_DOMAINS, sitting().filter(|node| self.stays(node)));
         fill(&mut chosen, MIN_DOMAINS, self.staying().map(Candidate::node).filter(|node| self.is_up(node)));
-        fill(&mut chosen, MIN_DOMAINS, live_metadata_nodes.into_iter().chain(sitting()));
+        fill(&mut chosen, MIN_DOMAINS, sitting().filter(|node| self.remaining().any(|it| it.is(node))));
+        // Four voters that include a metadata node do not outlive it and a server. So it takes no seat from a server
+        // that may return, only from one that is gone and has no successor.
+        if self.remaining().count() < MIN_DOMAINS {
+            fill(&mut chosen, MIN_DOMAINS, live_metadata_nodes.into_iter());
+        }
+        fill(&mut chosen, MIN_DOMAINS, sitting());
         if sabotaged(Sabotage::OddVoters) && chosen.len() > MIN_DOMAINS {
             chosen.pop();
         }
@@ -128,7 +136,13 @@ impl Field {
     }
 
     fn staying(&self) -> impl Iterator<Item = &Candidate> {
-        self.candidates.iter().filter(|candidate| candidate.standing != Standing::Leaving)
+        self.candidates
+            .iter()
+            .filter(|candidate| matches!(candidate.standing, Standing::Up | Standing::Silent))
+    }
+
+    fn remaining(&self) -> impl Iterator<Item = &Candidate> {
+        self.candidates.iter().filter(|candidate| candidate.standing != Standing::Gone)
     }
 
     fn stays(&self, node: &Voter) -> bool {
@@ -240,15 +254,23 @@ mod tests {
         };
         assert_eq!(leaving(field(6, "m1 s1 s2 s3 s4 s5", ""), "m1"), nodes("m1 s2 s3 s4 s5 s6"));
         assert_eq!(leaving(field(5, "m1 s1 s2 s3 s4 s5", ""), "m1"), nodes("s2 s3 s4 s5"));
-        assert_eq!(leaving(field(4, "s2 s3 s4", "s1"), "m1"), nodes("s2 s3 s4 m1"));
-        assert_eq!(leaving(field(4, "s2 s3 s4", "s1"), ""), nodes("s2 s3 s4 s1"));
+        assert_eq!(leaving(field(4, "s2 s3 s4", "s1"), "m1"), nodes("s2 s3 s4 s1"));
+    }
+
+    #[test]
+    fn a_metadata_node_is_one_of_four_voters_only_when_three_servers_are_all_that_is_left() {
+        let mut field = field(4, "s2 s3 s4", "s1");
+        field.candidates[0].standing = Standing::Gone;
+        assert_eq!(field.choose(), nodes("s2 s3 s4 s1"));
+        field.volunteers = nodes("m1");
+        assert_eq!(field.choose(), nodes("s2 s3 s4 m1"));
     }
 
     #[test]
     fn the_count_is_even_whatever_becomes_of_the_servers() {
         const FATES: u32 = 4;
         for (fates, volunteers) in (0..FATES.pow(7)).flat_map(|it| [(it, ""), (it, "m1"), (it, "m1 m2 m3")]) {
-            let mut field = field(7, "s1 s2 s3 s4", "m1 s5");
+            let mut field = field(7, "s1 s2 s3 m1", "s4 s5");
             field.volunteers = nodes(volunteers);
             for (candidate, place) in field.candidates.iter_mut().zip(0..) {
                 match fates / FATES.pow(place) % FATES {
@@ -260,7 +282,7 @@ mod tests {
             }
             let chosen = field.choose();
             assert!(chosen.len().is_multiple_of(2) && chosen.len() >= MIN_DOMAINS, "{chosen:?}");
-            assert!(chosen.len() == MIN_DOMAINS || outlives_its_metadata_nodes(&chosen), "{chosen:?}");
+            assert!(outlives_its_metadata_nodes(&chosen), "{chosen:?}");
         }
     }
 }

@@ -161,6 +161,18 @@ fn a_drained_server_hands_over_its_vote_and_frees_its_vault() {
 }
 
 #[test]
+fn one_of_only_four_servers_is_not_drained() {
+    scenario(async |site| {
+        let link = site.cluster(4).await;
+        while link.call(GetStatus).await.unwrap().health != Health::Ok {
+            sleep(seconds(1)).await;
+        }
+        let drain = Retire { server: site.nodes["s0"].id(), how: Retirement::Drain };
+        assert_eq!(link.call(drain).await, Ok(Err(Objection::TooFewVoters)));
+    });
+}
+
+#[test]
 fn a_voter_that_restarts_at_another_address_keeps_its_vote() {
     scenario(async |site| {
         let link = site.cluster(4).await;

@@ -239,11 +239,11 @@ async fn doubling_the_servers_doubles_the_groups_and_moves_one_seat_of_each_at_a
 
 #[tokio::test]
 async fn nothing_moves_in_a_group_that_awaits_healing() {
-    let mut cluster = Cluster::formatted(4).await;
+    let mut cluster = Cluster::formatted(5).await;
     cluster.lagging.extend([1, 2]);
     cluster.retire(0, Retirement::Drain).unwrap();
     cluster.pass(30);
-    assert_eq!((cluster.seats(0), cluster.state(0)), (3, ServerState::Draining));
+    assert_eq!((cluster.seats(0), cluster.state(0)), (4, ServerState::Draining));
     cluster.lagging.clear();
     cluster.pass(10);
     assert_eq!(cluster.state(0), ServerState::Drained);
