@@ -40,6 +40,7 @@ mod runtime;
 mod scrutiny;
 mod seat;
 mod snapshot;
+mod space;
 mod summary;
 mod tables;
 mod tenure;

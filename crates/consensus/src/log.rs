@@ -49,7 +49,7 @@ fn purge_some(tables: &mut Tables, last: LogId) -> Result<bool, vault::Error> {
     Ok(reached.is_some())
 }
 
-fn weight(entry: &Entry) -> usize {
+pub(crate) fn weight(entry: &Entry) -> usize {
     match &entry.payload {
         EntryPayload::Normal(Step::Command { command, .. }) => command.len(),
         _ => 0,

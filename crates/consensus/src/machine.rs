@@ -104,9 +104,10 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let total_bytes = self.vault.space().used;
         let tables = self.vault.lock();
         let meta = position(&tables)?;
-        let pages = snapshot::Pages::of(&tables, self.sending.clone());
+        let pages = snapshot::Pages::of(&tables, total_bytes, self.sending.clone());
         Ok(meta.last_log_id.is_some().then(|| Snapshot { meta, snapshot: Image::Frozen(pages) }))
     }
 }

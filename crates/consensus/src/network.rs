@@ -55,6 +55,7 @@ pub(crate) enum Body {
     Page(Page),
     Install { transfer: u64, pages: u64, vote: Vote, meta: SnapshotMeta },
     Muster,
+    Headroom,
 }
 
 /// The encoded reply, or why there is none.
@@ -188,7 +189,12 @@ impl Peer {
         };
         let (transfer, mut pages) = (self.network.host.random(), 0);
         while let Some(rows) = source.next(self.network.message_bytes).map_err(Silence::failed)? {
-            self.ask(Body::Page(Page { transfer, number: pages, rows }), PATIENCE * 4, |()| true).await?;
+            self.ask(
+                Body::Page(Page { transfer, number: pages, total_bytes: source.total_bytes, rows }),
+                PATIENCE * 4,
+                |()| true,
+            )
+            .await?;
             pages += 1;
         }
         tracing::debug!(rare = "snapshot sent", to = %self.id, pages);

@@ -146,6 +146,7 @@ impl Seat {
             Body::PreVote(request) => reply(self.raft.pre_vote(request).await),
             Body::Vote(request) => self.vote(request).await,
             Body::TakeOver(request) => reply(self.raft.handle_transfer_leader(request).await),
+            Body::Headroom => Ok(wire::encode(&self.vault.headroom().for_rows())),
             Body::Page(page) => reply(self.stage.receive(page).await),
             Body::Install { transfer, pages, vote, meta } => {
                 let snapshot = Image::Staged(self.stage.claim(transfer, pages).await?);

@@ -45,11 +45,14 @@ pub(crate) struct Page {
     /// Names this attempt to send a snapshot.
     pub transfer: u64,
     pub number: u64,
+    /// About how many bytes all the pages have.
+    pub total_bytes: u64,
     pub rows: Bytes,
 }
 
 /// The rows of a snapshot that have yet to be sent.
 pub(crate) struct Pages {
+    pub total_bytes: u64,
     view: Frozen,
     table: u8,
     after: Option<Bytes>,
@@ -57,8 +60,14 @@ pub(crate) struct Pages {
 }
 
 impl Pages {
-    pub fn of(tables: &Tables, sending: Arc<()>) -> Self {
-        Self { view: tables.freeze(), table: *REPLICATED.start(), after: None, _sending: sending }
+    pub fn of(tables: &Tables, total_bytes: u64, sending: Arc<()>) -> Self {
+        Self {
+            total_bytes,
+            view: tables.freeze(),
+            table: *REPLICATED.start(),
+            after: None,
+            _sending: sending,
+        }
     }
 
     /// The next `bytes` or so of rows, encoded.
@@ -101,6 +110,14 @@ impl Stage {
     pub async fn receive(&self, page: Page) -> Result<(), Silence> {
         decode(&page.rows).map_err(Silence::failed)?;
         let mut transfer = self.claim(page.transfer, page.number).await?;
+        // A disk that a snapshot had filled could not even record deletes, for this voter or for the store beside it.
+        if page.number == 0 && !self.vault.headroom().fits_copy(page.total_bytes) {
+            tracing::warn!(
+                bytes = page.total_bytes,
+                "this voter cannot catch up until its disk has room for the metadata"
+            );
+            return Err(Silence::failed("its disk has no room for a snapshot"));
+        }
         self.vault.room().await;
         self.vault.lock().put(STAGED, &page.number, &page.rows);
         transfer.pages += 1;

@@ -123,6 +123,10 @@ impl Tenure {
         &self.0.raft
     }
 
+    pub(crate) fn vault(&self) -> &Vault {
+        &self.0.vault
+    }
+
     pub(crate) fn network(&self) -> &Network {
         &self.0.muster.network
     }
@@ -169,7 +173,7 @@ pub(crate) async fn lead(
     vault: &Vault,
     published: &watch::Sender<Option<Tenure>>,
 ) -> Failure {
-    let mut won = None;
+    let (mut won, mut trimming) = (None, std::pin::pin!(crate::space::trim_log(raft, vault)));
     loop {
         let muster = won.map(|vote| Muster::new(network.clone(), vault.clone(), vote));
         let held: OptionFuture<_> = muster.map(|muster| hold(raft, vault, muster, published)).into();
@@ -180,6 +184,7 @@ pub(crate) async fn lead(
                 Err(failure) => return failure,
             },
             Some(()) = held => sleep(RETRY).await,
+            never = &mut trimming => match never {},
         }
     }
 }

@@ -68,6 +68,8 @@ rules! {
     OddVoters,
     /// The metadata service applies every change as root, trusting the check that its client made.
     TrustCaller,
+    /// The metadata service takes new names and attributes however full its voters' disks are.
+    GrowWithoutRoom,
     /// The metadata service carries out a retried request again.
     RepeatRetries,
     /// A metadata service that was restored from an old copy goes on as if it had forgotten nothing.

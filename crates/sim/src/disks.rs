@@ -2,6 +2,7 @@
 
 use client::Stripes;
 use layout::SEALED_BLOCK;
+use protocol::namespace::{Permissions, ROOT, Refusal, XattrMode};
 use simhost::{Dice, Node};
 use tokio::time::sleep;
 
@@ -55,6 +56,39 @@ fn make_unreadable(node: &Node, fragment: &[u8], at: usize) {
     assert!(node.make_unreadable(&path, (start + at) as u64));
 }
 
+pub(crate) fn six_servers(dice: &Dice) -> Plan {
+    Plan::quiet(dice, "2+2", 6)
+}
+
+/// Gives every daemon a disk of 4 MiB, and fills them with extended attributes. That must end in ENOSPC, and after a
+/// power cut it must be possible to delete them all, and to start again.
+pub(crate) async fn fill_the_voters(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let client = workload.worker(cluster).await.client;
+    cluster.daemons().iter().for_each(|daemon| daemon.node.set_capacity(4 << 20));
+    sleep(SECOND * 2).await;
+    let grow = async |number: u32| {
+        let directory = client.mkdir(ROOT, number.to_string().as_bytes(), Permissions::default()).await?;
+        client.set_xattr(directory.id, b"user.large", &[1; 8000], XattrMode::Create).await
+    };
+    let mut made = 0;
+    loop {
+        match demand(cluster, "room or ENOSPC", grow(made)).await? {
+            Ok(()) => made += 1,
+            Err(client::Error::Refused(Refusal::NoSpace)) if made > 0 => break,
+            Err(error) => return Err(Failure::Error(format!("after {made} directories: {error}"))),
+        }
+    }
+    cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
+    for number in 0..made {
+        let removed = demand(cluster, "a delete", client.rmdir(ROOT, number.to_string().as_bytes())).await?;
+        removed.map_err(|error| Failure::Error(format!("a delete failed: {error}")))?;
+    }
+    sleep(SECOND * 10).await;
+    let grown = demand(cluster, "a create", grow(made + 1)).await?;
+    cluster.daemons().iter().for_each(|daemon| daemon.node.set_capacity(Node::DEFAULT_CAPACITY));
+    grown.map_err(|error| Failure::Error(format!("the room has not come back: {error}")))
+}
+
 #[cfg(test)]
 mod tests {
     use protocol::status::{Health, ServerState};
@@ -66,6 +100,11 @@ mod tests {
 
     fn with_a_spare(dice: &Dice) -> Plan {
         Plan::quiet(dice, "2+2", 7)
+    }
+
+    #[test]
+    fn voters_that_attributes_have_filled_can_be_emptied() {
+        passes(6, six_servers, fill_the_voters);
     }
 
     #[test]

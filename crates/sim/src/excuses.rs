@@ -95,7 +95,7 @@ impl Excuses {
                 && call.open.is_some_and(|(file, _)| self.has_stuck_change(file, call, history))
         };
         match call.error {
-            Error::Full => met(&Target::Space),
+            Error::Full | Error::Refused(Refusal::NoSpace) => met(&Target::Space),
             Error::Unavailable | Error::Meta(_) => was_delayed() || awaited_a_peer(),
             // It is also the error of a call under a lock that waited in vain for a renewal.
             Error::Refused(Refusal::Lapsed) => may_have_lapsed() || was_delayed(),

@@ -44,6 +44,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::AcceptLateTruncate => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_lapse)
         }
+        Sabotage::GrowWithoutRoom => stage(seed, Tracing::Off, disks::six_servers, disks::fill_the_voters),
         _ => simulate(seed, Tracing::Off, Plan::draw),
     }
 }

@@ -24,6 +24,7 @@ mod directory;
 mod error;
 mod format;
 mod frames;
+mod headroom;
 mod index;
 mod key;
 mod options;
@@ -55,6 +56,7 @@ use host::{Host, Task};
 pub use batch::{Blob, Lsn};
 pub use error::Error;
 pub use format::DISK_VERSION;
+pub use headroom::Headroom;
 pub use key::Key;
 pub use options::Options;
 pub use raw::Frozen;
@@ -204,6 +206,12 @@ impl Vault {
     pub fn space(&self) -> Usage {
         self.shared.directory.measure();
         self.shared.usage(&self.shared.state.lock())
+    }
+
+    /// How much more the tables may grow.
+    pub fn headroom(&self) -> Headroom {
+        self.shared.directory.measure();
+        Headroom::of(&self.shared, &self.shared.state.lock())
     }
 
     /// Reads and checks all but the log, and repairs it. Damage to the index resolves [`Vault::failed`] instead, because

@@ -227,9 +227,13 @@ impl Shared {
 
     /// Keeps the ballast in proportion to what is stored. The vault can do without it.
     pub(crate) fn trim_ballast(&self) {
-        let (used, most) = (self.usage(&self.state.lock()).used, self.options.ballast_bytes);
-        let least = most / 16;
-        if let Err(error) = self.directory.trim_ballast((used / 64).next_power_of_two().clamp(least, most)) {
+        let wanted = {
+            let state = self.state.lock();
+            // Deleting rows appends to the row log, which gets shorter only by being copied.
+            (self.usage(&state).used / 64).max(2 * state.index.summary.row_bytes)
+        };
+        let (least, most) = (self.options.ballast_bytes / 16, self.options.ballast_bytes);
+        if let Err(error) = self.directory.trim_ballast(wanted.next_power_of_two().clamp(least, most)) {
             tracing::debug!(%error, "could not lay the ballast");
         }
     }
@@ -252,7 +256,7 @@ impl Shared {
     }
 
     /// The room that must stay free for the row log.
-    fn row_log_reserve(&self, state: &State) -> u64 {
+    pub(crate) fn row_log_reserve(&self, state: &State) -> u64 {
         row_log::room_needed(state.index.summary.row_bytes, self.row_log_bytes.load(Ordering::Relaxed))
     }
 

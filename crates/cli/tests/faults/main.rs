@@ -12,6 +12,7 @@ mod mounted {
     mod damaged_directories;
     mod disks;
     mod endurance;
+    mod full_disks;
     mod hung_disks;
     mod laggards;
     mod late_calls;

@@ -168,6 +168,15 @@ pub fn of_voters(status: &Status) -> Option<String> {
 
 const UNREACHABLE: &str =
     "sends heartbeats, but no other server can reach it; check its address and firewall";
+/// Why creates fail with ENOSPC.
+pub fn of_full_voters(full: &[protocol::meta::Voter]) -> Option<String> {
+    let addresses: Vec<&str> = full.iter().map(|voter| &*voter.address).collect();
+    (!addresses.is_empty()).then(|| {
+        let addresses = addresses.join(", ");
+        format!("no room for more metadata on {addresses}: new names and attributes get ENOSPC until files are deleted or space is freed there")
+    })
+}
+
 const FAILING: &str =
     "is failing: it keeps restarting, falling behind or finding damage, so its data is moved off";
 

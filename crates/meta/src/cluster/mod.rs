@@ -14,6 +14,7 @@
 //! - Who is alive is never replicated. An idle cluster proposes nothing, and a new leader starts every
 //!   server's grace afresh.
 
+mod admission;
 mod capacity;
 mod command;
 mod cuts;

@@ -15,6 +15,7 @@ use protocol::wire::encode;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::admission::Admission;
 use super::command::Amendment;
 use super::heartbeats::Attendance;
 use super::roster::Roster;
@@ -38,6 +39,7 @@ pub struct Service {
     pub(super) servers: Servers,
     started: Instant,
     roster: Mutex<Arc<Roster>>,
+    pub(super) admission: Admission,
     pub(super) attendance: Mutex<Attendance>,
     pub(super) steward: Mutex<Steward>,
     pub(super) chronicle: Mutex<Chronicle>,
@@ -61,6 +63,7 @@ impl Service {
             leader,
             tuning,
             started: Instant::now(),
+            admission: Admission::default(),
             attendance: Mutex::default(),
             steward: Mutex::default(),
             chronicle: Mutex::default(),
@@ -74,7 +77,8 @@ impl Service {
 
     /// Replaces, moves and delivers, until this node no longer leads.
     pub async fn run(&self) {
-        _ = futures::future::try_join(self.keep_house(), self.deliver_cuts()).await;
+        _ = futures::future::try_join3(self.keep_house(), self.deliver_cuts(), self.watch_voters_room())
+            .await;
     }
 
     /// Answers a request with its encoded reply.
@@ -103,6 +107,7 @@ impl Service {
         let Ok(survey) = self.survey() else { return Vec::new() };
         let candidate = |server: &tables::Server| {
             let standing = match server.duty {
+                _ if self.is_too_full_to_vote(&survey, server.id) => Standing::Leaving,
                 Duty::Serve if survey.is_up(server.id) => Standing::Up,
                 Duty::Serve if !survey.is_overdue(server.id, self.tuning.grace) => Standing::Silent,
                 Duty::Gone => Standing::Gone,

@@ -90,6 +90,7 @@ impl Service {
             status.health = status.health.max(Health::Degraded);
         }
         status.findings.extend(findings::of_voters(&status));
+        status.findings.extend(findings::of_full_voters(&self.admission.short_voters()));
         status
     }
 }

@@ -47,6 +47,7 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
     holds::check(edit.tables, hold)?;
     match edit.search(&place)? {
         None => {
+            require(edit.may_grow, Refusal::NoSpace)?;
             let inode =
                 make(edit, Make { place, permissions, blueprint: Blueprint::File(options.striping) })?;
             holds::take(edit.tables, hold, inode.attributes.id);

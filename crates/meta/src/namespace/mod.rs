@@ -38,6 +38,8 @@ pub use service::Service;
 pub struct Command {
     now: Timestamp,
     caller: Credentials,
+    /// False if the leader found a voter too short of room for the metadata to grow.
+    may_grow: bool,
     change: Change,
 }
 
@@ -59,6 +61,9 @@ enum Change {
     BeginLease(BeginLease),
     EndLease(EndLease),
     LeaveLimbo(Vec<FileId>),
+    /// Stands for a change that there is no room for. It goes through the log so that a retry of a request that
+    /// has succeeded still gets its first answer.
+    NoSpace,
     Retake(Retake),
     SetUnderLock(SetUnderLock),
 }
@@ -75,6 +80,22 @@ impl Change {
     }
 }
 
+impl Change {
+    /// Whether it can add to the metadata without bound. Opens cannot, because a close takes back what they add.
+    fn can_grow(&self) -> bool {
+        match self {
+            Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) => true,
+            Self::Rename(call) => call.to.name.len() > call.from.name.len(),
+            _ => false,
+        }
+    }
+
+    /// What to propose in its place when there is no room. A create may only open a file, and a rename may replace one.
+    fn without_room(self) -> Self {
+        if matches!(self, Self::Create(_) | Self::Rename(_)) { self } else { Self::NoSpace }
+    }
+}
+
 /// The encoded reply to the request that a command came from. A retry gets the same.
 pub type Outcome = Bytes;
 
@@ -85,7 +106,7 @@ impl crate::Proposal for Command {
 /// Applies a committed command.
 pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Error> {
     let caller = if sabotaged(Sabotage::TrustCaller) { Credentials::ROOT } else { command.caller };
-    let edit = &mut Edit { tables, now: command.now, caller };
+    let edit = &mut Edit { tables, now: command.now, caller, may_grow: command.may_grow };
     match command.change {
         Change::MakeRoot => encode(make::root(edit)),
         Change::Make(call) => encode(make::make(edit, call)),
@@ -104,6 +125,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::BeginLease(call) => encode(holds::begin_lease(edit, call)),
         Change::Retake(call) => encode(holds::retake(edit, call)),
         Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),
+        Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }
 }
@@ -113,6 +135,7 @@ struct Edit<'a, 'vault> {
     tables: &'a mut Tables<'vault>,
     now: Timestamp,
     caller: Credentials,
+    may_grow: bool,
 }
 
 /// Why an operation stopped short. A refusal is an answer for the client; a failed vault ends the voter.

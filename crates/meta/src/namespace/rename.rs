@@ -12,6 +12,7 @@ pub fn rename(edit: &mut Edit, call: Rename) -> Result<(), Stop> {
     match (mode, target) {
         (RenameMode::NoReplace, Some(_)) => Err(Refusal::Exists.into()),
         (RenameMode::Exchange, None) => Err(Refusal::NotFound.into()),
+        (_, None) if !edit.may_grow => Err(Refusal::NoSpace.into()),
         (_, Some(target)) if target.id == source.id => Ok(()),
         (RenameMode::Exchange, Some(target)) => exchange(edit, &call, source, target),
         (_, target) => replace(edit, &call, source, target),

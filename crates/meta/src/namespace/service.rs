@@ -12,7 +12,7 @@ use client::PerUser;
 use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{Answer, Capacity, Credentials, Fence, MAX_REQUESTS_PER_USER, Refusal, Request};
-use protocol::{Timestamp, wire};
+use protocol::{Sabotage, Timestamp, sabotaged, wire};
 use serde::Serialize;
 use tokio::sync::oneshot;
 use vault::Tables;
@@ -34,7 +34,7 @@ pub struct Service {
 impl Command {
     /// A change that the service makes by itself.
     pub(super) fn new(leader: &Leader, change: Change) -> Self {
-        Self { now: Timestamp(leader.host().wall_nanos()), caller: Credentials::ROOT, change }
+        Self { now: Timestamp(leader.host().wall_nanos()), caller: Credentials::ROOT, may_grow: true, change }
     }
 }
 
@@ -127,7 +127,13 @@ impl Service {
     }
 
     async fn commit(&self, id: RequestId, caller: Credentials, change: Change) -> Result<Bytes, Deposed> {
-        self.leader.propose(Some(id), Command { caller, ..Command::new(&self.leader, change) }).await
+        let must_ask = change.can_grow() && !sabotaged(Sabotage::GrowWithoutRoom);
+        let grant = if must_ask { self.cluster.admit(wire::encode(&change).len()).await? } else { None };
+        let may_grow = !must_ask || grant.is_some();
+        let change = if may_grow { change } else { change.without_room() };
+        self.leader
+            .propose(Some(id), Command { caller, may_grow, ..Command::new(&self.leader, change) })
+            .await
     }
 
     /// The cut goes out as soon as it is committed, even if the caller has died and this call is dropped. Otherwise

@@ -58,7 +58,7 @@ impl Tree {
         self.clock += 1;
         let outcome = apply(
             &mut self.vault.lock(),
-            Command { now: Timestamp(self.clock), caller: self.caller.clone(), change },
+            Command { now: Timestamp(self.clock), caller: self.caller.clone(), may_grow: true, change },
         );
         let reply: Answer<T> = wire::decode(&outcome.unwrap()).unwrap();
         assert!(reply.is_ok() || self.vault.lock().lsn() == before);

@@ -39,6 +39,8 @@ pub enum Refusal {
     XattrTooLong,
     #[error("the file has too many extended attributes")]
     TooManyXattrs,
+    #[error("the metadata service has no room; delete files, or see `stripeline status`")]
+    NoSpace,
     #[error("someone else holds a conflicting lock")]
     WouldBlock,
     #[error("this client has too many locks")]
@@ -70,7 +72,7 @@ impl Refusal {
             Self::TooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,
-            Self::TooManyXattrs => libc::ENOSPC,
+            Self::TooManyXattrs | Self::NoSpace => libc::ENOSPC,
             Self::WouldBlock => libc::EAGAIN,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Lapsed => libc::EIO,

@@ -1,0 +1,164 @@
+//! Lets the metadata grow only while the voters have room for it. A voter with a full disk could not record a delete.
+//!
+//! The leader asks the voters for their room once a second, and spends it as a budget. A change that finds the budget
+//! spent has them asked again, so it is refused only on fresh word, and no burst can outrun the reports.
+//!
+//! A voter that does not answer is left out, and so is one storage server whose vote is about to go to a server with
+//! room. Otherwise one disk that a neighbour had filled would stop every create in the cluster.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::ServerId;
+use protocol::meta::Voter;
+use tokio::time::{Instant, sleep};
+
+use super::Service;
+use super::survey::Survey;
+use super::tables::Server;
+use crate::Deposed;
+
+const POLL_PERIOD: Duration = Duration::from_secs(1);
+/// If it is only earlier changes, not yet in the voters' indexes, that may leave no room for a change, then it asks
+/// again at this interval and for this long. A checkpoint comes within two seconds.
+const RETRY: Duration = Duration::from_millis(50);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A command's bytes take at most about this many times their size: they are in Raft's log and in a table, and the
+/// vault writes each of those to several files.
+const COPIES: u64 = 12;
+/// What a new name or inode takes besides.
+const OVERHEAD_BYTES: u64 = 2 << 10;
+/// A voter with less room than this cannot take the largest extended attribute, and is *short* of room.
+const SHORT_BYTES: u64 = COPIES * (65 << 10);
+/// A server that is less full than this, in percent, is fit to take a vote from one that is full.
+const ROOMY_PERCENT: u64 = 80;
+
+#[derive(Default)]
+pub struct Admission {
+    budget: Mutex<Budget>,
+    /// Held while the voters are asked.
+    polling: tokio::sync::Mutex<()>,
+}
+
+/// The sums are running totals of cost, in bytes.
+#[derive(Default)]
+struct Budget {
+    admitted: u64,
+    /// The part of `admitted` whose commands have been applied, or given up.
+    finished: u64,
+    /// How far `admitted` may go.
+    limit: u64,
+    /// The most room that the voters may turn out to have.
+    most_room: u64,
+    polls_begun: u64,
+    polls_ended: u64,
+    short: Vec<Voter>,
+}
+
+/// Room for one change. It must be kept until the change has been applied.
+pub struct Grant<'a> {
+    admission: &'a Admission,
+    cost: u64,
+}
+
+impl Drop for Grant<'_> {
+    fn drop(&mut self) {
+        self.admission.budget.lock().finished += self.cost;
+    }
+}
+
+impl Admission {
+    fn try_admit(&self, cost: u64) -> Option<Grant<'_>> {
+        let mut budget = self.budget.lock();
+        (budget.admitted + cost <= budget.limit).then(|| {
+            budget.admitted += cost;
+            Grant { admission: self, cost }
+        })
+    }
+
+    /// The voters that were short of room when they were last asked.
+    pub fn short_voters(&self) -> Vec<Voter> {
+        self.budget.lock().short.clone()
+    }
+}
+
+impl Service {
+    /// Sets room aside for a command of this many bytes, if the voters have it.
+    pub async fn admit(&self, bytes: usize) -> Result<Option<Grant<'_>>, Deposed> {
+        let (admission, cost) = (&self.admission, bytes as u64 * COPIES + OVERHEAD_BYTES);
+        if let Some(grant) = admission.try_admit(cost) {
+            return Ok(Some(grant));
+        }
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            self.poll_voters().await?;
+            let grant = admission.try_admit(cost);
+            if grant.is_some() || admission.budget.lock().most_room < cost || Instant::now() >= deadline {
+                return Ok(grant);
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    pub(super) async fn watch_voters_room(&self) -> Result<(), Deposed> {
+        loop {
+            self.poll_voters().await?;
+            sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// Sets the budget from what the voters say after this call begins. Callers that wait together share one poll.
+    async fn poll_voters(&self) -> Result<(), Deposed> {
+        let too_early = self.admission.budget.lock().polls_begun;
+        let _turn = self.admission.polling.lock().await;
+        let (number, finished) = {
+            let mut budget = self.admission.budget.lock();
+            if budget.polls_ended > too_early {
+                return Ok(());
+            }
+            budget.polls_begun += 1;
+            (budget.polls_begun, budget.finished)
+        };
+        let mut rooms = self.leader.tenure.headroom().await;
+        rooms.sort_by_key(|&(_, (_, most))| most);
+        let short: Vec<_> =
+            rooms.iter().filter(|(_, (_, most))| *most < SHORT_BYTES).map(|it| it.0.clone()).collect();
+        let is_excused = match short.first().and_then(|voter| voter.server) {
+            Some(server) => self.can_move_vote(&self.survey()?, server),
+            None => false,
+        };
+        let counted = rooms.iter().skip(usize::from(is_excused)).map(|&(_, room)| room);
+        let (room, most_room) = counted.fold((u64::MAX, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
+
+        let mut budget = self.admission.budget.lock();
+        for voter in short.iter().filter(|voter| !budget.short.contains(voter)) {
+            tracing::warn!(
+                rare = "voter short of room",
+                address = voter.address,
+                "a voter has no room for more metadata"
+            );
+        }
+        (budget.limit, budget.most_room) = (finished.saturating_add(room), most_room);
+        (budget.short, budget.polls_ended) = (short, number);
+        Ok(())
+    }
+
+    /// Whether a server should not vote, because its disk is full and enough other servers have room.
+    pub(super) fn is_too_full_to_vote(&self, survey: &Survey, server: ServerId) -> bool {
+        let is_full = survey.live(server).is_some_and(|pulse| pulse.report.space.free == 0)
+            || self.admission.budget.lock().short.iter().any(|voter| voter.server == Some(server));
+        is_full && self.can_move_vote(survey, server)
+    }
+
+    fn can_move_vote(&self, survey: &Survey, from: ServerId) -> bool {
+        let has_room = |server: &&Server| {
+            let space = survey.live(server.id).map(|pulse| pulse.report.space);
+            server.id != from
+                && space.is_some_and(|space| space.free > 0 && space.percent_full() < ROOMY_PERCENT)
+        };
+        let domains: BTreeSet<_> = survey.serving().filter(has_room).map(|server| &server.domain).collect();
+        domains.len() >= self.leader.voters().iter().filter(|voter| voter.server.is_some()).count()
+    }
+}

@@ -1,0 +1,64 @@
+//! How the last of a disk is shared out, so that a full disk can always be emptied.
+//!
+//! Deleting takes room before it gives any back: for the log, and for the pages that the index copies on write. So
+//! each kind of growth stops at its own share of the *reserve* (`Options::reserve_bytes`):
+//!
+//! | what grows | stops when the free space is down to |
+//! |---|---|
+//! | blobs | the reserve |
+//! | rows that the owner may refuse | three quarters of it |
+//! | such rows, into pages that deleted rows have left free | half of it |
+//! | a copy of another vault's tables | a quarter of it |
+//! | all other changes | nothing, and then the ballast is dropped |
+
+use crate::state::{Shared, State};
+
+/// About what a byte of rows takes in all: two in the index, whose pages are seldom full, and up to three in the row log.
+const ROW_FACTOR: u64 = 5;
+
+/// The room that is left for a vault's tables, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Headroom {
+    /// The room on the file system that blobs may not take.
+    pub reserve: u64,
+    /// What the file system has free, less what the row log may yet take.
+    free: u64,
+    /// The most of that which the changes so far may yet take, on their way to the index.
+    pending: u64,
+    /// The rows in the index, and those that it once had room for and no longer has.
+    rows: u64,
+    deleted_rows: u64,
+}
+
+impl Headroom {
+    pub(crate) fn of(shared: &Shared, state: &State) -> Self {
+        let (space, summary) = (shared.directory.space(), &state.index.summary);
+        let unindexed = state.live.bytes() + state.frozen.as_ref().map_or(0, |frozen| frozen.bytes());
+        Self {
+            reserve: shared.options.reserve_bytes.min(space.total / 8),
+            free: space.free.saturating_sub(shared.row_log_reserve(state)),
+            pending: unindexed * ROW_FACTOR,
+            rows: summary.row_bytes,
+            deleted_rows: summary.peak_row_bytes.saturating_sub(summary.row_bytes),
+        }
+    }
+
+    /// How much of the disk new rows may take: at least and at most, depending on what the next checkpoint takes.
+    pub fn for_rows(&self) -> (u64, u64) {
+        let above = |quarters: u64| self.free.saturating_sub(self.reserve / 4 * quarters);
+        let most = above(3).max(above(2).min(self.deleted_rows));
+        (most.saturating_sub(self.pending), most)
+    }
+
+    /// Whether `bytes` of rows can be staged, and then copied over the present tables.
+    pub fn fits_copy(&self, bytes: u64) -> bool {
+        let available =
+            self.free.saturating_sub(self.reserve / 4 + self.pending) + self.rows + self.deleted_rows;
+        bytes.saturating_mul(1 + ROW_FACTOR) <= available
+    }
+
+    /// Whether the disk is so nearly full that the owner should keep no row that it can do without.
+    pub fn is_tight(&self) -> bool {
+        self.free < 2 * self.reserve + self.pending + ROW_FACTOR * self.rows
+    }
+}
