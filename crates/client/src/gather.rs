@@ -100,7 +100,10 @@ impl Gathering<'_> {
                         {
                             have.insert(source, sealed);
                         }
-                        Some(sealed) => damaged.push((source, sealed)),
+                        Some(sealed) => {
+                            self.log_damage(source);
+                            damaged.push((source, sealed));
+                        }
                         None => lacking.insert(source),
                     }
                     if let Some(salvaged) = self.salvage(seat, blocks, &have, &damaged) {
@@ -117,6 +120,11 @@ impl Gathering<'_> {
             let sources: Vec<_> = have.into_iter().collect();
             (sources.len() >= code.k()).then(|| self.header.stripe.rebuild(seat, blocks.clone(), &sources))
         })
+    }
+
+    fn log_damage(&self, seat: Seat) {
+        let (group, file, chunk) = (self.roster.group.id, self.header.file, self.header.chunk());
+        tracing::warn!(%group, %seat, %file, chunk, "a server sent a fragment with damaged blocks");
     }
 
     /// The blocks, if the damaged copies make up for the sound ones that are missing.

@@ -112,11 +112,16 @@ impl Peer {
             Urgency::Ordinary => link.call(Message { head, bulk }),
             Urgency::Urgent => link.call_urgently(Message { head, bulk }),
         };
-        async move {
+        let reply = async move {
             let message = pending.await?;
             let reply = wire::decode::<Answer<C::Reply>>(&message.head)??;
             Ok((reply, message.into_bulk()))
-        }
+        };
+        // Most callers just go on to another member, so this is where every failed call is logged.
+        let server = self.server;
+        futures::TryFutureExt::inspect_err(reply, move |miss: &Miss| {
+            tracing::debug!(%server, call = std::any::type_name::<C>(), %miss, "a call failed");
+        })
     }
 
     fn link_for(&self, request: &Request) -> &Link {

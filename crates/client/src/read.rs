@@ -305,14 +305,18 @@ fn verified_blocks(plan: &Plan, answers: &Answers) -> BTreeMap<Version, Vec<Bloc
             let Some(header) = found.records.get(*index as usize).map(|record| &record.header) else { break };
             let sealed =
                 bulk.split_to(header.stripe.sealed_range(seat, blocks.clone()).len().min(bulk.len()));
-            if used.get(&header.version) == Some(&header)
-                && header.stripe.verify(seat, blocks.clone(), &sealed).is_ok()
-            {
-                verified.entry(header.version).or_default().push(Blocks {
+            if used.get(&header.version) != Some(&header) {
+                continue;
+            }
+            match header.stripe.verify(seat, blocks.clone(), &sealed) {
+                Ok(()) => verified.entry(header.version).or_default().push(Blocks {
                     seat,
                     blocks: blocks.clone(),
                     sealed,
-                });
+                }),
+                Err(error) => {
+                    tracing::warn!(%seat, file = %header.file, %error, "blocks were damaged on their way here")
+                }
             }
         }
     }

@@ -77,9 +77,14 @@ impl Context {
 
 /// Sends one request, and waits a short while for the answer.
 pub(crate) async fn ask(link: &Link, ask: Ask) -> Result<Answer, NoAnswer> {
+    let silent = |reason: &dyn std::fmt::Display| {
+        tracing::debug!(address = link.address(), %reason, "a node gave no answer");
+        NoAnswer::Silent
+    };
     match timeout(PATIENCE, link.call(Message::new(wire::encode(&ask)))).await {
-        Ok(Ok(reply)) => wire::decode(&reply.head).map_err(|_| NoAnswer::Silent),
+        Ok(Ok(reply)) => wire::decode(&reply.head).map_err(|error| silent(&error)),
         Ok(Err(error)) if error.is_permanent() => Err(NoAnswer::Refused(error)),
-        _ => Err(NoAnswer::Silent),
+        Ok(Err(error)) => Err(silent(&error)),
+        Err(elapsed) => Err(silent(&elapsed)),
     }
 }

@@ -58,7 +58,10 @@ impl Leader {
         command: P,
     ) -> Result<P::Outcome, Deposed> {
         let outcome = self.tenure.propose(id, wire::encode(&command.into())).await?;
-        wire::decode(&outcome).map_err(|_| Deposed)
+        wire::decode(&outcome).map_err(|error| {
+            tracing::error!(%error, "cannot decode the outcome of a command");
+            Deposed
+        })
     }
 
     /// Reads the tables as of some moment during the call.

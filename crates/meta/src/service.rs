@@ -174,10 +174,10 @@ async fn volunteer(front: &Front) -> Infallible {
     loop {
         if front.replica.is_fit_to_lead() {
             // A refusal is the greeter's to report.
-            drop(
-                link.call(Volunteer { address: context.node.address.clone(), build: context.build.clone() })
-                    .await,
-            );
+            let volunteer = Volunteer { address: context.node.address.clone(), build: context.build.clone() };
+            if let Err(error) = link.call(volunteer).await {
+                tracing::debug!(%error, "cannot volunteer to vote");
+            }
         }
         sleep(VOLUNTEER_EVERY).await;
     }

@@ -11,7 +11,7 @@ use protocol::{Header, Sabotage, sabotaged};
 use vault::Blob;
 
 use crate::book::{self, Tenure};
-use crate::server::Server;
+use crate::server::{Server, refusal};
 
 /// Why blocks of a fragment could not be had.
 enum ReadError {
@@ -31,7 +31,7 @@ impl Server {
         header: &Header,
         blocks: Range<u32>,
     ) -> Option<Bytes> {
-        let fragment = book::entry(&self.vault.lock(), tenure, header).ok()??.fragment?;
+        let fragment = book::entry(&self.vault.lock(), tenure, header).map_err(refusal).ok()??.fragment?;
         self.read_blocks(tenure, header, fragment, blocks).await
     }
 

@@ -281,6 +281,14 @@ impl Server {
         }
     }
 
+    /// [`Self::learn`], where nobody waits for the answer.
+    pub(crate) fn learn_or_log(self: &Arc<Self>, group: Group) {
+        let at = group.at();
+        if let Err(refusal) = self.learn(group) {
+            tracing::debug!(?at, %refusal, "has no seat in that epoch");
+        }
+    }
+
     fn enter(self: &Arc<Self>, seats: &mut Seats, tables: &mut Tables, group: Group) -> Result<()> {
         if seats.check_epoch(group.at()) != Err(Refusal::Behind) || !group.is_well_formed() {
             return Ok(());

@@ -271,7 +271,7 @@ impl Server {
         let tenure = self.seats.lock().tenure(fetch.group).filter(|tenure| tenure.seat == fetch.seat);
         let tenure = tenure.ok_or(Refusal::Missing)?;
         // This also shows that the header is one that was checked.
-        let entry = book::entry(&self.vault.lock(), tenure, &fetch.header).ok().flatten();
+        let entry = book::entry(&self.vault.lock(), tenure, &fetch.header).map_err(crate::server::refusal)?;
         let fragment = entry.and_then(|entry| entry.blob()).ok_or(Refusal::Missing)?;
         let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
         self.pace.admit(fetch.priority, bytes).await;
@@ -369,7 +369,10 @@ impl Server {
             .lock()
             .member_at(at)
             .and_then(|member| member.check(header).map(|()| member.tenure.seat))?;
-        header.stripe.verify(seat, header.stripe.all_blocks(seat), fragment).map_err(|_| Refusal::Damaged)
+        header.stripe.verify(seat, header.stripe.all_blocks(seat), fragment).map_err(|error| {
+            tracing::warn!(group = %at.group, file = %header.file, %error, "refused a fragment that arrived damaged");
+            Refusal::Damaged
+        })
     }
 }
 

@@ -150,7 +150,14 @@ impl<T> Seen<T> {
 /// Any failure but a full disk stops the vault, and with it the server, which will rejoin.
 pub(crate) fn refusal(error: vault::Error) -> Refusal {
     match error {
-        vault::Error::Full => Refusal::Full,
-        _ => Refusal::NotReady,
+        vault::Error::Full => {
+            tracing::debug!("no room for a fragment");
+            Refusal::Full
+        }
+        vault::Error::Closed => Refusal::NotReady,
+        error => {
+            tracing::warn!(%error, "cannot use the records");
+            Refusal::NotReady
+        }
     }
 }

@@ -190,7 +190,11 @@ impl MetaLink {
                     return Ok(reply);
                 }
                 Ok((Verdict::Rejected(reason), _)) => return Err(MetaError::Refused(reason)),
-                Ok(_) | Err(_) => self.shared.map.lock().forget(&leader),
+                other => {
+                    let outcome = other.map(|(verdict, _)| verdict);
+                    tracing::debug!(address = %leader.address, ?outcome, "looking for the leader again");
+                    self.shared.map.lock().forget(&leader);
+                }
             }
             if !pause.is_zero() {
                 sleep(pause).await;

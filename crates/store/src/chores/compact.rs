@@ -28,7 +28,7 @@ pub(super) async fn run(server: Arc<Server>) {
         match pass(&server, &mut resumptions).await {
             Ok(0) => server.untidy.notified().await,
             Ok(_) => {}
-            Err(_) => return,
+            Err(error) => return super::log_end("compact", &error),
         }
     }
 }

@@ -279,10 +279,9 @@ async fn hand_to_settler(post: &Post, headers: &[Header]) -> bool {
 /// A new epoch fences the writers, and names a settler that is up.
 pub(super) async fn ask_for_epoch(post: &Post, silent: Seats, blocking: bool) {
     tracing::debug!(rare = "new epoch to settle", group = %post.group.id, epoch = %post.group.epoch, blocking);
-    if let Ok(Some(group)) =
-        post.server.config.meta.call(NewEpoch { at: post.group.at(), silent, blocking }).await
-    {
-        let _ = post.server.learn(group);
+    match post.server.config.meta.call(NewEpoch { at: post.group.at(), silent, blocking }).await {
+        Ok(group) => group.into_iter().for_each(|group| post.server.learn_or_log(group)),
+        Err(error) => tracing::warn!(group = %post.group.id, %error, "cannot get a new epoch"),
     }
 }
 

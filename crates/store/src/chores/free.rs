@@ -28,7 +28,7 @@ pub(super) async fn run(server: Arc<Server>) {
         match freed {
             Ok(true) => sleep(PAUSE).await,
             Ok(false) => server.garbage.notified().await,
-            Err(_) => return,
+            Err(error) => return super::log_end("free", &error),
         }
     }
 }

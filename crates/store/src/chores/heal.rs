@@ -21,8 +21,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use transport::Caller;
 
-use super::Post;
 use super::decide::poll;
+use super::{Post, is_sound};
 use crate::book;
 use crate::server::{DECODING, Server};
 
@@ -117,6 +117,7 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
     let bytes = stripe.sealed_len(post.seat);
     let _room = pass.room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
     if server.vault.space().free < bytes as u64 {
+        tracing::debug!(group = %post.group.id, "no room to heal a fragment");
         return None;
     }
     server.pace.admit(rebuild.priority, bytes).await;
@@ -129,9 +130,8 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
     let peer = peer.ok()??;
     let fragment = match copy(post, &rebuild, pass).await {
         Some(copied) => copied,
-        None => timeout(PATIENCE, post.ask(peer, rebuild.clone(), Bytes::new())).await.ok()??.1,
+        None => have_decoded(post, &rebuild, peer).await?,
     };
-    stripe.verify(post.seat, stripe.all_blocks(post.seat), &fragment).ok()?;
     server.vault.room().await;
     if post.step(|_, book| book.restore(header, fragment)).ok()? {
         tracing::debug!(rare = "healed a fragment", group = %post.group.id, ?header);
@@ -143,6 +143,14 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
         traffic.healed_bytes += bytes as u64;
     }
     Some(())
+}
+
+async fn have_decoded(post: &Post, rebuild: &Rebuild, peer: Seat) -> Option<Bytes> {
+    let Ok(answer) = timeout(PATIENCE, post.ask(peer, rebuild.clone(), Bytes::new())).await else {
+        tracing::warn!(group = %post.group.id, %peer, "a peer has not decoded a fragment in {PATIENCE:?}");
+        return None;
+    };
+    answer.map(|((), fragment)| fragment).filter(|fragment| is_sound(post, &rebuild.header, fragment))
 }
 
 /// Runs beside a pass, so that a rebuild never waits to find out that the former is dead.
@@ -166,9 +174,13 @@ async fn copy(post: &Post, rebuild: &Rebuild, pass: &Pass) -> Option<Bytes> {
     )
     .await
     {
-        Ok(Ok(((), fragment))) => return Some(fragment),
+        // If the former's copy is damaged, the fragment is decoded.
+        Ok(Ok(((), fragment))) => return is_sound(post, &rebuild.header, &fragment).then_some(fragment),
         Ok(Err(Miss::Refused(_))) => {}
-        Ok(Err(_)) | Err(_) => pass.former_answers.store(false, Relaxed),
+        Ok(Err(_)) | Err(_) => {
+            tracing::debug!(%group, former = former.address, "a former has stopped answering");
+            pass.former_answers.store(false, Relaxed);
+        }
     }
     None
 }

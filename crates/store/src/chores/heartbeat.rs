@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use protocol::FileId;
 use protocol::cluster::{Heartbeat, Orders, Register, Remind, SeatReport};
 use protocol::history::Stamp;
@@ -21,7 +22,10 @@ const DISK_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(server: Arc<Server>) {
     // A failure of the disk ends this. The server is then closed, and opened again.
-    while register(&server).await.is_ok() && report(&server).await.is_ok() {
+    loop {
+        if let Err(error) = register(&server).and_then(|()| report(&server)).await {
+            return super::log_end("heartbeat", &error);
+        }
         sleep(RETRY).await;
     }
 }
@@ -113,7 +117,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
 
 async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
     keep_stamp(server, orders.stamp)?;
-    orders.groups.drain(..).for_each(|group| drop(server.learn(group)));
+    orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
     // Tombstones that are passed over now come again with the next reply.
     if timeout(DISK_PATIENCE, server.vault.room()).await.is_err() {
         return Ok(());

@@ -18,7 +18,7 @@ use client::Miss;
 use host::Task;
 use protocol::store::{Answer, Refusal, Request};
 use protocol::wire::Call;
-use protocol::{Group, Seat};
+use protocol::{Group, Header, Seat};
 
 pub(crate) use settle::Decisions;
 
@@ -37,6 +37,23 @@ pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 6] {
         host.spawn(scrub::run(server.clone())),
         host.spawn(async move { match vault.watch_disk().await {} }),
     ]
+}
+
+/// Logs why a chore of the whole server has ended. The vault has failed or closed, so the store will be opened again.
+fn log_end(chore: &str, error: &vault::Error) {
+    match error {
+        vault::Error::Closed => tracing::debug!(chore, "a chore ends with its store"),
+        error => tracing::warn!(chore, %error, "a chore has stopped"),
+    }
+}
+
+/// Whether a peer has sent this seat's whole fragment, sound.
+fn is_sound(post: &Post, header: &Header, fragment: &[u8]) -> bool {
+    let verified = header.stripe.verify(post.seat, header.stripe.all_blocks(post.seat), fragment);
+    if let Err(error) = &verified {
+        tracing::warn!(group = %post.group.id, file = %header.file, chunk = header.chunk(), %error, "a peer sent a damaged fragment");
+    }
+    verified.is_ok()
 }
 
 /// The chores of one seat in one epoch.
@@ -83,7 +100,7 @@ impl Post {
     {
         match self.server.peers.ask(&self.group, seat, call, bulk).await {
             Ok(reply) => return Some(reply),
-            Err(Miss::Refused(Refusal::Ahead(group))) => drop(self.server.learn(*group)),
+            Err(Miss::Refused(Refusal::Ahead(group))) => self.server.learn_or_log(*group),
             Err(miss) => tracing::trace!(group = %self.group.id, %seat, %miss),
         }
         None

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use host::BLOCK;
 use protocol::store::Priority;
 use tokio::time::sleep;
@@ -22,8 +22,8 @@ pub(super) async fn run(server: Arc<Server>) {
     loop {
         sleep(server.config.tuning.scrub_rest).await;
         // Damage to the index stops the vault. The server then opens it again, which rebuilds the index.
-        if server.vault.scrub().await.is_err() || pass(&server).await.is_err() {
-            return;
+        if let Err(error) = server.vault.scrub().and_then(|()| pass(&server)).await {
+            return super::log_end("scrub", &error);
         }
     }
 }

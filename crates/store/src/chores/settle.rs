@@ -148,7 +148,13 @@ async fn send_fragment(post: &Post, at: At, header: &Header, seat: Seat) {
         passed_over: Seats::default(),
         priority: Priority::Rescue,
     };
-    if let Ok(fragment) = post.server.decode(&rebuild).await {
-        let _ = timeout(PATIENCE, post.ask(seat, Fill { at, header: header.clone() }, fragment)).await;
+    let fragment = match post.server.decode(&rebuild).await {
+        Ok(fragment) => fragment,
+        Err(refusal) => {
+            return tracing::debug!(%seat, ?header, %refusal, "cannot decode a fragment to fill in");
+        }
+    };
+    if timeout(PATIENCE, post.ask(seat, Fill { at, header: header.clone() }, fragment)).await.is_err() {
+        tracing::debug!(%seat, ?header, "a member has not taken a fill in time");
     }
 }

@@ -54,16 +54,13 @@ async fn copy_unmarked(post: &Post, former: &Former) {
 
 async fn copy(post: &Post, former: &Former, header: &Header) -> Option<()> {
     let (seat, blocks) = (post.seat, header.stripe.all_blocks(post.seat));
-    let fetch = Fetch {
-        group: post.group.id,
-        header: header.clone(),
-        seat,
-        blocks: blocks.clone(),
-        priority: Priority::Rescue,
-    };
+    let fetch =
+        Fetch { group: post.group.id, header: header.clone(), seat, blocks, priority: Priority::Rescue };
     let ((), fragment) =
         post.server.peers.ask_at(&post.group, &former.address, fetch, Bytes::new()).await.ok()?;
-    header.stripe.verify(seat, blocks, &fragment).ok()?;
+    if !super::is_sound(post, header, &fragment) {
+        return None;
+    }
     post.update(|member| member.waiting_since = Instant::now());
     post.server.vault.room().await;
     if post.server.vault.space().free < fragment.len() as u64 {
