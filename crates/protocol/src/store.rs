@@ -337,7 +337,9 @@ impl Page {
     /// Whether it could come from a group with this code.
     pub fn fits(&self, code: Code) -> bool {
         self.news.iter().all(|news| match news {
-            News::Marked(header) | News::Unmarked(header, _) => header.stripe.code == code,
+            News::Marked(header) | News::Unmarked(header, _) => {
+                header.stripe.code == code && header.stripe.check().is_ok()
+            }
             News::Fact(..) => true,
         })
     }

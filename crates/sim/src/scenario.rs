@@ -80,7 +80,12 @@ fn play(
 ) -> Report {
     let scenario = async |world: World| run(&world, plan(world.dice()), trouble).await;
     let simhost::Run { outcome, rare, fingerprint, elapsed } = simhost::run(seed, tracing, scenario);
-    Report { outcome: outcome.unwrap_or_else(|abort| Err(abort.into())), rare, fingerprint, elapsed }
+    // The store survives this by opening its records again, so no other check might notice.
+    let outcome = match rare.contains_key("broken invariant") {
+        true => Err(Failure::Error("a store's invariant broke".into())),
+        false => outcome.unwrap_or_else(|abort| Err(abort.into())),
+    };
+    Report { outcome, rare, fingerprint, elapsed }
 }
 
 async fn run(

@@ -159,6 +159,16 @@ impl<'a> Tables<'a> {
         }
     }
 
+    /// Fails if the vault has stopped. Nothing that is changed after that reaches the disk.
+    pub fn check(&self) -> Result<()> {
+        self.shared.directory.check()
+    }
+
+    /// Stops the vault, so that this guard's changes never reach the disk. Returns the first reason that was given.
+    pub fn stop(&self, reason: Error) -> Error {
+        self.shared.stop(reason)
+    }
+
     /// Covers every change so far, this guard's included.
     pub fn lsn(&self) -> Lsn {
         self.state.head().lsn

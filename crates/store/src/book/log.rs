@@ -135,7 +135,8 @@ impl Book<'_, '_> {
 
     pub(super) fn log(&mut self, news: News, holders: Seats) -> Result<Cursor> {
         let mut ledger = ledger(self.tables, self.tenure)?;
-        ledger.head = Cursor { epoch: self.epoch, count: ledger.head.count.saturating_add(1) };
+        ledger.head.epoch = self.epoch;
+        self.count(&mut ledger.head.count, true, 1)?;
         self.tables.put(LEDGERS, &self.tenure, &ledger);
         let is_record = !matches!(news, News::Fact(..));
         self.tables.put(LOG, &log_key(self.tenure, ledger.head), &Logged { news, holders });

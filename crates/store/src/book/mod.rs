@@ -6,6 +6,7 @@
 mod facts;
 mod garbage;
 mod history;
+mod invariants;
 mod log;
 mod reclaim;
 mod records;

@@ -388,6 +388,7 @@ impl Book<'_, '_> {
     pub(super) fn replace(&mut self, old: Option<&Entry>, new: Option<&Entry>) -> Result<()> {
         let Some(header) = new.or(old).map(|entry| &entry.header) else { return Ok(()) };
         let key = RecordKey::of(self.tenure, header);
+        self.assert_valid_change(old, new)?;
         let change = |test: fn(&Entry) -> bool| match (old.is_some_and(test), new.is_some_and(test)) {
             (was, is) if was != is => Some(is),
             _ => None,
@@ -418,7 +419,7 @@ impl Book<'_, '_> {
         }
         if let Some(damaged) = change(|entry| entry.damaged.is_some()) {
             let mut ledger = ledger(self.tables, self.tenure)?;
-            ledger.damaged = ledger.damaged.strict_add_signed(if damaged { 1 } else { -1 });
+            self.count(&mut ledger.damaged, damaged, 1)?;
             self.tables.put(LEDGERS, &self.tenure, &ledger);
         }
         if let Some(entry) = new {
@@ -429,10 +430,9 @@ impl Book<'_, '_> {
 
     fn set_wanted(&mut self, key: RecordKey, header: &Header, wanted: bool) -> Result<()> {
         let mut ledger = ledger(self.tables, self.tenure)?;
-        let step = if wanted { 1 } else { -1 };
-        ledger.wanted = ledger.wanted.saturating_add_signed(step);
-        let bytes = header.stripe.sealed_len(self.tenure.seat) as i64;
-        ledger.wanted_bytes = ledger.wanted_bytes.saturating_add_signed(step * bytes);
+        self.count(&mut ledger.wanted, wanted, 1)?;
+        self.count(&mut ledger.wanted_bytes, wanted, header.stripe.sealed_len(self.tenure.seat) as u64)?;
+        self.assert(ledger.wanted > 0 || ledger.wanted_bytes == 0, "no bytes are wanted if no record is")?;
         self.tables.put(LEDGERS, &self.tenure, &ledger);
         if wanted {
             self.tables.put(WANTED, &key, &());
@@ -458,14 +458,15 @@ impl Book<'_, '_> {
         if let Some(exists) = exists {
             summary.classes |= 1 << key.class;
             summary.highest = summary.highest.max(header.version);
-            summary.records = summary.records.saturating_add_signed(if exists { 1 } else { -1 });
+            self.count(&mut summary.records, exists, 1)?;
         }
         if let Some(marked) = marked {
-            let (step, length) = (if marked { 1 } else { -1 }, header.range().len() as i64);
-            summary.marked = summary.marked.saturating_add_signed(step);
-            summary.marked_length = summary.marked_length.saturating_add_signed(step * length);
-            self.account(key.chunk, &mut summary, header, marked);
+            self.count(&mut summary.marked, marked, 1)?;
+            self.count(&mut summary.marked_length, marked, header.range().len() as u64)?;
+            self.account(key.chunk, &mut summary, header, marked)?;
         }
+        self.assert(summary.marked <= summary.records, "a chunk has no more marks than records")?;
+        self.assert(summary.marked > 0 || summary.marked_length == 0, "no bytes are marked if no record is")?;
         if summary.records == 0 && summary.floor.is_none() {
             self.tables.delete(CHUNKS, &key.chunk);
             self.tables.delete(UNTIDY, &key.chunk);
@@ -478,6 +479,7 @@ impl Book<'_, '_> {
 
 impl Summary {
     pub(super) fn unmarked(&self) -> u64 {
+        // `summarize` checks that this cannot go below zero.
         self.records.saturating_sub(self.marked)
     }
 

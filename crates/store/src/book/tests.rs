@@ -202,3 +202,31 @@ fn a_users_limit_counts_the_records_from_before_a_restart() {
         assert_eq!(verdicts, [Some(FILE), None, None]);
     });
 }
+
+#[test]
+fn a_damaged_fragment_keeps_its_bytes_until_a_sound_copy_replaces_them() {
+    with_book(|book| {
+        let header = header(0, 0..4);
+        let entry = |book: &Book| book.entry(&header).unwrap().unwrap();
+        let damaged = |book: &Book| super::ledger(book.tables, book.tenure).unwrap().damaged;
+        book.write(&header, FRAGMENT).unwrap();
+        book.mark(&header, Seats::default()).unwrap();
+        let blob = entry(book).fragment;
+        assert!(book.lose(&header, blob.unwrap()).unwrap());
+        assert!(entry(book).damaged == blob && damaged(book) == 1);
+        assert!(book.restore(&header, FRAGMENT).unwrap());
+        assert!(entry(book).damaged.is_none() && damaged(book) == 0);
+    });
+}
+
+#[test]
+fn a_total_that_would_go_below_zero_stops_the_vault() {
+    with_book(|book| {
+        let header = header(0, 0..4);
+        book.write(&header, FRAGMENT).unwrap();
+        let entry = book.entry(&header).unwrap();
+        book.replace(entry.as_ref(), None).unwrap();
+        assert!(book.replace(entry.as_ref(), None).is_err());
+        assert!(book.tables.check().is_err());
+    });
+}

@@ -75,7 +75,13 @@ impl Book<'_, '_> {
     }
 
     /// Adds a marked record to its chunk's cost, or takes it out.
-    pub(super) fn account(&mut self, key: ChunkKey, summary: &mut Summary, header: &Header, marked: bool) {
+    pub(super) fn account(
+        &mut self,
+        key: ChunkKey,
+        summary: &mut Summary,
+        header: &Header,
+        marked: bool,
+    ) -> Result<()> {
         let (stripe, room) = (&header.stripe, room_for(&header.stripe));
         let fresh = Cost {
             code: stripe.code,
@@ -86,16 +92,15 @@ impl Book<'_, '_> {
             user: header.user,
         };
         let cost = summary.tally.get_or_insert(fresh);
-        if !marked {
-            cost.bytes = cost.bytes.saturating_sub(room);
-        } else if room > 0 {
+        self.count(&mut cost.bytes, marked, room)?;
+        if marked && room > 0 {
             let hull = if cost.hull.is_empty() { &stripe.range } else { &cost.hull };
             cost.hull = hull.start.min(stripe.range.start)..hull.end.max(stripe.range.end);
-            cost.bytes = cost.bytes.saturating_add(room);
             cost.highest_counter = cost.highest_counter.max(header.version.counter);
             cost.user = header.user;
             self.flag_if_wasteful(key, cost);
         }
+        Ok(())
     }
 
     /// The part of a record beyond a cut is waste.
