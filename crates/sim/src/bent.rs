@@ -58,7 +58,6 @@ impl Plan {
             metadata_nodes: dice.weighted(&[(3, 1), (1, 2)]),
             chunk: plan.chunk / plan.code.k() as u32 * k as u32,
             grace: Duration::from_secs(dice.pick(&[3, 3, 6])),
-            compact_after: Duration::from_millis(dice.pick(&[50, 500])),
             compact_slack: 0,
             clients: 2,
             workers: 1,
@@ -72,6 +71,7 @@ impl Plan {
             bent: true,
             ..plan
         }
+        .with_shipped_timers()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Runs many seeds on all cores, and reports the failures and the rare paths.
 
 mod rare;
+mod sabotage;
 mod sweep;
 
 use std::process::ExitCode;
@@ -37,6 +38,12 @@ struct Options {
     /// Break each rule in turn, or those whose names have this in them, and see how soon that is caught.
     #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = "")]
     sabotage: Option<String>,
+    /// With --sabotage: leave each rule at the first seed that catches it.
+    #[arg(long, requires = "sabotage")]
+    until_caught: bool,
+    /// Run up to this many more seeds, until every rare path has been reached, and fail if one has not.
+    #[arg(long, value_name = "SEEDS", conflicts_with_all = ["sabotage", "trace"])]
+    until_covered: Option<u64>,
 }
 
 fn main() -> ExitCode {
@@ -46,9 +53,14 @@ fn main() -> ExitCode {
     let sweep =
         Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };
     let passed = match options.sabotage {
+        Some(_) if !cfg!(feature = "sabotage") => {
+            eprintln!("this build has no sabotage switches; use `cargo xtask sim`, or --features sabotage");
+            false
+        }
+        Some(name) if options.until_caught => sabotage::catch_each(&rules_named(&name), sweep.seeds, jobs),
         Some(name) => sabotage(&sweep, &name),
         None if options.trace > 0 => replay(&sweep, options.trace),
-        None => search(&sweep),
+        None => search(&sweep, options.until_covered),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -64,19 +76,26 @@ fn replay(sweep: &Sweep, verbosity: u8) -> bool {
     outcome.is_ok()
 }
 
-fn search(sweep: &Sweep) -> bool {
-    let totals = sweep.run();
-    totals.rare.print();
+fn search(sweep: &Sweep, extra_seeds: Option<u64>) -> bool {
+    let (totals, declared) = (sweep.run(), rare::declared());
+    let end = sweep.seeds.end;
+    let extra = Sweep { seeds: end..end.saturating_add(extra_seeds.unwrap_or(0)), ..sweep.clone() };
+    let totals = extra.run_until(totals, |totals| totals.rare.missing(&declared).next().is_none());
+    totals.rare.print(&declared);
+    let is_covered = extra_seeds.is_none() || totals.rare.check(&declared);
     println!("{totals}");
     if let Some((seed, _)) = totals.failures.first_key_value() {
         println!("replay one by running this again with: --from {seed} --trace");
     }
-    totals.failures.is_empty()
+    totals.failures.is_empty() && is_covered
+}
+
+fn rules_named(name: &str) -> Vec<Sabotage> {
+    Sabotage::ALL.iter().copied().filter(|rule| format!("{rule:?}").contains(name)).collect()
 }
 
 /// Passes if every switch is caught.
 fn sabotage(sweep: &Sweep, name: &str) -> bool {
-    let rules = Sabotage::ALL.iter().copied().filter(|rule| format!("{rule:?}").contains(name));
     let caught = |rule| {
         let totals = Sweep { sabotage: Some(rule), ..sweep.clone() }.run();
         let (caught, seeds) = (totals.failures.len(), totals.seeds);
@@ -88,6 +107,6 @@ fn sabotage(sweep: &Sweep, name: &str) -> bool {
         }
         caught > 0
     };
-    let outcomes: Vec<bool> = rules.map(caught).collect();
+    let outcomes: Vec<bool> = rules_named(name).into_iter().map(caught).collect();
     !outcomes.is_empty() && !outcomes.contains(&false)
 }

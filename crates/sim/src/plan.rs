@@ -25,6 +25,8 @@ pub struct Plan {
     pub(crate) knows_everyone: bool,
     pub(crate) unit: u32,
     pub(crate) chunk: u32,
+    /// Whether the daemons' logs, pages and messages are so small that short runs fill them. If not, they are as shipped.
+    pub(crate) shrunken: bool,
     pub(crate) grace: Duration,
     pub(crate) snapshot_every: u64,
     pub(crate) settle_after: Duration,
@@ -67,7 +69,34 @@ impl Plan {
     pub fn draw(dice: &Dice) -> Self {
         let plan = Self::draw_stormy(dice);
         let has_slack = plan.code.m() > 1 && plan.servers > plan.code.n();
-        if has_slack && dice.chance(0.15) { plan.gentled() } else { plan }
+        let plan = if has_slack && dice.chance(0.15) { plan.gentled() } else { plan };
+        if dice.chance(0.3) { plan.as_shipped() } else { plan }.with_shipped_timers()
+    }
+
+    /// Only staged scenarios choose timers that an operator cannot. The grace and the deadline are flags, so a drawn
+    /// plan may have short ones, but never longer ones than are shipped.
+    pub(crate) fn with_shipped_timers(self) -> Self {
+        let store = node::Tuning::default().store;
+        let deadline = self.deadline.min(client::Options::default().deadline);
+        Self { settle_after: store.settle_after, compact_after: store.compact_after, deadline, ..self }
+    }
+
+    /// Every setting has its default, but for the stripes. Some faults outlast the grace.
+    fn as_shipped(self) -> Self {
+        let client::Options { deadline, trailing_budget, proxy_above, .. } = client::Options::default();
+        let node::Tuning { cluster, voter, store, .. } = node::Tuning::default();
+        Self {
+            shrunken: false,
+            grace: cluster.grace,
+            snapshot_every: voter.snapshot_every,
+            compact_slack: store.compact_slack,
+            page: store.page_limit,
+            deadline,
+            trailing_budget,
+            proxy_above,
+            fault_millis: (self.fault_millis.0, cluster.grace.as_millis() as u64 * 3 / 2),
+            ..self
+        }
     }
 
     /// A drawn workload on a given cluster, with sound hardware and no faults, for a test to add its own.
@@ -113,6 +142,7 @@ impl Plan {
             knows_everyone: dice.chance(0.3),
             unit,
             chunk,
+            shrunken: true,
             grace: Duration::from_secs(dice.pick(&[3, 6, 15, 60])),
             snapshot_every: dice.pick(&[8, 50, 20_000]),
             settle_after: Duration::from_secs(dice.pick(&[3, 15])),
@@ -158,7 +188,7 @@ impl Plan {
 
     /// Whether calls outwait every fault, so that none may fail for want of servers.
     pub(crate) fn is_patient(&self) -> bool {
-        self.deadline == AGES
+        self.deadline >= client::Options::default().deadline
     }
 
     pub(crate) fn tuning(&self) -> node::Tuning {
@@ -166,6 +196,9 @@ impl Plan {
         tuning.cluster.grace = self.grace;
         tuning.cluster.unit = self.unit;
         tuning.cluster.chunk = Some(self.chunk);
+        if !self.shrunken {
+            return tuning;
+        }
         tuning.voter.vault = vault::Options::tiny();
         tuning.voter.snapshot_every = self.snapshot_every;
         tuning.voter.message_bytes = 2048;
@@ -176,7 +209,6 @@ impl Plan {
         tuning.store.lookup_limit = self.page;
         tuning.store.page_limit = self.page;
         tuning.store.scan_limit = self.page;
-        tuning.store.scrub_rest = Duration::from_secs(if self.has(Fault::Rot) { 5 } else { 30 });
         tuning
     }
 }

@@ -1,11 +1,15 @@
 //! How often each rare path was taken. The sources say which there are, so one never taken is noticed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
 /// What precedes a path's name in a `tracing` event. It is split so that this file does not match.
 const MARKER: &str = concat!("rare", " = \"");
+
+/// The paths that drawn seeds reach too seldom for `./test` to demand it, each with the reason, and what tests it.
+const OUT_OF_REACH: &[(&str, &str)] = &[
+];
 
 #[derive(Default)]
 pub struct RarePaths(BTreeMap<String, Count>);
@@ -26,16 +30,44 @@ impl RarePaths {
         }
     }
 
-    pub fn print(&self) {
+    pub fn print(&self, declared: &BTreeSet<String>) {
         let mut counts = self.0.clone();
-        for path in declared_under(&Path::new(env!("CARGO_MANIFEST_DIR")).join("..")) {
-            counts.entry(path).or_default();
+        for path in declared {
+            counts.entry(path.clone()).or_default();
         }
         println!("{:<44}{:>9}{:>12}", "rare path", "seeds", "times");
         for (path, Count { seeds, times }) in counts {
-            println!("{path:<44}{seeds:>9}{times:>12}{}", if seeds == 0 { "  NEVER REACHED" } else { "" });
+            let note = match reason_to_miss(&path) {
+                _ if seeds > 0 => String::new(),
+                Some(reason) => format!("  not reached: {reason}"),
+                None => "  NEVER REACHED".into(),
+            };
+            println!("{path:<44}{seeds:>9}{times:>12}{note}");
         }
     }
+
+    /// The paths that no seed has taken, and that have no reason for it.
+    pub fn missing<'a>(&'a self, declared: &'a BTreeSet<String>) -> impl Iterator<Item = &'a String> {
+        declared.iter().filter(|path| !self.0.contains_key(*path) && reason_to_miss(path).is_none())
+    }
+
+    /// Says what is wrong with the coverage. Returns whether nothing is.
+    pub fn check(&self, declared: &BTreeSet<String>) -> bool {
+        let missing =
+            self.missing(declared).map(|path| format!("no seed reached {path:?}: make one, or give a reason in"));
+        let stale = OUT_OF_REACH.iter().filter(|(path, _)| !declared.contains(*path));
+        let stale = stale.map(|(path, _)| format!("the sources have no rare path {path:?}: take it out of"));
+        missing.chain(stale).inspect(|complaint| println!("{complaint} {}", file!())).count() == 0
+    }
+}
+
+fn reason_to_miss(path: &str) -> Option<&'static str> {
+    OUT_OF_REACH.iter().find(|(listed, _)| *listed == path).map(|(_, reason)| *reason)
+}
+
+/// Every rare path in the sources.
+pub fn declared() -> BTreeSet<String> {
+    BTreeSet::from_iter(declared_under(&Path::new(env!("CARGO_MANIFEST_DIR")).join("..")))
 }
 
 fn declared_under(path: &Path) -> Vec<String> {

@@ -12,6 +12,7 @@ use simhost::{Dice, Tracing};
 use stripeline_sim::{Plan, Report, simulate, spring};
 
 use crate::rare::RarePaths;
+use crate::sabotage::break_rule;
 
 #[derive(Clone)]
 pub struct Sweep {
@@ -34,13 +35,17 @@ pub struct Totals {
 
 impl Sweep {
     pub fn run(&self) -> Totals {
-        let began = Instant::now();
-        let (seeds, totals) = (Mutex::new(self.seeds.clone()), Mutex::<Totals>::default());
+        self.run_until(Totals::default(), |_| false)
+    }
+
+    /// Adds to `totals`, and starts no more seeds once they are `enough`.
+    pub fn run_until(&self, totals: Totals, enough: impl Fn(&Totals) -> bool + Sync) -> Totals {
+        let began = Instant::now() - totals.real;
+        let (seeds, totals) = (Mutex::new(self.seeds.clone()), Mutex::new(totals));
         let progress = ProgressBar::new(self.seeds.end - self.seeds.start);
         let work = || {
-            #[cfg(feature = "sabotage")]
-            protocol::SABOTAGE.set(self.sabotage);
-            for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            break_rule(self.sabotage);
+            for seed in std::iter::from_fn(|| seeds.lock().next().filter(|_| !enough(&totals.lock()))) {
                 let report = self
                     .sabotage
                     .map_or_else(|| simulate(seed, Tracing::Off, self.plan), |rule| spring(rule, seed));

@@ -175,17 +175,30 @@ fn outages_that_outlast_a_lease_cost_no_lock_and_no_open_file() -> Result<()> {
     hearing.close_without(&[3, 4])
 }
 
-/// `SERVERS`, `SEED` and `MINUTES` may be set.
+fn setting(name: &str, default: u64) -> Result<u64> {
+    Ok(env::var(name).map_or(Ok(default), |text| text.parse())?)
+}
+
+/// A round or two of the next test.
+#[test]
+fn a_short_storm_of_overlapping_faults_breaks_no_promise_as_root() -> Result<()> {
+    storm_for(Duration::from_secs(30))
+}
+
+/// `MINUTES` may be set.
 #[test]
 #[ignore = "long: cargo test --release -p stripeline --test audit -- --ignored --nocapture"]
 fn faults_that_overlap_at_random_break_no_promise_as_root() -> Result<()> {
-    let setting = |name, default| env::var(name).map_or(Ok(default), |text| text.parse::<u64>());
+    storm_for(Duration::from_secs(60 * setting("MINUTES", 10)?))
+}
+
+/// Begins rounds for this long. `SERVERS` and `SEED` may be set.
+fn storm_for(time: Duration) -> Result<()> {
     let (servers, seed) = (setting("SERVERS", 12)?, setting("SEED", rand::random())?);
-    let end = Instant::now() + Duration::from_secs(60 * setting("MINUTES", 10)?);
     let hearing =
         Hearing::open(plan(servers as usize, "4s"), Hardware { links: true, disks: Some(2 << 30) })?;
     hearing.note(format!("seed {seed}, in {}", hearing.trial.cluster.dir().display()));
-    let mut storm = Storm::new(&hearing, seed);
+    let (mut storm, end) = (Storm::new(&hearing, seed), Instant::now() + time);
     while Instant::now() < end {
         hearing.hold(|| storm.round())?;
     }
