@@ -68,7 +68,8 @@ That left out a truncate that was proposed and not yet committed. A mount lets a
 A storm of the audit met that once. With the voters' disks frozen for 1.2 s, the next holder had the lock after 0.26 s and lost its write, three times out of three.
 The leader now notes each truncate as it arrives, and a grant waits for those before it: the lock came after 1.21 s, and the write stayed. An `O_CREAT|O_TRUNC` goes by
 a name, so it holds up grants on every file, for one commit. To keep the dying process until its truncate is answered would be simpler, but it could then not be killed in an outage.
-**Still open, and never seen:** a truncate that is held up on its way to the leader while the unlock gets through on a new connection.
+That left a truncate that is held up on its way to the leader while the unlock gets through on a new connection. A review then showed it, and
+[the fix](late-calls.md) replaced this list.
 
 ## Many ranks open one file
 

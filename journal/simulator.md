@@ -38,3 +38,17 @@ the simulator found were standstills, in what the model leaves out: formers, spa
 
 **Regression tests do not pin seeds.** Any change to the code changes what a seed does, so a pinned seed soon tests
 nothing. Each test stages its bug's conditions instead.
+
+## Narrower excuses, shipped timers, and sabotage in `./test`
+
+A review took the check for open files out of `bury_if_dead`, and 1,000 seeds passed: any `ESTALE` was excused if the plan had an unlink.
+Faults are now noted with the client that they reach and their time. 14 of the first 40 seeds catch that switch, and 1,500 passed with nothing broken.
+We had expected the narrow excuses to need tuning, and they needed none. One wide one is left: with a deadline of 2 s and a network or disks
+that sometimes take 300 ms, a call may time out with no fault.
+
+Drawn seeds had also waited 3 s to settle, 50 ms to compact, 5 s between scrubs and 600 s for a call. With the shipped 15 s, 5 s, 30 s and 300 s, and three
+seeds in ten on every default, a seed costs about 0.85 s of one core in a debug build on a busy machine. Two paths that 300 seeds had
+reached three times each became rarer still.
+
+Running 300 seeds for each switch would take over an hour of one core. Stopping at the first catch took 190 s for 21 switches, the last at its 34th seed.
+No seed is pinned, because any change to the code changes them all. For the same reason the demand for rare paths runs more seeds until it is met.
