@@ -58,6 +58,8 @@ rules! {
     SkipRowLog,
     /// A client releases a lock while a change that was made under it has no outcome.
     UnlockEarly,
+    /// A client releases a lock without cancelling a truncate that is in doubt.
+    CancelNoTruncate,
     /// A lock passes on once its holder's groups have new epochs, before its records are settled.
     FenceWithoutSettling,
     /// The service applies a truncate that arrives after its lock has passed on.

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Role};
 use crate::traps::{SECOND, servers, set_paths};
 use crate::workload::{Edit, LOCKED, Worker, Workload};
-use crate::{Failure, Plan};
+use crate::{Failure, Plan, inspection};
 
 /// The data fragments of the plan's code.
 const K: usize = 3;
@@ -118,6 +118,28 @@ pub(crate) async fn truncate_after_lapse(cluster: &Cluster, workload: &Workload)
     late.map(drop).map_err(|_| Failure::Stalled("the late truncate never returned".into()))
 }
 
+/// The holder is killed in a truncate. Its unlock goes to a new leader, and the truncate reaches the old one when that
+/// leads again.
+pub(crate) async fn truncate_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
+    let (leader, file) = (scene.leader(), scene.holder.open.as_ref().expect("it is open").id());
+    // Without this, the file's close would take the truncate's request slot, and the service would drop it as a stray.
+    let _bystander = scene.holder.client.open(file).await;
+    scene.hold_up(&leader);
+    scene.kill_in(Edit::Truncate(0)).await;
+    scene.holder.open = None;
+    leader[0].pause();
+    let return_of_the_leader = async {
+        leader[0].resume();
+        while inspection::status(cluster).await.map_or(true, |status| !status.leader.starts_with("meta")) {
+            sleep(SECOND / 10).await;
+        }
+        let_go(cluster, &scene.machine, &leader).await;
+    };
+    watch(&scene.next, LockFamily::Range, return_of_the_leader).await;
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -131,6 +153,11 @@ mod tests {
     #[test]
     fn a_killed_holders_half_sent_write_is_not_filled_in_under_the_next_holder() {
         passes(6, plan, fill_after_unlock);
+    }
+
+    #[test]
+    fn a_killed_holders_truncate_does_not_land_under_the_next_holder() {
+        passes(4, plan, truncate_after_unlock);
     }
 
     #[test]

@@ -9,6 +9,17 @@ const MARKER: &str = concat!("rare", " = \"");
 
 /// The paths that drawn seeds reach too seldom for `./test` to demand it, each with the reason, and what tests it.
 const OUT_OF_REACH: &[(&str, &str)] = &[
+    ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),
+    ("filled in under a floor", "needs a failed write beneath a compaction: about 1 seed in 400"),
+    ("group learnt", "drawn seeds restore no backup; staged in restores.rs"),
+    ("log salvaged", "needs damage in the part of a log that is replayed: about 1 seed in 300"),
+    ("new epoch to decide afresh", "needs a loss while a record is filled in: about 1 seed in 1,000"),
+    ("records refused", "needs rot in both copies of something: about 1 seed in 500"),
+    ("salvaged from damaged copies", "needs m + 1 damaged fragments of one record; staged in disks.rs"),
+    ("service reminded", "drawn seeds restore no backup; staged in restores.rs"),
+    ("service restored", "drawn seeds restore no backup; staged in restores.rs"),
+    ("shard disputed", "needs a restored service that has placed a group anew; no simulation stages it"),
+    ("unreadable fragment", "drawn bad sectors seldom lie in a live fragment; staged in disks.rs"),
 ];
 
 #[derive(Default)]
@@ -53,8 +64,9 @@ impl RarePaths {
 
     /// Says what is wrong with the coverage. Returns whether nothing is.
     pub fn check(&self, declared: &BTreeSet<String>) -> bool {
-        let missing =
-            self.missing(declared).map(|path| format!("no seed reached {path:?}: make one, or give a reason in"));
+        let missing = self
+            .missing(declared)
+            .map(|path| format!("no seed reached {path:?}: make one, or give a reason in"));
         let stale = OUT_OF_REACH.iter().filter(|(path, _)| !declared.contains(*path));
         let stale = stale.map(|(path, _)| format!("the sources have no rare path {path:?}: take it out of"));
         missing.chain(stale).inspect(|complaint| println!("{complaint} {}", file!())).count() == 0

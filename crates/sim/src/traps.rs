@@ -38,6 +38,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::OddVoters => stage(seed, Tracing::Off, voters::plan, voters::forget_a_create),
         Sabotage::UnlockEarly => stage(seed, Tracing::Off, late_calls::plan, late_calls::write_after_unlock),
+        Sabotage::CancelNoTruncate => {
+            stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_unlock)
+        }
         Sabotage::FenceWithoutSettling => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::fill_after_unlock)
         }

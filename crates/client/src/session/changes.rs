@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::namespace::{Close, Fence, Hold, HoldId, LeaseId, Refusal};
-use protocol::{FileId, GroupId};
+use protocol::{FileId, GroupId, Sabotage, sabotaged};
 use tokio::time::{Instant, sleep};
 
 use super::holdings::Holdings;
@@ -211,7 +211,7 @@ impl Session {
     }
 
     async fn make_harmless(&self, lease: LeaseId, file: FileId, failed: &InDoubt) -> Result<()> {
-        for holds in failed.requests.chunks(MAX_HOLDS) {
+        for holds in failed.requests.chunks(MAX_HOLDS).filter(|_| !sabotaged(Sabotage::CancelNoTruncate)) {
             tracing::debug!(rare = "truncate cancelled for an unlock", %file);
             self.patient.call(Close { lease, holds: holds.to_vec() }).await??;
         }

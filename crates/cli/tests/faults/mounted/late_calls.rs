@@ -1,4 +1,4 @@
-//! A lock's holder is killed while the network holds up its last call. That call must not land under the next holder.
+//! A lock's holder is killed while its last write is held up. That write must not land under the next holder.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
@@ -38,9 +38,9 @@ impl Holder {
     }
 
     /// Returns once the process is gone, which must not wait for the network.
-    fn kill_in(mut self, syscall: i64) -> Result<()> {
+    fn kill_in_write(mut self) -> Result<()> {
         writeln!(self.0.stdin.as_ref().context("no pipe")?)?;
-        let proc = format!("/proc/{}/syscall", self.0.id());
+        let (syscall, proc) = (libc::SYS_write, format!("/proc/{}/syscall", self.0.id()));
         // The mount has long read a request by the second time that its caller is seen waiting.
         let mut seen = 0;
         wait_until("the holder to be in its call", || {
@@ -74,7 +74,7 @@ fn a_killed_holders_write_does_not_land_under_the_next_holder_as_root() -> Resul
         let (bystander, next) = (open(&here)?, open(&there)?);
         (0..trial.cluster.plan().servers)
             .try_for_each(|server| trial.wiring().hold_up(HOLDER, Node::Store(server)))?;
-        holder.kill_in(libc::SYS_write)?;
+        holder.kill_in_write()?;
 
         match lock {
             FLOCK => next.lock()?,
@@ -98,34 +98,12 @@ fn a_holder_dies_though_its_lock_must_wait_for_servers_that_are_frozen() -> Resu
     let next = open(&there)?;
     let servers = (0..trial.cluster.plan().servers).map(Node::Store);
     servers.clone().try_for_each(|server| trial.cluster.pause(server))?;
-    holder.kill_in(libc::SYS_write)?;
+    holder.kill_in_write()?;
 
     servers.for_each(|server| trial.cluster.resume(server));
     fcntl_lock(&next, FlockOperation::LockExclusive)?;
     let found = head(&next)?;
     trial.cluster.wait_healthy()?;
     ensure!(head(&next)? == found, "the file changed under its lock");
-    Ok(())
-}
-
-/// The unlock goes to a new leader, and the truncate reaches the old one when that leads again.
-#[test]
-fn a_killed_holders_truncate_does_not_land_under_the_next_holder_as_root() -> Result<()> {
-    let trial = Trial::idle(binary(), plan(&[PATIENT]), LINKS)?;
-    voters_and_others(&trial)?;
-    let [here, there] = [0, 1].map(|mount| trial.dir(mount).join("file"));
-    let holder = Holder::start(&here, FLOCK, "truncate($locked, 0)")?;
-    let (_bystander, next) = (open(&here)?, open(&there)?);
-    trial.wiring().hold_up(HOLDER, META)?;
-    holder.kill_in(libc::SYS_ftruncate)?;
-
-    trial.cluster.pause(META)?;
-    next.lock()?;
-    trial.cluster.resume(META);
-    next.write_all_at(b"NEXTNEXT", 0)?;
-    voters_and_others(&trial)?;
-    trial.wiring().mend()?;
-    fs::write(here.with_file_name("behind"), "")?;
-    ensure!(head(&next)? == "NEXTNEXT", "the next holder's write was cut off");
     Ok(())
 }
