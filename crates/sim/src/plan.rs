@@ -70,7 +70,7 @@ impl Plan {
         let plan = Self::draw_stormy(dice);
         let has_slack = plan.code.m() > 1 && plan.servers > plan.code.n();
         let plan = if has_slack && dice.chance(0.15) { plan.gentled() } else { plan };
-        if dice.chance(0.3) { plan.as_shipped() } else { plan }.with_shipped_timers()
+        if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers()
     }
 
     /// Only staged scenarios choose timers that an operator cannot. The grace and the deadline are flags, so a drawn
@@ -82,7 +82,7 @@ impl Plan {
     }
 
     /// Every setting has its default, but for the stripes. Some faults outlast the grace.
-    fn as_shipped(self) -> Self {
+    fn with_defaults(self) -> Self {
         let client::Options { deadline, trailing_budget, proxy_above, .. } = client::Options::default();
         let node::Tuning { cluster, voter, store, .. } = node::Tuning::default();
         Self {
