@@ -127,7 +127,7 @@ impl Machine for Computer {
 
     fn open_disk(&self, directory: &Path) -> io::Result<Arc<dyn Disk>> {
         let path = std::path::absolute(directory)?;
-        fs::create_dir_all(&path)?;
+        fs::create_dir_all(&path).map_err(|error| if is_dangling(&path) { dangling() } else { error })?;
         if let Some(parent) = path.parent() {
             File::open(parent)?.sync_all()?;
         }
@@ -159,6 +159,14 @@ fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
     Ok(Stream { peer: peer.to_string(), reader: Box::new(reader), writer: Box::new(Windowed::new(writer)) })
 }
 
+fn is_dangling(path: &Path) -> bool {
+    path.is_symlink() && matches!(path.try_exists(), Ok(false))
+}
+
+fn dangling() -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, "it is a symbolic link whose target is missing")
+}
+
 struct Directory {
     path: PathBuf,
     /// Holds the lock.
@@ -173,9 +181,7 @@ impl Disk for Directory {
         options.read(true).write(true).mode(0o600);
         let file = match options.open(&path) {
             // Creating the target would hide that its disk is not mounted.
-            Err(error) if error.kind() == io::ErrorKind::NotFound && path.is_symlink() => {
-                Err(io::Error::new(error.kind(), "it is a symbolic link whose target is missing"))
-            }
+            Err(_) if is_dangling(&path) => Err(dangling()),
             Err(error) if error.kind() == io::ErrorKind::NotFound => options.create(true).open(&path),
             opened => opened,
         }?;
