@@ -193,6 +193,7 @@ impl Server {
             }
             let refuse = |limit, file| {
                 share.count_refusal(limit, Some(file));
+                share.throttle();
                 Ok(Err(Refusal::OverLimit(limit)))
             };
             if !write.header.compacted

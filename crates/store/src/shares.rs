@@ -5,6 +5,9 @@
 //! its sockets and run everybody else. So a user with a thousand connections gets no more than a user with one, and
 //! nobody waits while the server has nothing else to do.
 //!
+//! A user who is past a limit on records is *throttled*: while another user is active, that user gets only a tenth of the
+//! thread, even if the rest is idle. Such a flood also loads the index and the disk, which a request is not charged for.
+//!
 //! **The disk** serves its queue in order. So while another user is active, each user may have only so many bytes in it.
 
 use std::cmp::Reverse;
@@ -36,8 +39,13 @@ const REQUEST_OVERHEAD: Duration = Duration::from_micros(10);
 const LONG_STEP: Duration = Duration::from_millis(3);
 const REST_FACTOR: u32 = 4;
 const REST_MAX: Duration = Duration::from_millis(500);
+/// Timers are no finer than this, so shorter rests are saved up.
+const REST_MIN: Duration = Duration::from_millis(1);
+/// A user is throttled for this long after passing a limit, and then rests this many times as long as each step took.
+const THROTTLED_FOR: Duration = Duration::from_secs(3);
+const THROTTLED_REST_FACTOR: u32 = 9;
 /// The bytes that one user may have in the disk's queue, while another user is active.
-const DISK_WINDOW: usize = 8 << 20;
+const DISK_WINDOW: usize = 4 << 20;
 /// The least that one write or read counts for in that window.
 const DISK_COST_MIN: usize = 4 << 10;
 /// The most users that one heartbeat names.
@@ -68,10 +76,17 @@ pub(crate) struct Share {
 struct Account {
     /// Time that was spent, and not yet paid for by waiting for rounds.
     deficit: Duration,
-    /// Time that the user must rest, because of long steps.
+    /// Time that the user must rest, because of long steps or throttling.
     rest: Duration,
+    throttled_until: Option<Instant>,
     /// Since the last heartbeat.
     load: UserLoad,
+}
+
+impl Account {
+    fn is_throttled(&self) -> bool {
+        self.throttled_until.is_some_and(|until| Instant::now() < until)
+    }
 }
 
 impl Activity {
@@ -102,6 +117,11 @@ impl Shares {
         self.activity.lock().has_other_than(user)
     }
 
+    /// Whether two users are reading or writing on this server.
+    pub(crate) fn is_contended(&self) -> bool {
+        self.activity.lock().0[1].is_some_and(|(_, when)| when.elapsed() < ACTIVE_FOR)
+    }
+
     /// The users who ran into a limit, and the busiest. Counting then starts again, and idle users are forgotten.
     pub(crate) fn take_loads(&self) -> Vec<(u32, UserLoad)> {
         let mut loads = Vec::new();
@@ -109,7 +129,7 @@ impl Shares {
             let load =
                 Some(std::mem::take(&mut share.account.lock().load)).filter(|it| *it != UserLoad::default());
             loads.extend(load.map(|load| (user, load)));
-            load.is_some() || Arc::strong_count(share) > 1
+            load.is_some() || Arc::strong_count(share) > 1 || share.account.lock().is_throttled()
         });
         loads.sort_by_key(|(_, load)| Reverse((load.hit.is_some(), load.busy_micros)));
         loads.truncate(MOST_REPORTED);
@@ -134,8 +154,9 @@ impl Share {
     /// Waits until the user has paid for the time spent so far.
     pub(crate) async fn await_turn(&self) {
         let _first_in_queue = self.queue.lock().await;
-        let rest = std::mem::take(&mut self.account.lock().rest);
-        if !rest.is_zero() && self.is_contended() {
+        if let Some(rest) = self.take_rest()
+            && self.is_contended()
+        {
             sleep(rest.min(REST_MAX)).await;
         }
         while self.pay_one_round() {
@@ -182,6 +203,11 @@ impl Share {
         self.note_limit(limit, file);
     }
 
+    /// Throttles the user for a while.
+    pub(crate) fn throttle(&self) {
+        self.account.lock().throttled_until = Some(Instant::now() + THROTTLED_FOR);
+    }
+
     /// Has `status` name the user and the file.
     pub(crate) fn note_limit(&self, limit: Limit, file: Option<FileId>) {
         let load = &mut self.account.lock().load;
@@ -190,6 +216,11 @@ impl Share {
 
     fn is_contended(&self) -> bool {
         self.activity.lock().has_other_than(self.user)
+    }
+
+    fn take_rest(&self) -> Option<Duration> {
+        let rest = &mut self.account.lock().rest;
+        (*rest >= REST_MIN).then(|| std::mem::take(rest))
     }
 
     /// Takes a quantum off the deficit, if the deficit is that large.
@@ -203,6 +234,9 @@ impl Share {
         let (mut account, micros) = (self.account.lock(), time.as_micros() as u64);
         account.deficit += time;
         account.rest += time.saturating_sub(LONG_STEP) * REST_FACTOR;
+        if account.is_throttled() {
+            account.rest += time * THROTTLED_REST_FACTOR;
+        }
         account.load.busy_micros += micros;
     }
 }

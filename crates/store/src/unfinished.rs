@@ -6,13 +6,15 @@
 //! The first write after a start also counts, which is how the limit holds through restarts.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::users::ROOT;
+use protocol::users::{Limit, ROOT};
 use protocol::{Epoch, FileId, Header};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::book::{Book, Result};
+use crate::book::{self, Book, Result};
+use crate::server::Server;
 
 /// A user who stays at the limit has the table counted this often.
 const RECOUNT_PERIOD: Duration = Duration::from_secs(1);
@@ -76,13 +78,40 @@ impl Unfinished {
     }
 
     fn recount(&mut self, book: &Book) -> Result<()> {
-        self.counts.clear();
-        for ((user, file), records) in book.count_unmarked()? {
-            let count = self.counts.entry(user).or_default();
-            count.counted += records;
-            count.worst = count.worst.max((records, file));
-        }
+        self.counts = by_user(book.count_unmarked()?);
         self.counted_at = Some(Instant::now());
         Ok(())
     }
+}
+
+/// Throttles each user who has more than `pile_limit` unmarked records in all of the server's groups together. Such a user
+/// can be below the limit in every group, and still keep the index busy. It counts only while users compete.
+pub(crate) async fn throttle_hoarders(server: Arc<Server>) {
+    let limit = server.config.tuning.pile_limit;
+    loop {
+        sleep(RECOUNT_PERIOD).await;
+        if !server.shares.is_contended() {
+            continue;
+        }
+        let counts = match book::count_unmarked(&server.vault.lock(), 2 * limit) {
+            Ok(counts) => by_user(counts),
+            // The vault has stopped, and the server will be opened again.
+            Err(error) => return tracing::debug!(%error, "stopped counting unmarked records"),
+        };
+        for (user, count) in counts.into_iter().filter(|(_, count)| count.counted > limit) {
+            let share = server.shares.of(user);
+            share.throttle();
+            share.note_limit(Limit::Unfinished, Some(count.worst.1));
+        }
+    }
+}
+
+fn by_user(by_file: BTreeMap<(u32, FileId), usize>) -> BTreeMap<u32, Count> {
+    let mut counts = BTreeMap::<u32, Count>::new();
+    for ((user, file), records) in by_file {
+        let count = counts.entry(user).or_default();
+        count.counted += records;
+        count.worst = count.worst.max((records, file));
+    }
+    counts
 }

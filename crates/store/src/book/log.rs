@@ -12,7 +12,9 @@ use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
 use serde::de::DeserializeOwned;
 use vault::{Table, Tables};
 
-use super::schema::{CURSORS, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, UNMARKED, WANTED, log_key};
+use super::schema::{
+    CURSORS, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, UNMARKED, Unmarked, WANTED, log_key,
+};
 use super::{Book, Entry, Result, Tenure, is_buried, ledger};
 
 /// The unmarked records of which a book has only the header.
@@ -25,6 +27,22 @@ pub(crate) fn inherited(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
 /// Those of them that it inherited while it was blank, and that no former has since disowned or supplied.
 pub(crate) fn inherited_blank(tables: &Tables, tenure: Tenure) -> Result<Vec<Entry>> {
     Ok(inherited(tables, tenure)?.into_iter().filter(Entry::may_be_with_former).collect())
+}
+
+/// How many of the server's first `most` unmarked records each user has in each file.
+pub(crate) fn count_unmarked(tables: &Tables, most: usize) -> Result<BTreeMap<(u32, FileId), usize>> {
+    count(tables.range(UNMARKED, ..).take(most))
+}
+
+fn count(
+    rows: impl Iterator<Item = Result<(RecordKey, Unmarked)>>,
+) -> Result<BTreeMap<(u32, FileId), usize>> {
+    let mut counts = BTreeMap::new();
+    for row in rows {
+        let (key, unmarked) = row?;
+        *counts.entry((unmarked.user, FileId(key.chunk.0.1))).or_default() += 1;
+    }
+    Ok(counts)
 }
 
 impl Book<'_, '_> {
@@ -80,12 +98,7 @@ impl Book<'_, '_> {
 
     /// How many unmarked records each user has in each file.
     pub(crate) fn count_unmarked(&self) -> Result<BTreeMap<(u32, FileId), usize>> {
-        let mut counts = BTreeMap::new();
-        for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, 0..=u64::MAX)) {
-            let (key, unmarked) = row?;
-            *counts.entry((unmarked.user, FileId(key.chunk.0.1))).or_default() += 1;
-        }
-        Ok(counts)
+        count(self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, 0..=u64::MAX)))
     }
 
     /// A page of the marked records whose fragments are missing, after one of them.
