@@ -29,6 +29,9 @@ const READS: usize = 16;
 
 /// How many marks are applied before the user's turn is checked again.
 const MARKS_PER_TURN: usize = 16;
+/// An answer with more records than this waits for its user's turn again before it is encoded, because one sync
+/// releases all the answers that were waiting for it.
+const LONG_ANSWER: usize = 1024;
 /// A disk read takes about as long as writing this many bytes.
 const READ_COST_MIN: usize = 128 << 10;
 
@@ -151,7 +154,7 @@ impl Server {
             Request::Fetch(call) => {
                 async move { reply_with_bulk(self.fetch(&caller, &share, call).await) }.boxed()
             }
-            Request::Measure(call) => async move { reply(Ok(self.measure(call).await)) }.boxed(),
+            Request::Measure(call) => async move { reply(Ok(self.measure(&share, call).await)) }.boxed(),
             Request::Survey(call) => {
                 async move { reply(self.proxy.survey(call).await.map_err(|_| Refusal::NotReady)) }.boxed()
             }
@@ -245,6 +248,9 @@ impl Server {
             Ok(book.look_up(&lookup, member.word())?.map(|found| (member.tenure, found)))
         });
         let (tenure, (mut found, wanted)) = self.answer(seen).await?;
+        if found.records.len() > LONG_ANSWER {
+            share.await_turn().await;
+        }
         let bytes = wanted.iter().map(|blocks| blocks.bytes).sum();
         self.pace
             .admit(if lookup.floor.is_some() { Priority::Background } else { Priority::Client }, bytes)
@@ -292,9 +298,14 @@ impl Server {
         Ok(((), vec![room.attach(sealed)]))
     }
 
-    async fn measure(&self, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
+    async fn measure(&self, share: &Share, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
-        join_all(groups.into_iter().map(|at| self.answer(self.extent(at, file, &mut room)))).await
+        let extents =
+            join_all(groups.into_iter().map(|at| self.answer(self.extent(at, file, &mut room)))).await;
+        if extents.iter().flatten().map(|extent| extent.beyond.len()).sum::<usize>() > LONG_ANSWER {
+            share.await_turn().await;
+        }
+        extents
     }
 
     /// Waits for no write to reach the disk: see [`crate::arrivals`].
