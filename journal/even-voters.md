@@ -49,3 +49,4 @@ They now have five.
 
 `sim/src/voters.rs` aims an old disk at a voter that was part of a bare majority, and keeps the others who remember down for 45 s. Its first form was caught in only 5 seeds
 of 20 with the `OddVoters` switch on. It created the same name before and after, and the lost file's id was handed out again, so the loss looked like no change at all.
+With two names it is caught in 20 seeds of 24.

@@ -8,7 +8,9 @@ use std::time::Duration;
 use client::Stripes;
 use futures::future::try_join_all;
 use layout::{Piece, Seat};
-use protocol::cluster::GetStatus;
+
+use protocol::cluster::{GetStatus, Retire, Retirement};
+use protocol::meta::MIN_DOMAINS;
 use protocol::status::{Health, ServerState, Status};
 use protocol::store::{Answer, Fetch, Found, Lookup, Priority, Request};
 use protocol::wire::{self, Call};
@@ -43,6 +45,9 @@ async fn eventually(check: impl AsyncFn() -> Result<(), String>) -> Result<(), S
 pub(crate) async fn await_health(cluster: &Cluster) -> Result<(), Failure> {
     let check = async || {
         let status = status(cluster).await?;
+        if cluster.with_role(Role::Store).len() < MIN_DOMAINS {
+            remove_dead_voters(cluster, &status).await;
+        }
         let is_up = |daemon: &std::rc::Rc<Daemon>| {
             let mut known = status.servers.iter().filter(|server| server.address == daemon.address());
             known.any(|server| server.state == ServerState::Up)
@@ -53,6 +58,18 @@ pub(crate) async fn await_health(cluster: &Cluster) -> Result<(), Failure> {
         if whole { Ok(()) } else { Err(describe(&status)) }
     };
     eventually(check).await.map_err(|why| Failure::Stalled(format!("the cluster does not heal: {why}")))
+}
+
+/// With three servers left, no other can take a dead one's vote. So the administrator removes it, as `status` advises,
+/// but only once all its seats have been rebuilt unaided.
+async fn remove_dead_voters(cluster: &Cluster, status: &Status) {
+    let exists = |address: &str| cluster.daemons().iter().any(|daemon| daemon.address() == address);
+    for server in &status.servers {
+        if server.votes && server.state == ServerState::Replaced && !exists(&server.address) {
+            let answer = cluster.service().call(Retire { server: server.id, how: Retirement::Remove }).await;
+            tracing::debug!(?answer, "removes {}", server.address);
+        }
+    }
 }
 
 pub(crate) async fn status(cluster: &Cluster) -> Result<Status, String> {

@@ -154,7 +154,14 @@ pub fn of_voters(status: &Status) -> Option<String> {
     // Where only four storage servers vote, no metadata node is meant to.
     let standing_in =
         voting_servers > MIN_DOMAINS && status.servers.iter().any(|server| server.address == status.leader);
-    if !status.voters_whole {
+    let is_dead_voter = |server: &&ServerStatus| server.votes && server.state == ServerState::Replaced;
+    if let Some(dead) = status.servers.iter().find(is_dead_voter).filter(|_| voting_servers == MIN_DOMAINS) {
+        Some(format!(
+            "{} is down and still one of four voters; start it, add a server, or if it is gone for good run \
+             `stripeline server remove`",
+            dead.address
+        ))
+    } else if !status.voters_whole {
         Some("a voter of the metadata service is down or catching up".to_owned())
     } else if voting_servers < MIN_DOMAINS {
         Some(format!(
