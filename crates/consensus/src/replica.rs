@@ -216,7 +216,8 @@ impl Shared {
             self.pulse.stumble();
             tracing::error!(dir = %self.config.dir.display(), "the voter failed, and will start again: {failure}");
             self.fault.send_replace(Some(failure.to_string()));
-            let is_damaged = matches!(failure, Failure::Vault(vault::Error::Corrupt(_)));
+            let is_damaged =
+                matches!(failure, Failure::Vault(vault::Error::Corrupt(_) | vault::Error::Unreadable(_)));
             pause = if began.elapsed() > BACK_OFF.1 { BACK_OFF.0 } else { BACK_OFF.1.min(pause * 2) };
             let ends_pause = |wish| wish == Wish::Stop || is_damaged && wish == Wish::Enlist;
             if timeout(pause, self.wished(ends_pause)).await == Ok(Wish::Enlist) {

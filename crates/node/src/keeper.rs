@@ -76,7 +76,7 @@ async fn keep(
         let failure = match opened {
             Ok(store) => serve(store, &door, &mut stop).await,
             Err(error) => {
-                if matches!(error, store::Error::Corrupt(_)) {
+                if matches!(error, store::Error::Corrupt(_) | store::Error::Unreadable(_)) {
                     tracing::debug!(rare = "records refused");
                 }
                 Some(error)

@@ -174,6 +174,12 @@ impl Cluster {
             match outcome {
                 // Both copies have rotted. The message tells the administrator to do this. Without rot it is a bug.
                 Err(node::Error::Nameless(_)) if rots => node.wipe(),
+                // Likewise, if a bad sector is what took one of the copies.
+                Err(node::Error::Disk { .. })
+                    if rots && node.unreadable_blocks().iter().any(|(path, _)| path.contains("identity")) =>
+                {
+                    node.wipe()
+                }
                 _ => node.kill(),
             }
         });

@@ -20,7 +20,6 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("service reminded", "drawn seeds restore no backup; staged in restores.rs"),
     ("service restored", "drawn seeds restore no backup; staged in restores.rs"),
     ("shard disputed", "needs a restored service that has placed a group anew; no simulation stages it"),
-    ("unreadable fragment", "drawn bad sectors seldom lie in a live fragment; staged in disks.rs"),
 ];
 
 #[derive(Default)]

@@ -23,6 +23,9 @@ pub enum Error {
     /// A file is damaged, missing or out of place.
     #[error("the stored data is corrupt: {0}")]
     Corrupt(String),
+    /// Bad sectors hide what may be durable changes. They may be readable again later.
+    #[error("disk error: {0}")]
+    Unreadable(String),
     /// An intact row is not of the types that its table was declared with.
     #[error("a row of table {0} is not of the expected type")]
     WrongType(u8),

@@ -32,6 +32,9 @@ pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identi
         Err(error @ (Error::Corrupt(_) | Error::Io(_))) if is_unused(directory)? => {
             tracing::warn!("beginning an unfinished vault again: {error}");
         }
+        Err(Error::Io(error)) if error.raw_os_error() == Some(libc::EIO) => {
+            return Err(Error::Unreadable(format!("neither `{FORMAT}` nor `{SPARE}` can be read: {error}")));
+        }
         Err(error) => return Err(error),
     }
     if directory.has(VOID)? && read(directory, VOID).is_ok() {

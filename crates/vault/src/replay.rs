@@ -13,7 +13,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -89,9 +88,7 @@ impl Log<'_> {
         let count = self.unreadable.borrow().range(end.segment.at(block_floor(end.offset))..).count();
         if count > 1 {
             let name = end.segment.name();
-            return Err(
-                io::Error::other(format!("{count} blocks at the end of `{name}` cannot be read")).into()
-            );
+            return Err(Error::Unreadable(format!("{count} blocks at the end of `{name}` cannot be read")));
         }
         Ok(())
     }

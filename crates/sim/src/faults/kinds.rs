@@ -38,7 +38,7 @@ pub(crate) enum Fault {
     Destruction,
     /// A loss: every metadata node and one storage server are wiped at once.
     Decapitation,
-    /// A loss: bits flip on one disk.
+    /// A loss: bits flip, or sectors become unreadable, on one disk.
     Rot,
 }
 

@@ -368,9 +368,15 @@ impl<'a> Faults<'a> {
         daemon.rots.set(true);
         // Most of a log is dead, so it takes many flips to hit a fragment.
         let (flips, suffix) = self.dice.pick(&[(8, ""), (8, "index"), (300, ".log")]);
+        let (is_eligible, unreadable) = (|path: &str| path.ends_with(suffix), self.dice.chance(0.5));
         for _ in 0..self.dice.range(1..=flips) {
-            let place = daemon.node.rot(|path| path.ends_with(suffix));
-            tracing::debug!(?place, "flips a bit on {}", daemon.node.name());
+            let node = &daemon.node;
+            let place = if unreadable {
+                node.make_random_block_unreadable(is_eligible)
+            } else {
+                node.rot(is_eligible)
+            };
+            tracing::debug!(?place, unreadable, "damages the disk of {}", node.name());
         }
     }
 
