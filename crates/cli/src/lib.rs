@@ -85,8 +85,12 @@ enum Command {
     /// Take a storage server out of service
     #[command(subcommand)]
     Server(admin::server::Server),
-    /// Check names against objects, and fragments against checksums and parity
+    /// Check names against objects, and fragments against checksums and parity; fill lost+found after a restore
     Fsck(admin::fsck::Fsck),
+    /// Write a consistent copy of the metadata to a file
+    Backup(admin::backup::Backup),
+    /// Start the metadata service again from one copy, when its quorum is gone for good
+    Recover(admin::recover::Recover),
     /// Measure the main job
     #[command(subcommand)]
     Bench(benchmark::Bench),
@@ -116,6 +120,8 @@ impl Command {
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),
             Command::Fsck(fsck) => fsck.run(),
+            Command::Backup(backup) => backup.run(),
+            Command::Recover(recover) => recover.run(),
             Command::Bench(bench) => bench.run(),
             Command::Soak(soak) => soak.run(),
             Command::Manuals(manuals) => manuals.run(),

@@ -29,7 +29,7 @@ mod write;
 
 pub use error::{Error, Result};
 pub use file::{File, Measure};
-pub use meta_link::{MetaError, MetaLink};
+pub use meta_link::{Inspection, MetaError, MetaLink, Outage, VoterState};
 pub use names::{Client, Created, Stripes};
 pub use peer::Miss;
 pub use per_user::PerUser;

@@ -34,6 +34,7 @@ mod machine;
 mod muster;
 mod network;
 mod pulse;
+pub mod recovery;
 mod replica;
 mod roster;
 mod runtime;
@@ -68,6 +69,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// Where others reach its node.
     pub address: String,
+    /// Which storage server its node is, if it is one.
+    pub server: Option<protocol::ServerId>,
     /// The cluster key.
     pub key: ClusterKey,
     /// The state machine.

@@ -28,7 +28,7 @@ impl Machine {
         Self { vault, apply, sending: Arc::default() }
     }
 
-    fn apply_entry(&self, entry: Entry) -> Result<Option<Bytes>, vault::Error> {
+    pub fn apply_entry(&self, entry: Entry) -> Result<Option<Bytes>, vault::Error> {
         let tables = &mut self.vault.lock();
         let mut answer = None;
         match entry.payload {

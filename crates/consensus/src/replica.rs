@@ -10,22 +10,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use protocol::history::RecoveryId;
 use protocol::meta::{Voter, VoterAddress};
 use protocol::wire;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Caller, Handler, Message};
-use vault::Vault;
+use vault::{Tables, Vault};
 
 use crate::addresses::AddressBook;
 use crate::network::{Letter, Reply, Silence};
 use crate::pulse::Pulse;
 use crate::seat::{Failure, Seat};
 use crate::summary::Summary;
-use crate::{Config, Tenure, VoterId, may_be_seated};
+use crate::{Config, Tenure, VoterId, may_be_seated, recovery};
 
 /// The least and the greatest pause before a failed vault is opened again.
 const BACK_OFF: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));
@@ -50,6 +53,10 @@ struct Shared {
     addresses: AddressBook,
     /// Why the voter failed, until its vault is open again.
     fault: watch::Sender<Option<String>>,
+    /// The latest recovery that this node has heard of.
+    recovery: watch::Sender<RecoveryId>,
+    /// The vault, while it is open. Its voter may be superseded, and so not running.
+    vault: Mutex<Option<Vault>>,
 }
 
 /// What the keeper of the vault has been asked to do.
@@ -75,6 +82,8 @@ impl Replica {
             pulse: Pulse::default(),
             addresses: AddressBook::default(),
             fault: watch::Sender::new(None),
+            recovery: watch::Sender::default(),
+            vault: Mutex::default(),
         });
         let keeper = host.spawn(shared.clone().keep());
         Self { shared, keeper: tokio::sync::Mutex::new(Some(keeper)) }
@@ -124,6 +133,19 @@ impl Replica {
     /// Why this node's voter cannot run, for as long as it cannot.
     pub fn fault(&self) -> watch::Receiver<Option<String>> {
         self.shared.fault.subscribe()
+    }
+
+    /// Stops the voter for good if its Raft group is older than this recovery. Its vault stays as it is, until a leader
+    /// asks for a new voter here.
+    pub fn supersede(&self, recovery: RecoveryId) {
+        self.shared
+            .recovery
+            .send_if_modified(|latest| std::mem::replace(latest, recovery.max(*latest)) < recovery);
+    }
+
+    /// Reads the voter's tables, if its vault is open.
+    pub fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Option<T> {
+        self.shared.peek(read)
     }
 
     /// Whether its disk has kept up of late.
@@ -183,6 +205,11 @@ impl Replica {
 }
 
 impl Shared {
+    fn peek<T>(&self, read: impl FnOnce(&Tables) -> Result<T, vault::Error>) -> Option<T> {
+        let vault = self.vault.lock().clone()?;
+        read(&vault.lock()).inspect_err(|error| tracing::warn!(%error, "cannot read the voter's tables")).ok()
+    }
+
     fn ask_for(&self, new: Wish) {
         self.wish.send_if_modified(|wish| {
             let granted = *wish != Wish::Stop && *wish != new;
@@ -201,7 +228,9 @@ impl Shared {
         let mut seats = self.seat.subscribe();
         loop {
             self.ask_for(Wish::Enlist);
-            if let Some(seat) = seats.borrow_and_update().clone() {
+            let is_current =
+                |_: &Arc<Seat>| self.peek(recovery::of).is_none_or(|own| own >= *self.recovery.borrow());
+            if let Some(seat) = seats.borrow_and_update().clone().filter(is_current) {
                 return seat;
             }
             drop(seats.changed().await);
@@ -221,22 +250,22 @@ impl Shared {
             pause = if began.elapsed() > BACK_OFF.1 { BACK_OFF.0 } else { BACK_OFF.1.min(pause * 2) };
             let ends_pause = |wish| wish == Wish::Stop || is_damaged && wish == Wish::Enlist;
             if timeout(pause, self.wished(ends_pause)).await == Ok(Wish::Enlist) {
-                self.set_aside().await;
+                self.set_aside("damaged").await;
+                tracing::debug!(rare = "damaged voter set aside");
             }
         }
     }
 
-    /// Makes room for a new voter, and keeps the files of the damaged one.
-    async fn set_aside(&self) {
+    /// Makes room for a new voter, and keeps the files of the damaged or superseded one.
+    async fn set_aside(&self, why: &str) {
         let dir = &self.config.dir;
         match Vault::set_aside(&self.host, dir).await {
             Ok(prefix) => tracing::warn!(
-                rare = "damaged voter set aside",
-                "the leader wants a new voter here; the damaged one's files are kept as {}*",
+                "the leader wants a new voter here; the {why} one's files are kept as {}*",
                 dir.join(prefix).display()
             ),
             Err(error) => {
-                tracing::error!(dir = %dir.display(), "cannot set the damaged voter aside: {error}");
+                tracing::error!(dir = %dir.display(), "cannot set the {why} voter aside: {error}");
                 sleep(BACK_OFF.0).await;
             }
         }
@@ -250,11 +279,17 @@ impl Shared {
         }
         let vault = Vault::open(&self.host, &self.config.dir, self.config.tuning.vault.clone()).await?;
         self.fault.send_replace(None);
+        *self.vault.lock() = Some(vault.clone());
         let outcome = self.occupy(&vault).await;
+        *self.vault.lock() = None;
         drop(vault.close().await);
-        if outcome? != Wish::Stop {
-            Vault::wipe(&self.host, &self.config.dir).await?;
-            self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
+        match outcome? {
+            Wish::Stop | Wish::Resume => {}
+            Wish::Enlist => self.set_aside("superseded").await,
+            Wish::Dismiss => {
+                Vault::wipe(&self.host, &self.config.dir).await?;
+                self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
+            }
         }
         Ok(())
     }
@@ -268,6 +303,16 @@ impl Shared {
 
     /// Runs the vault's voter until it fails, or until a wish ends it.
     async fn occupy(&self, vault: &Vault) -> Result<Wish, Failure> {
+        let mut recoveries = self.recovery.subscribe();
+        let latest = *recoveries.borrow();
+        let node = Voter { address: self.config.address.clone(), server: self.config.server };
+        let own = recovery::prepare(&mut vault.lock(), latest, &node)?;
+        if own < latest {
+            tracing::warn!(
+                "`stripeline recover` has superseded this node's voter, which stays stopped; its files are kept"
+            );
+            return Ok(self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await);
+        }
         let seat = match Seat::resume(&self.host, &self.config, &self.addresses, vault).await? {
             Some(seat) => Arc::new(seat),
             None if *self.wish.borrow() != Wish::Enlist => return Ok(Wish::Dismiss),
@@ -276,13 +321,14 @@ impl Shared {
         tracing::debug!(voter = %seat.id, "a voter starts");
         self.seat.send_replace(Some(seat.clone()));
         let outcome = tokio::select! {
-            biased;
-            error = vault.failed() => Err(error.into()),
-            wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
-            error = scrub(vault) => Err(error.into()),
-            never = self.pulse.watch(vault, &self.tenure) => match never {},
-            failure = seat.run(&self.tenure) => Err(failure),
-        };
+                    biased;
+                    error = vault.failed() => Err(error.into()),
+                    wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
+                    () = recoveries.wait_for(|&latest| latest > own).map(drop) => Ok(Wish::Resume),
+        error = scrub(vault) => Err(error.into()),
+                    never = self.pulse.watch(vault, &self.tenure) => match never {},
+                    failure = seat.run(&self.tenure) => Err(failure),
+                };
         // A request for a voter that this one has answered is no request to replace it.
         if *self.wish.borrow() == Wish::Enlist {
             self.ask_for(Wish::Resume);

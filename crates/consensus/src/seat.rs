@@ -214,6 +214,7 @@ mod tests {
             let config = Config {
                 dir: "/voter".into(),
                 address: "voter:1".into(),
+                server: None,
                 key: ClusterKey::from_bytes([1; 32]),
                 apply: |_, _| Ok(bytes::Bytes::new()),
                 tuning: Tuning::default(),

@@ -27,6 +27,9 @@ pub(crate) const STAGED: Table<u64, Bytes> = Table::new(6);
 /// While this is set, the replicated tables mean nothing: the staged pages are the state.
 pub(crate) const INSTALLING: Table<(), SnapshotMeta> = Table::new(7);
 
+/// The recovery that founded this voter's Raft group. See [`crate::recovery`].
+pub(crate) const RECOVERY: Table<(), protocol::history::RecoveryId> = Table::new(140);
+
 /// The tables that are the same on every voter, and make up a snapshot.
 pub(crate) const REPLICATED: RangeInclusive<u8> = 8..=127;
 /// The number of the latest tenure.

@@ -1,6 +1,6 @@
 //! Checks a running file system: names against objects, and fragments against checksums and parity.
 //!
-//! It only reads. Files may be written and deleted meanwhile, so whatever looks lost is looked at twice.
+//! It only reads, except after a restore of the metadata: see `restored` and `orphans`. Files may be written and deleted meanwhile, so whatever looks lost is looked at twice.
 //!
 //! 1. `names` walks the tree.
 //! 2. `objects` lists the chunks that each group's members have, and matches them to files.
@@ -11,8 +11,10 @@ mod cuts;
 mod members;
 mod names;
 mod objects;
+mod orphans;
 mod records;
 mod report;
+mod restored;
 
 use client::{Client, Result};
 use futures::{StreamExt, stream};
@@ -35,8 +37,9 @@ pub enum Progress {
 /// Checks everything at or under `path`, which starts at the root of the file system.
 pub async fn check(client: &Client, path: &str, mut progress: impl FnMut(Progress)) -> Result<Report> {
     let mut report = Report::default();
-    let tree = names::walk(client, path, &mut report, |files| progress(Progress::Names(files))).await?;
+    let mut tree = names::walk(client, path, &mut report, |files| progress(Progress::Names(files))).await?;
     let members = Members::fetch(client).await?;
+    restored::reconcile(client, &members, &mut tree, &mut report).await?;
     let chunks = objects::list(client, &members, &tree, &mut report).await?;
     report.problems.extend(cuts::check(&members, &tree).await);
 

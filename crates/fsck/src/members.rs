@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::{Client, Miss, Result, Servers};
 use parking_lot::Mutex;
-use protocol::cluster::{FetchGroups, ListGroups};
-use protocol::store::{Refusal, Request};
+use protocol::cluster::{FetchGroups, GroupList, ListGroups};
+use protocol::store::{Answer, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, GroupId};
 use tokio::time::timeout;
@@ -22,11 +22,13 @@ pub struct Members {
     servers: Servers,
     groups: Mutex<BTreeMap<GroupId, Group>>,
     silent: Mutex<BTreeSet<String>>,
+    /// See [`GroupList::unreported`].
+    pub unreported_groups: u32,
 }
 
 impl Members {
     pub async fn fetch(client: &Client) -> Result<Self> {
-        let ids = client.meta().call(ListGroups).await?.ids;
+        let GroupList { ids, unreported } = client.meta().call(ListGroups).await?;
         let mut groups = BTreeMap::new();
         for page in ids.chunks(PAGE) {
             for group in client.meta().call(FetchGroups(page.to_vec())).await? {
@@ -35,7 +37,12 @@ impl Members {
                 groups.insert(group.id, group);
             }
         }
-        Ok(Self { servers: client.servers().clone(), groups: groups.into(), silent: Mutex::default() })
+        Ok(Self {
+            servers: client.servers().clone(),
+            groups: groups.into(),
+            silent: Mutex::default(),
+            unreported_groups: unreported,
+        })
     }
 
     pub fn group_ids(&self) -> Vec<GroupId> {
@@ -56,16 +63,30 @@ impl Members {
     where
         C: Call<Request = Request> + Clone,
     {
+        self.try_ask(group, address, call).await?.ok()
+    }
+
+    /// `None` if the member or former does not answer.
+    pub async fn try_ask<C>(&self, group: &Group, address: &str, call: C) -> Option<Answer<(C::Reply, Bytes)>>
+    where
+        C: Call<Request = Request> + Clone,
+    {
         if self.silent.lock().contains(address) {
             return None;
         }
         match timeout(PATIENCE, self.servers.ask_at(group, address, call, Bytes::new())).await {
-            Ok(Ok(reply)) => return Some(reply),
-            Ok(Err(Miss::Refused(Refusal::Ahead(later)))) => self.learn(*later),
-            Ok(Err(Miss::Refused(_))) => {}
-            Ok(Err(_)) | Err(_) => _ = self.silent.lock().insert(address.to_owned()),
+            Ok(Ok(reply)) => Some(Ok(reply)),
+            Ok(Err(Miss::Refused(refusal))) => {
+                if let Refusal::Ahead(later) = &refusal {
+                    self.learn((**later).clone());
+                }
+                Some(Err(refusal))
+            }
+            Ok(Err(_)) | Err(_) => {
+                self.silent.lock().insert(address.to_owned());
+                None
+            }
         }
-        None
     }
 
     fn learn(&self, later: Group) {

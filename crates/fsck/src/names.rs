@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use client::namespace::{Cookie, Entry, Kind, ROOT, Refusal};
+use client::namespace::{Cookie, Entry, Kind, Place, ROOT, Refusal};
 use client::{Client, Error, Result};
 use futures::{StreamExt, stream};
 use layout::Layout;
@@ -19,6 +19,8 @@ pub struct Tree {
     pub files: BTreeMap<FileId, Named>,
     /// Whether that path is the root.
     pub is_whole: bool,
+    /// Each name of those files, with its path.
+    pub names: Vec<(FileId, Place, String)>,
 }
 
 pub struct Named {
@@ -37,7 +39,7 @@ pub async fn walk(
 ) -> Result<Tree> {
     let top = client.describe(client.resolve(path).await?).await?;
     let path = format!("/{}", path.trim_matches('/'));
-    let mut tree = Tree { files: BTreeMap::new(), is_whole: top.id == ROOT };
+    let mut tree = Tree { files: BTreeMap::new(), is_whole: top.id == ROOT, names: Vec::new() };
     if let Some(Contents { layout, generation, .. }) = client.contents(top.id).await? {
         tree.files.insert(top.id, Named { path: path.clone(), layout, generation });
     }
@@ -55,6 +57,11 @@ pub async fn walk(
             let path = format!("{}/{}", path.trim_end_matches('/'), String::from_utf8_lossy(&entry.name));
             match inspected? {
                 Inspected::File(Contents { layout, generation, .. }) => {
+                    tree.names.push((
+                        entry.id,
+                        Place { parent: directory, name: entry.name.clone() },
+                        path.clone(),
+                    ));
                     tree.files.insert(entry.id, Named { path, layout, generation });
                 }
                 Inspected::Directory => pages.push((entry.id, path, Cookie::START)),

@@ -2,7 +2,7 @@
 //!
 //! The list comes from the servers and not from sizes, so holes cost nothing and strays are found.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use client::{Client, Result};
 use futures::future::join_all;
@@ -13,7 +13,7 @@ use protocol::{FileId, Group, Seat};
 
 use crate::members::Members;
 use crate::names::{Named, Tree, unless_gone};
-use crate::{Problem, Report};
+use crate::{Problem, Report, orphans};
 
 /// A chunk that some member has records in.
 pub struct Object<'a> {
@@ -29,9 +29,11 @@ pub async fn list<'a>(
     tree: &'a Tree,
     report: &mut Report,
 ) -> Result<Vec<Object<'a>>> {
-    let (mut objects, mut nameless) = (Vec::new(), BTreeSet::new());
+    let (mut objects, mut nameless) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut has_every_group = members.unreported_groups == 0;
     for group in members.group_ids().into_iter().map(|id| members.group(id)) {
         let Some(chunks) = chunks_in(members, &group, tree).await else {
+            has_every_group = false;
             let affected = tree.files.values().filter(|named| named.layout.groups.contains(&group.id));
             report.problems.extend(
                 affected.map(|named| Problem::Unchecked { path: named.path.clone(), group: group.id }),
@@ -40,7 +42,7 @@ pub async fn list<'a>(
         };
         for (file, offset) in chunks {
             let Some(Named { path, layout, .. }) = tree.files.get(&file) else {
-                nameless.insert(file);
+                nameless.entry(file).or_default().push((group.id, offset));
                 continue;
             };
             let piece = Piece { range: 0..layout.chunk, ..layout.piece_at(offset) };
@@ -52,8 +54,10 @@ pub async fn list<'a>(
         }
     }
     // The others are new, or renamed past the walk, or still open.
-    for file in nameless.into_iter().filter(|_| tree.is_whole) {
-        report.unfreed_files += u64::from(unless_gone(client.describe(file).await)?.is_none());
+    for (file, chunks) in nameless.into_iter().filter(|_| tree.is_whole) {
+        if unless_gone(client.describe(file).await)?.is_none() {
+            orphans::link(client, members, file, &chunks, has_every_group, report).await?;
+        }
     }
     objects.sort_by_key(|object| (object.file, object.piece.chunk.start));
     Ok(objects)

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use layout::Stripe;
 use protocol::quorum::{Doubt, is_stranded};
 use protocol::resolve::{Plan, Source, resolve};
-use protocol::store::{Fetch, Found, Lookup, Priority};
+use protocol::store::{Fetch, Found, Lookup, Priority, Refusal};
 use protocol::{Group, Header, Holding, Seat, Sighting};
 
 use crate::members::Members;
@@ -27,6 +27,8 @@ enum Condition {
     Sound,
     Weakened,
     WrongParity,
+    /// Too few fragments are within reach, and servers that do not answer may have the rest.
+    Unreachable,
     Lost,
 }
 
@@ -64,6 +66,9 @@ async fn look(members: &Members, object: &Object<'_>) -> Report {
                 Condition::Weakened => report.weakened_records += 1,
                 Condition::Lost => {
                     report.problems.extend(ranges.map(|range| Problem::Lost { path: path(), range }))
+                }
+                Condition::Unreachable => {
+                    report.problems.extend(ranges.map(|range| Problem::Unreachable { path: path(), range }))
                 }
                 Condition::WrongParity => {
                     report.problems.extend(ranges.map(|range| Problem::WrongParity { path: path(), range }));
@@ -127,21 +132,26 @@ fn holders(answers: &[(Seat, Found)], header: &Header) -> usize {
 async fn condition(members: &Members, group: &Group, source: &Source) -> Condition {
     let stripe = &source.header.stripe;
     let fetches = group.code.seats().map(|seat| copies(members, group, &source.header, seat));
-    let copies = join_all(fetches).await.concat();
+    let (copies, silent): (Vec<_>, Vec<bool>) = join_all(fetches).await.into_iter().unzip();
+    let may_exist =
+        copies.iter().zip(&silent).filter(|(copies, silent)| **silent || !copies.is_empty()).count();
+    let copies = copies.concat();
     let sound =
         copies.iter().filter(|(seat, sealed)| stripe.verify(*seat, stripe.all_blocks(*seat), sealed).is_ok());
     let can_salvage = |seat| stripe.salvage(seat, stripe.all_blocks(seat), &copies).is_some();
     match judge(stripe, sound.cloned().collect()) {
         Condition::Lost if group.code.seats().all(can_salvage) => Condition::Weakened,
+        Condition::Lost if silent.contains(&true) && may_exist >= group.code.k() => Condition::Unreachable,
         condition => condition,
     }
 }
 
-/// The copies of a seat's fragment that its member and its formers have, up to the first that is wholly sound.
-async fn copies(members: &Members, group: &Group, header: &Header, seat: Seat) -> Vec<(Seat, Bytes)> {
+/// The copies of a seat's fragment that its member and its formers have, up to the first that is wholly sound; and
+/// whether one of those servers did not answer.
+async fn copies(members: &Members, group: &Group, header: &Header, seat: Seat) -> (Vec<(Seat, Bytes)>, bool) {
     let blocks = header.stripe.all_blocks(seat);
     if blocks.is_empty() {
-        return vec![(seat, Bytes::new())];
+        return (vec![(seat, Bytes::new())], false);
     }
     let fetch = Fetch {
         group: group.id,
@@ -150,16 +160,19 @@ async fn copies(members: &Members, group: &Group, header: &Header, seat: Seat) -
         blocks: blocks.clone(),
         priority: Priority::Background,
     };
-    let (member, mut copies) = (group.member(seat), Vec::new());
+    let (member, mut copies, mut silent) = (group.member(seat), Vec::new(), false);
     for address in [&member.address].into_iter().chain(member.formers.iter().map(|former| &former.address)) {
-        let Some(((), sealed)) = members.ask(group, address, fetch.clone()).await else { continue };
+        let answer = members.try_ask(group, address, fetch.clone()).await;
+        // A server with no address has been replaced there by an empty one.
+        silent |= !address.is_empty() && matches!(answer, None | Some(Err(Refusal::NotReady)));
+        let Some(Ok(((), sealed))) = answer else { continue };
         let is_sound = header.stripe.verify(seat, blocks.clone(), &sealed).is_ok();
         copies.push((seat, sealed));
         if is_sound {
             break;
         }
     }
-    copies
+    (copies, silent)
 }
 
 /// Any k sound fragments determine all the others.

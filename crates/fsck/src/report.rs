@@ -21,6 +21,10 @@ pub struct Report {
     pub undecided_records: u64,
     /// Deleted files that still hold space. Servers free these by themselves.
     pub unfreed_files: u64,
+    /// Where it has linked the files that are newer than the restored metadata.
+    pub linked: Vec<String>,
+    /// The names that it has removed, because their files were deleted after the restored metadata was copied.
+    pub removed: Vec<String>,
     /// The addresses of servers that did not answer.
     pub silent_servers: Vec<String>,
     /// What will not mend by itself, by path.
@@ -32,7 +36,11 @@ pub struct Report {
 #[serde(tag = "kind", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum Problem {
-    /// Too few sound fragments are left, on the servers that answer, to give all of this range.
+    /// This range cannot be read until servers that do not answer are back.
+    Unreachable { path: String, range: Range<u64> },
+    /// A file that is newer than the restored metadata could not be linked yet. Its path is only its id.
+    Orphan { path: String, reason: String },
+    /// Too few sound fragments are left to give all of this range, even if every silent server has its own.
     Lost { path: String, range: Range<u64> },
     /// A write to this range may have returned, and the members have too few fragments of it.
     Stranded { path: String, range: Range<u64> },
@@ -63,6 +71,7 @@ impl Report {
         self.problems.sort_by(|a, b| a.order().cmp(&b.order()));
         self.problems.dedup_by(|next, kept| match (next, kept) {
             (Problem::Lost { path, range }, Problem::Lost { path: same, range: before })
+            | (Problem::Unreachable { path, range }, Problem::Unreachable { path: same, range: before })
                 if path == same && range.start <= before.end =>
             {
                 before.end = before.end.max(range.end);
@@ -77,10 +86,13 @@ impl Problem {
     fn order(&self) -> (&str, Option<GroupId>, u64) {
         match self {
             Self::Lost { path, range }
+            | Self::Unreachable { path, range }
             | Self::Stranded { path, range }
             | Self::WrongParity { path, range } => (path, None, range.start),
             Self::Unchecked { path, group } | Self::Misplaced { path, group, .. } => (path, Some(*group), 0),
-            Self::LostTruncate { path } | Self::Dangling { path } => (path, None, 0),
+            Self::LostTruncate { path } | Self::Orphan { path, .. } | Self::Dangling { path } => {
+                (path, None, 0)
+            }
         }
     }
 }
@@ -88,6 +100,12 @@ impl Problem {
 impl fmt::Display for Problem {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Unreachable { path, range } => {
+                write!(out, "{path}: bytes {range:?} are out of reach until more servers answer")
+            }
+            Self::Orphan { path, reason } => {
+                write!(out, "{path}: it has data and no name, and is not linked yet, because {reason}")
+            }
             Self::Lost { path, range } => write!(out, "{path}: bytes {range:?} are lost"),
             Self::Stranded { path, range } => {
                 write!(

@@ -31,7 +31,7 @@ macro_rules! commands {
         })*
 
         /// Applies a committed command, and encodes its outcome.
-        pub(crate) fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, vault::Error> {
+        pub fn apply(tables: &mut Tables, command: &[u8]) -> Result<Bytes, vault::Error> {
             let unknown = |error| std::io::Error::other(format!("the log holds a {error}"));
             history::advance(tables)?;
             match wire::decode(command).map_err(unknown)? {

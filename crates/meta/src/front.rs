@@ -1,5 +1,6 @@
 //! Answers the metadata port. The leader serves requests, and every other node says where to look.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use transport::{Caller, Handler, Message};
 
+use crate::backup::{self, Shelf};
 use crate::context::Context;
 use crate::format;
 use crate::lobby::Lobby;
@@ -35,6 +37,7 @@ pub(crate) struct Front {
     pub office: Mutex<Option<Arc<Office>>>,
     /// Raised when a format has begun here.
     pub chartered: Notify,
+    pub shelf: Shelf,
 }
 
 type Reply = (Verdict, Bytes);
@@ -66,7 +69,12 @@ impl Front {
         if let Some(own) = own.filter(|&own| knows.is_some_and(|theirs| theirs.cluster != own)) {
             return refusal(Verdict::Foreign(own));
         }
+        // Nodes on different sides of a `stripeline recover` do nothing for each other until the one behind has heard of it.
+        let recovery = directory.borrow().as_ref().map(|own| own.recovery);
+        let order = knows.zip(recovery).map_or(Ordering::Equal, |(theirs, own)| theirs.recovery.cmp(&own));
         let reply = match question {
+            Question::Locate | Question::Call(..) if order.is_gt() => None,
+            Question::Enlist | Question::KeepBackup(_) if order.is_ne() => None,
             Question::Locate => self.office().map(|_| (Verdict::Leading, Bytes::new())),
             Question::Greet(greeting) => self.greet(greeting),
             Question::Identify => Some((Verdict::Answered, wire::encode(&self.context.process))),
@@ -79,7 +87,15 @@ impl Front {
             }
             Question::Format(format) => self.format(format).await,
             Question::Call(id, request) => self.call(id, request).await,
-            Question::Inspect => Some((Verdict::Answered, wire::encode(&self.report()))),
+            Question::LastStamp => Some((Verdict::Answered, wire::encode(&self.context.link.stamp()))),
+            Question::Inspect => Some((Verdict::Answered, wire::encode(&self.report().await))),
+            Question::KeepBackup(view) => {
+                self.shelf.ask_to_keep(view);
+                Some((Verdict::Answered, Bytes::new()))
+            }
+            Question::FetchBackup(offset) => {
+                self.shelf.fetch(offset).await.map(|bytes| (Verdict::Answered, bytes))
+            }
         };
         let (verdict, reply) = reply.unwrap_or_else(|| (self.redirect(), Bytes::new()));
         let is_news = |own: &&Directory| knows.is_none_or(|theirs| theirs.is_before(own.edition()));
@@ -100,8 +116,17 @@ impl Front {
         }
     }
 
-    fn report(&self) -> NodeReport {
-        NodeReport { stamp: self.context.link.stamp() }
+    async fn report(&self) -> NodeReport {
+        let now = protocol::Timestamp(self.context.host.wall_nanos());
+        let voter = self.replica.peek(|tables| backup::voter_copy(tables, now)).flatten();
+        let (directory, peers) = (self.context.directory(), self.context.link.peers());
+        NodeReport {
+            directory,
+            leads: self.office().is_some(),
+            voter,
+            backup: self.shelf.latest().await,
+            peers,
+        }
     }
 
     fn greet(&self, greeting: Greeting) -> Option<Reply> {
@@ -114,6 +139,7 @@ impl Front {
     }
 
     async fn enlist(&self) -> Option<Reply> {
+        self.context.directory().inspect(|directory| self.replica.supersede(directory.recovery));
         Some((Verdict::Answered, wire::encode(&(&self.context.node, self.replica.enlist().await))))
     }
 

@@ -26,7 +26,7 @@ const RARELY: Duration = Duration::from_secs(20);
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
     "this node's directory belongs to file system {own}, but {address} serves {other}; correct --dir or --meta, \
-     or empty the directory to join as a new node"
+     or give another, empty --dir to join as a new node"
 )]
 pub struct WrongCluster {
     own: ClusterId,

@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::Remind;
 use protocol::history::{Era, RecoveryId, Stamp};
-use protocol::meta::{NodeReport, Question, Verdict};
+use protocol::meta::{Directory, Question, Verdict};
 use protocol::{Sabotage, sabotaged, wire};
 use serde::{Deserialize, Serialize};
 use vault::{Error, Table, Tables};
@@ -132,6 +132,7 @@ fn move_past(tables: &mut Tables, forgotten: Option<Era>) -> Result<(), Error> {
          to link newer files into lost+found"
     );
     update(tables, |present| present.stamp.era = era)?;
+    crate::namespace::begin_era(tables, era);
     cluster::begin_era(tables, era)
 }
 
@@ -145,7 +146,20 @@ fn update(tables: &mut Tables, change: impl FnOnce(&mut Present)) -> Result<(), 
 /// Commits the first command of a leadership. The era then stays the same for as long as the leadership serves.
 pub(crate) async fn take_over(context: &Context, tenure: &Tenure) -> Result<Present, Deposed> {
     let stamps = poll_servers(context, tenure.peek(cluster::addresses)?).await;
-    let recovery = RecoveryId::default();
+    let recovery = tenure.peek(consensus::recovery::position)?.ok_or(Deposed)?.recovery;
+    // The voters of an earlier recovery may elect a leader before they hear of the later one. So may a copy of the lone voter
+    // that a recovery made, if it is put back after others have joined.
+    let is_outdated = |known: Directory| {
+        known.recovery > recovery
+            || known.recovery == recovery && known.voters.len() > 1 && tenure.voters().1.len() == 1
+    };
+    if context.directory().is_some_and(is_outdated) {
+        tracing::warn!(
+            rare = "outdated voter elected",
+            "this voter's copy of the metadata has been superseded, so it does not serve"
+        );
+        return Err(Deposed);
+    }
     let announced = context.directory().map(|directory| directory.era).unwrap_or_default();
     let command = Command::TakeOver { leadership: context.host.random(), recovery, stamps, announced };
     tenure.propose(None, wire::encode(&crate::command::Command::from(command))).await?;
@@ -156,7 +170,7 @@ pub(crate) async fn take_over(context: &Context, tenure: &Tenure) -> Result<Pres
 async fn poll_servers(context: &Context, mut addresses: Vec<String>) -> Vec<Stamp> {
     addresses.truncate(POLL_SERVERS_MAX);
     let inspect =
-        |address| async move { context.ask(&context.link_to(address), Question::Inspect).await.ok() };
+        |address| async move { context.ask(&context.link_to(address), Question::LastStamp).await.ok() };
     let mut answers: FuturesUnordered<_> = addresses.iter().map(|address| inspect(address)).collect();
     let mut stamps = Vec::new();
     let poll = async {
@@ -165,7 +179,7 @@ async fn poll_servers(context: &Context, mut addresses: Vec<String>) -> Vec<Stam
         {
             let Some(answer) = answer.filter(|answer| answer.verdict == Verdict::Answered) else { continue };
             answer.directory.into_iter().for_each(|directory| context.link.hear_of(directory));
-            stamps.extend(wire::decode::<NodeReport>(&answer.reply).ok().and_then(|report| report.stamp));
+            stamps.extend(wire::decode::<Option<Stamp>>(&answer.reply).ok().flatten());
         }
     };
     if tokio::time::timeout(POLL_TIMEOUT, poll).await.is_err() {

@@ -95,6 +95,11 @@ impl Leader {
         self.tenure.voters().1
     }
 
+    /// Whether this is the only voter, as it is just after `stripeline recover`.
+    pub fn is_alone(&self) -> bool {
+        self.present.recovery != Default::default() && self.voters().len() == 1
+    }
+
     /// Whether every voter answers and has caught up, and none is being replaced.
     pub fn voters_whole(&self) -> bool {
         !self.tenure.is_changing()

@@ -11,6 +11,7 @@
 //! ```
 
 mod addresses;
+pub mod backup;
 mod cluster;
 mod command;
 mod context;
@@ -28,6 +29,7 @@ mod voters;
 
 pub use addresses::check_vacant;
 pub use cluster::Tuning;
+pub use command::apply;
 pub use greeter::WrongCluster;
 pub use service::{Config, MetaService};
 

@@ -8,10 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use protocol::meta::{Format, Request, RequestId, ServiceRequest};
+use protocol::status::Status;
 use protocol::wire;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::backup::{Schedule, Views};
 use crate::context::Context;
 use crate::format::{self, Charter};
 use crate::voters::{Standing, Volunteers, Whip};
@@ -20,6 +22,9 @@ use crate::{Deposed, Leader, cluster, namespace};
 /// How often the leader greets the servers that are silent.
 const SUMMONS: Duration = Duration::from_secs(5);
 
+/// How long the lone voter that `stripeline recover` made waits for others before it serves the namespace.
+const LONE_VOTER_WAIT: Duration = Duration::from_secs(10);
+
 pub(crate) struct Office {
     pub leader: Leader,
     context: Arc<Context>,
@@ -27,6 +32,9 @@ pub(crate) struct Office {
     namespace: Arc<namespace::Service>,
     volunteers: Arc<Volunteers>,
     formatted: watch::Sender<bool>,
+    views: Views,
+    backups: Schedule,
+    opened: Instant,
 }
 
 impl Office {
@@ -39,7 +47,17 @@ impl Office {
         let cluster = cluster::Service::start(leader.clone(), tuning)?;
         let namespace = namespace::Service::start(leader.clone(), cluster.clone())?;
         let formatted = watch::Sender::new(charter.finished);
-        Ok(Self { leader, context, cluster, namespace, volunteers: Arc::default(), formatted })
+        Ok(Self {
+            leader,
+            context,
+            cluster,
+            namespace,
+            volunteers: Arc::default(),
+            views: Views::default(),
+            backups: Schedule::default(),
+            opened: Instant::now(),
+            formatted,
+        })
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -58,6 +76,21 @@ impl Office {
             Request::Service(ServiceRequest::CountersByUser(_)) => {
                 Ok(wire::encode(&self.leader.requests_by_user()))
             }
+            Request::Service(ServiceRequest::BeginBackup(_)) => {
+                Ok(wire::encode(&self.views.open(&self.leader, 1).await?))
+            }
+            Request::Service(ServiceRequest::ReadBackup(request)) => {
+                Ok(wire::encode(&self.views.read(&self.leader, request).await))
+            }
+            Request::Service(ServiceRequest::BackupKept(kept)) => {
+                self.backups.note(kept);
+                Ok(wire::encode(&()))
+            }
+            Request::Cluster(protocol::cluster::Request::GetStatus(_)) => {
+                self.count("GetStatus");
+                let status = self.cluster.status().await?;
+                Ok(wire::encode(&Status { backup: self.backups.status(&self.leader)?, ..status }))
+            }
             Request::Cluster(request) => {
                 self.count(request.name());
                 self.cluster.handle(id, request).await
@@ -68,9 +101,23 @@ impl Office {
                 if !self.is_formatted() {
                     drop(self.formatted.subscribe().wait_for(|formatted| *formatted).await);
                 }
+                self.await_fellow_voters().await;
                 self.namespace.handle(id, caller, request).await
             }
         }
+    }
+
+    /// A change that a lone voter acknowledges is on one disk. But with too few nodes left for a full set of voters, the
+    /// files must still be within reach, and `status` then says that the service is degraded.
+    async fn await_fellow_voters(&self) {
+        while self.opened.elapsed() < LONE_VOTER_WAIT && self.leader.is_alone() {
+            sleep(LONE_VOTER_WAIT / 100).await;
+        }
+    }
+
+    async fn keep_backups(&self) -> Result<Infallible, Deposed> {
+        drop(self.formatted.subscribe().wait_for(|formatted| *formatted).await);
+        self.backups.run(&self.leader, &self.views, || self.cluster.candidates()).await
     }
 
     fn count(&self, kind: &'static str) {
@@ -83,6 +130,7 @@ impl Office {
             biased;
             () = self.cluster.run() => Err(Deposed),
             deposed = self.keep_voters(format) => deposed,
+            deposed = self.keep_backups() => deposed,
             never = self.summon() => Ok(never),
         }
     }

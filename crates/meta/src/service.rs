@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 use transport::{ClusterKey, Handler};
 
+use crate::backup::Shelf;
 use crate::context::Context;
 use crate::front::Front;
 use crate::greeter::{self, WrongCluster};
@@ -29,10 +30,15 @@ const CHARTER_POLL: Duration = Duration::from_secs(1);
 /// How long a voter that was left out hears from no leader before its vault is wiped.
 const RETIREMENT: Duration = Duration::from_secs(30);
 
+/// How often a node that hears from no leader finds out why, and says so.
+const OUTAGE_CHECK: Duration = Duration::from_secs(10);
+
 /// What a node's part in the service needs.
 pub struct Config {
     /// The directory for its voter.
     pub dir: PathBuf,
+    /// The directory for the backups that it keeps.
+    pub backups: PathBuf,
     /// Who and where it is.
     pub node: Voter,
     /// Its failure domain.
@@ -62,10 +68,16 @@ pub struct MetaService {
 impl MetaService {
     /// Starts it. It answers nobody until its handlers are served.
     pub fn start(host: &Host, config: Config) -> Self {
-        let Config { dir, node, domain, process, build, seeds, key, link, voter, cluster } = config;
+        let Config { dir, backups, node, domain, process, build, seeds, key, link, voter, cluster } = config;
         let address = node.address.clone();
-        let replica =
-            consensus::Config { dir, address, key: key.clone(), apply: command::apply, tuning: voter };
+        let replica = consensus::Config {
+            dir,
+            address,
+            server: node.server,
+            key: key.clone(),
+            apply: command::apply,
+            tuning: voter,
+        };
         let front = Arc::new(Front {
             replica: Replica::start(host, replica),
             lobby: Mutex::new(Lobby::new(node.clone())),
@@ -82,6 +94,7 @@ impl MetaService {
             }),
             office: Mutex::default(),
             chartered: Notify::new(),
+            shelf: Shelf::new(host, backups),
         });
         let duties = host.spawn(run(front.clone(), seeds, cluster));
         Self { front, duties }
@@ -125,6 +138,36 @@ async fn run(front: Arc<Front>, seeds: Vec<String>, tuning: cluster::Tuning) -> 
         never = volunteer(&front), if front.context.node.server.is_none() => match never {},
         never = rendezvous::run(&front, &seeds) => match never {},
         never = retire(&front) => match never {},
+        never = follow_recoveries(&front) => match never {},
+        never = report_outages(&front) => match never {},
+        never = front.shelf.run(&front.context.link, &front.context.node.address) => match never {},
+    }
+}
+
+/// Stops this node's voter as soon as the node hears that `stripeline recover` has replaced its Raft group.
+async fn follow_recoveries(front: &Front) -> Infallible {
+    let mut directories = front.context.link.directory();
+    loop {
+        directories
+            .borrow_and_update()
+            .as_ref()
+            .inspect(|directory| front.replica.supersede(directory.recovery));
+        directories.changed().await.expect("the link holds the sender");
+    }
+}
+
+/// Says in the log which voters are missing and what to do, for as long as the service has no leader.
+async fn report_outages(front: &Front) -> Infallible {
+    let (link, mut misses) = (&front.context.link, 0_u32);
+    loop {
+        sleep(OUTAGE_CHECK).await;
+        misses = if link.leader().is_some() || front.context.directory().is_none() { 0 } else { misses + 1 };
+        // At once, and then every minute.
+        if misses % 6 == 1
+            && let Some(outage) = link.inspect_voters().await.outage()
+        {
+            tracing::warn!("{}; {}", outage.problem(), outage.advice().join("; "));
+        }
     }
 }
 

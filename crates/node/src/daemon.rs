@@ -184,6 +184,11 @@ fn link(host: &Host, config: &Config, home: &Home) -> MetaLink {
     if let Some(directory) = home.identity().directory.clone() {
         link.adopt(directory);
     }
+    if let Some(protocol::meta::Edition { cluster, recovery, era, version }) = home.recovered {
+        let server = (home.identity().role == Role::Storage).then_some(home.identity().server);
+        let voters = vec![Voter { address: config.advertise.clone(), server }];
+        link.adopt(protocol::meta::Directory { cluster, recovery, era, version, voters });
+    }
     link
 }
 
@@ -198,6 +203,7 @@ async fn start_meta(
     let dir = config.dir.join(VOTER);
     let meta = meta::Config {
         dir,
+        backups: config.dir.join(crate::BACKUPS),
         node: Voter { address: config.advertise.clone(), server },
         domain,
         process,

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use host::{Access, Disk, Host};
-use protocol::meta::{Directory, Process};
+use protocol::meta::{Directory, Edition, Process};
 use protocol::{ProcessId, ServerId, wire};
 use serde::{Deserialize, Serialize};
 use vault::DISK_VERSION;
@@ -20,6 +20,7 @@ const MAGIC: &[u8; 16] = b"stripeline node\n";
 /// In the order in which they are written, so the first is never the older.
 const COPIES: [&str; 2] = ["identity", "identity.spare"];
 const DRAFT: &str = "identity.new";
+const RECOVERED: &str = "recovered";
 const MAX_BYTES: usize = 64 << 10;
 
 /// What a node is.
@@ -64,6 +65,8 @@ pub(crate) struct Home {
     disk: Arc<dyn Disk>,
     identity: Identity,
     process: ProcessId,
+    /// The last `stripeline recover` that was run on this directory.
+    pub recovered: Option<Edition>,
 }
 
 impl Home {
@@ -97,7 +100,7 @@ impl Home {
             write(&*disk, &identity)
                 .or_else(|error| if sound == 0 { Err(trouble(error)) } else { Ok(()) })?;
         }
-        Ok(Self { process: ProcessId(host.random()), host, disk, identity })
+        Ok(Self { process: ProcessId(host.random()), recovered: read_recovery(&*disk), host, disk, identity })
     }
 
     pub fn identity(&self) -> &Identity {
@@ -123,6 +126,36 @@ impl Home {
 /// Under a new identity they would belong to no seat, and be erased.
 fn has_records(host: &Host, dir: &Path, role: Role) -> io::Result<bool> {
     Ok(role == Role::Storage && !host.open_disk(&dir.join(RECORDS))?.list()?.is_empty())
+}
+
+/// Notes which cluster a recovered voter belongs to. It is apart from the identity, because an empty directory has no
+/// role yet. Without it such a node would call itself unformatted until its voter had won an election.
+pub(crate) fn note_recovery(disk: &dyn Disk, edition: Edition) -> io::Result<()> {
+    let (body, draft) = (wire::encode(&edition), disk.open(DRAFT, Access::Cached)?);
+    draft.set_length(0)?;
+    draft.write_at(0, &[&body[..], &checksum(&body)].concat())?;
+    draft.sync()?;
+    disk.rename(DRAFT, RECOVERED)?;
+    disk.sync()
+}
+
+/// What [`note_recovery`] wrote. The voter says the same once it leads, so damage here is only logged.
+fn read_recovery(disk: &dyn Disk) -> Option<Edition> {
+    disk.list().ok()?.iter().find(|name| *name == RECOVERED)?;
+    let mut bytes = [0; 64];
+    let length =
+        disk.open(RECOVERED, Access::Cached).and_then(|file| file.read_at(0, &mut bytes)).unwrap_or(0);
+    let sound = bytes[..length].split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
+    let edition = sound.and_then(|(body, _)| wire::decode(body).ok());
+    if edition.is_none() {
+        tracing::warn!("cannot read the file `{RECOVERED}`, and goes on without it");
+    }
+    edition
+}
+
+/// The cluster and the voters that a stopped node last knew. Damage is left for the node to report when it starts.
+pub(crate) fn last_directory(disk: &dyn Disk) -> io::Result<Option<Directory>> {
+    Ok(read(disk)?.into_iter().find_map(|copy| if let Copy::Intact(it) = copy { it.directory } else { None }))
 }
 
 /// The copies that exist.

@@ -5,6 +5,7 @@
 //! ```text
 //!  identity, identity.spare   who it is, and where the voters were last seen
 //!  voter/                     its share of the metadata service, if it votes
+//!  backups/                   the latest backup of the metadata, on a few storage servers
 //!  records/                   a storage server's fragments
 //! ```
 //!
@@ -15,6 +16,7 @@ mod faults;
 mod identity;
 mod keeper;
 mod own_runtime;
+pub mod recovery;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,6 +30,7 @@ pub use identity::Role;
 pub use vault::DISK_VERSION;
 
 const VOTER: &str = "voter";
+const BACKUPS: &str = "backups";
 const RECORDS: &str = "records";
 
 /// What any node needs.
@@ -89,7 +92,7 @@ pub enum Error {
     },
     /// Both copies of the identity are damaged, or are gone and have left records behind.
     #[error(
-        "the identity files in {} are damaged or missing; put them back, or empty the directory to join as a new node",
+        "the identity files in {} are damaged or missing; put them back, or keep it and give another, empty --dir to join as a new node",
         .0.display()
     )]
     Nameless(PathBuf),

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use layout::Code;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Era, RecoveryId, Stamp};
+use crate::backup::{BackupKept, BackupView, BeginBackup, CopyInfo, ReadBackup, Row};
+use crate::history::{Era, RecoveryId};
 use crate::{ProcessId, ServerId, cluster, namespace};
 
 /// The fewest failure domains that a file system needs. The metadata service has at least this many voters,
@@ -117,8 +118,14 @@ pub enum Question {
     Format(Format),
     /// A request for the leader.
     Call(RequestId, Request),
+    /// The last stamp that its storage server was given. The reply is an `Option<Stamp>`.
+    LastStamp,
     /// What it knows and holds of the service. The reply is a [`NodeReport`].
     Inspect,
+    /// To read a view from the leader, and keep it as its backup.
+    KeepBackup(BackupView),
+    /// The bytes of its backup file from this offset, or some of them. There are none at the end.
+    FetchBackup(u64),
     /// Where voters have lately been heard from. The reply is the same news from the node that was asked.
     Addresses(Vec<VoterAddress>),
 }
@@ -137,8 +144,16 @@ pub struct VoterAddress {
 /// What one node knows and holds of the metadata service. It needs no leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
-    /// The last stamp that its storage server was given.
-    pub stamp: Option<Stamp>,
+    /// Its directory, if it belongs to a cluster.
+    pub directory: Option<Directory>,
+    /// Whether it leads.
+    pub leads: bool,
+    /// Its voter's id and copy, if it has one.
+    pub voter: Option<(u64, CopyInfo)>,
+    /// The backup that it keeps, if any.
+    pub backup: Option<CopyInfo>,
+    /// The addresses of the servers that it has shared a group with.
+    pub peers: Vec<String>,
 }
 
 /// A request for the leader, by the module that serves it.
@@ -308,8 +323,8 @@ pub struct Formatted {
 pub enum FormatError {
     /// A node has a file system already.
     #[error(
-        "already formatted: {address} belongs to file system {cluster}; to start afresh, stop every node and \
-         empty its directory"
+        "already formatted: {address} belongs to file system {cluster}; if that does not start, \
+         `stripeline status` says why; for a second file system, use other directories and addresses"
     )]
     Belongs {
         /// The node.
@@ -327,6 +342,9 @@ crate::calls! {
     pub enum ServiceRequest {
         Volunteer => (),
         Counters => BTreeMap<String, u64>,
+        BeginBackup => BackupView,
+        ReadBackup => Option<Vec<Row>>,
+        BackupKept => (),
         CountersByUser => BTreeMap<u32, u64>,
     }
 }

@@ -43,6 +43,8 @@ pub struct Status {
     pub metadata_builds: BTreeMap<String, String>,
     /// Whether every voter answers the leader and has caught up with it.
     pub voters_whole: bool,
+    /// The latest backup that this leader has made by itself.
+    pub backup: Option<crate::backup::BackupStatus>,
     /// The requests that this leader has served, by kind.
     pub requests: BTreeMap<String, u64>,
 }

@@ -15,6 +15,7 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("group learnt", "drawn seeds restore no backup; staged in restores.rs"),
     ("log salvaged", "needs damage in the part of a log that is replayed: about 1 seed in 300"),
     ("new epoch to decide afresh", "needs a loss while a record is filled in: about 1 seed in 1,000"),
+    ("outdated voter elected", "needs `stripeline recover`, which only the tests on real processes run"),
     ("records refused", "needs rot in both copies of something: about 1 seed in 500"),
     ("salvaged from damaged copies", "needs m + 1 damaged fragments of one record; staged in disks.rs"),
     ("service reminded", "drawn seeds restore no backup; staged in restores.rs"),

@@ -150,6 +150,15 @@ impl Store {
     }
 }
 
+/// The addresses of the servers that a stopped server has shared a group with, from its records.
+pub fn peers(tables: &vault::Tables) -> Result<Vec<String>, Error> {
+    Ok(book::descriptors(tables)?
+        .into_iter()
+        .flat_map(|group| group.members)
+        .map(|member| member.address)
+        .collect())
+}
+
 /// A server that has lost changes still serves the fragments that it has, but must not deny those that it lacks.
 async fn record_any_loss(vault: &Vault) -> Result<(), Error> {
     if vault.is_incomplete().await? {

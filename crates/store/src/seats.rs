@@ -303,6 +303,7 @@ impl Server {
         seats.groups.insert(group.id, group.clone());
         if group.seat_of(own).is_some() || group.has_former(own) || seats.remembered.contains_key(&group.id) {
             book::keep_descriptor(tables, &group);
+            self.config.meta.note_peers(&group);
             seats.remembered.insert(group.id, group.clone());
         }
         let before = seats.members.remove(&group.id);

@@ -56,6 +56,7 @@ impl Server {
         let options = client::Options { priority: Priority::Background, ..Default::default() };
         let seats = Seats::load(&vault.lock())?;
         config.meta.set_stamp(crate::book::stamp(&vault.lock())?);
+        crate::book::descriptors(&vault.lock())?.iter().for_each(|group| config.meta.note_peers(group));
         Ok(Self {
             host: host.clone(),
             boot: Boot(host.random()),

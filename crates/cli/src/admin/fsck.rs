@@ -1,4 +1,5 @@
-//! `fsck`: names against objects, and fragments against checksums and parity. It changes nothing.
+//! `fsck`: names against objects, and fragments against checksums and parity. After a restore of the metadata it
+//! also links newer files into `lost+found`, and removes the names of deleted ones.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -63,6 +64,15 @@ fn within_mount(path: &Path) -> Option<PathBuf> {
 fn summary(report: &Report) -> String {
     let Report { files, records, .. } = report;
     let mut lines: Vec<String> = report.problems.iter().map(ToString::to_string).collect();
+    lines.extend(report.removed.iter().map(|path| {
+        format!("{path}: it was deleted after the restored metadata was copied, so its name is removed")
+    }));
+    lines.extend(
+        report
+            .linked
+            .iter()
+            .map(|path| format!("{path}: linked here, because it is newer than the restored metadata")),
+    );
     lines.push(format!("Files checked: {files}, with {} in {records} records.", bytes(report.bytes)));
     let notes = [
         (report.weakened_records, "records lack a fragment, and can still be read; the servers heal them"),
@@ -78,7 +88,9 @@ fn summary(report: &Report) -> String {
 
 fn advice(report: &Report) -> String {
     let remedy = match report.silent_servers[..] {
-        [] => "restore or delete those files",
+        [] => {
+            "bring back any server or disk that is missing and check again, or else copy those files in from elsewhere"
+        }
         _ => "bring back the servers that did not answer, and check again",
     };
     format!("found {} problems; {remedy}", report.problems.len())

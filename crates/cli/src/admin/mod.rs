@@ -1,7 +1,9 @@
 //! The commands that look after a running cluster. Each prints for people, or with `--json` for scripts.
 
+pub mod backup;
 pub mod df;
 pub mod fsck;
+pub mod recover;
 pub mod server;
 pub mod status;
 pub mod top;

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::Result;
-use client::MetaError;
+use anyhow::{Result, bail};
+use client::{MetaError, Outage};
 use indicatif::HumanDuration;
 use protocol::cluster::GetStatus;
 use protocol::status::{Health, Rebuild, ServerState, ServerStatus, Status};
@@ -29,15 +29,63 @@ pub struct ShowStatus {
 
 impl ShowStatus {
     pub fn run(self) -> Result<()> {
-        match process::block_on(async { Ok(self.admin.link()?.call(GetStatus).await) })? {
-            Ok(status) => self.admin.print(|| status_json(&status), || report(&status)),
-            Err(error) => {
-                // The failure is the news, whether or not this can be written.
+        let (error, outage) = match process::block_on(self.ask())? {
+            Ok(status) => return self.admin.print(|| status_json(&status), || report(&status)),
+            Err(failure) => failure,
+        };
+        // The failure is the news, whether or not this can be written.
+        match outage {
+            Some(outage) => {
+                _ = self.admin.print(|| outage_json(&outage), || outage_report(&outage));
+                bail!("{}", outage.problem())
+            }
+            None => {
                 _ = self.admin.print(|| unreachable_json(&error), String::new);
                 Err(error.into())
             }
         }
     }
+
+    /// Asks the leader, or else the nodes one by one.
+    async fn ask(&self) -> Result<Result<Status, (MetaError, Option<Outage>)>> {
+        let link = self.admin.link()?;
+        Ok(match link.call(GetStatus).await {
+            Ok(status) => Ok(status),
+            Err(error @ MetaError::Unreachable(_)) => {
+                Err((error, link.inspect_all(None, Vec::new()).await.outage()))
+            }
+            Err(error) => Err((error, None)),
+        })
+    }
+}
+
+fn outage_json(outage: &Outage) -> serde_json::Value {
+    json!({
+    "health": Health::Unavailable,
+    "findings": Vec::from_iter([outage.problem()].into_iter().chain(outage.advice())),
+    "servers": [],
+    "voters": Vec::from_iter(outage.voters.iter().map(|(address, _)| address)),
+    "missing_voters": outage.missing(),
+    "quorum": outage.quorum(),
+    "best_copy": outage.best_copy,
+    })
+}
+
+fn outage_report(outage: &Outage) -> String {
+    let rows = outage.voters.iter().map(|(address, state)| [address.clone(), state.to_string()]);
+    let steps: String = outage.advice().iter().map(|step| format!("  - {step}\n")).collect();
+    format!(
+        "Health    unavailable: the metadata service has no leader\n\n{}\nWhat to do:\n{steps}\n",
+        table(["VOTER", "STATE"], 2, rows)
+    )
+}
+
+fn backup(status: &Status) -> String {
+    status.backup.as_ref().map_or("none yet from this leader".into(), |backup| {
+        let age = HumanDuration(Duration::from_secs(backup.age_seconds));
+        let since = if backup.is_current { ", with no change since" } else { "" };
+        format!("taken {age} ago{since}; kept by {}", backup.holders.join(", "))
+    })
 }
 
 /// All that can be said without the metadata service.
@@ -53,6 +101,7 @@ fn report(status: &Status) -> String {
         ("Space", space(status)),
         ("Traffic", traffic(status)),
         ("Metadata", format!("led by {}, of {} voters", status.leader, status.voters.len())),
+        ("Backup", backup(status)),
     ]);
     let lines = lines.chain(builds(status).into_iter().map(|build| ("Build", build)));
     let summary: String = lines

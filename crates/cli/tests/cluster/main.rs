@@ -13,4 +13,5 @@ mod hostile_peers;
 mod lifecycle;
 mod metadata_load;
 mod mounted;
+mod recovery;
 mod spread;

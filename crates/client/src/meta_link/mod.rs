@@ -5,9 +5,11 @@
 //! another does.
 
 mod format;
+mod inspect;
 mod search;
 mod slots;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +25,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Credential, Link, Message};
 
+pub use inspect::{Inspection, Outage, VoterState};
 use search::{Leader, Map};
 use slots::Slots;
 
@@ -39,7 +42,9 @@ const RETRY: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MetaError {
     /// No leader answered before the deadline. The request may have taken effect.
-    #[error("cannot reach the metadata service: {0}; check --meta, and that most of its voters are running")]
+    #[error(
+        "cannot reach the metadata service: {0}; check --meta, and run `stripeline status` to see which of its voters are missing"
+    )]
     Unreachable(String),
     /// The nodes that answer have no file system.
     #[error("{0} has no file system yet; run `stripeline format`")]
@@ -72,6 +77,8 @@ struct Shared {
     directory: watch::Sender<Option<Directory>>,
     /// See [`MetaLink::stamp`].
     stamp: Mutex<Option<Stamp>>,
+    /// See [`MetaLink::peers`].
+    peers: Mutex<BTreeSet<String>>,
     /// Held by whoever is looking for the leader, so that one search serves every call.
     searching: tokio::sync::Mutex<()>,
 }
@@ -87,6 +94,7 @@ impl MetaLink {
             map: Mutex::new(Map::new(addresses)),
             directory: watch::Sender::new(None),
             stamp: Mutex::default(),
+            peers: Mutex::default(),
             searching: tokio::sync::Mutex::new(()),
         };
         Self { shared: Arc::new(shared), deadline: Some(DEADLINE) }
@@ -158,6 +166,16 @@ impl MetaLink {
     /// Names a way to list the storage servers, which are asked for the leader when no other known node answers.
     pub(crate) fn fall_back_on(&self, servers: impl Fn() -> Vec<String> + Send + Sync + 'static) {
         self.shared.map.lock().servers = Arc::new(servers);
+    }
+
+    /// The servers that this node's storage server has shared a group with. They lead `stripeline recover` to the rest.
+    pub fn peers(&self) -> Vec<String> {
+        self.shared.peers.lock().iter().cloned().collect()
+    }
+
+    /// Adds a group's members to [`Self::peers`].
+    pub fn note_peers(&self, group: &protocol::Group) {
+        self.shared.peers.lock().extend(group.members.iter().map(|member| member.address.clone()));
     }
 
     /// The address of the node that has answered as the leader in the last few seconds.

@@ -51,7 +51,14 @@ async fn boot(machine: &Node) -> Process {
     let host = machine.boot();
     let (key, address) = (ClusterKey::from_bytes([1; 32]), format!("{}:1", machine.name()));
     let tuning = Tuning { vault: vault::Options::tiny(), snapshot_every: 32, message_bytes: 64 };
-    let config = Config { dir: "/voter".into(), address: address.clone(), key: key.clone(), apply, tuning };
+    let config = Config {
+        dir: "/voter".into(),
+        address: address.clone(),
+        key: key.clone(),
+        server: None,
+        apply,
+        tuning,
+    };
     let replica = Arc::new(Replica::start(&host, config));
     let port = transport::serve(&host, &address, key, vec![(Service::Raft, replica.handler())]).await;
     Process { replica, _port: port.expect("a free port") }

@@ -61,7 +61,7 @@ fn no_message_changes_unnoticed() {
             store::Envelope<guest::Visit>, guest::Question, guest::Told<Credential>,
             Answer<store::Ack>, store::Found, store::Extent, store::Page, store::Polled, store::Chunks,
             store::Settlement,
-            meta::Ask, meta::Answer, meta::FormatProgress, meta::NodeReport, cluster::Registered, cluster::GroupList,
+            meta::Ask, meta::Answer, meta::FormatProgress, meta::NodeReport, protocol::backup::BackupView, protocol::backup::Row, cluster::Registered, cluster::GroupList,
             cluster::Request, cluster::Orders, cluster::Objection, Group, status::Status,
             namespace::Request, namespace::Answer<namespace::Opened>, namespace::Entry, namespace::Capacity,
             namespace::Credentials, namespace::Setback, namespace::Verdict,

@@ -64,7 +64,7 @@ impl Chronicle {
 }
 
 impl Service {
-    pub(super) async fn status(&self) -> Result<Status, Deposed> {
+    pub async fn status(&self) -> Result<Status, Deposed> {
         self.leader.confirm().await?;
         let status = self.describe(&self.call_the_roll().await?);
         if status.health != Health::Ok {
@@ -88,6 +88,13 @@ impl Service {
         // A server whose seats are rebuilt may still be a voter, and until it is not, the next loss counts as a second.
         if voting.iter().any(|&server| !survey.is_up(server)) {
             status.health = status.health.max(Health::Degraded);
+        }
+        if self.leader.is_alone() {
+            status.health = status.health.max(Health::Degraded);
+            status.findings.insert(
+                0,
+                "the recovered metadata is on one disk only; start more nodes, so that they can vote".into(),
+            );
         }
         status.findings.extend(findings::of_voters(&status));
         status.findings.extend(findings::of_full_voters(&self.admission.short_voters()));
@@ -123,6 +130,7 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
         voters: Vec::new(),
         metadata_builds: BTreeMap::new(),
         voters_whole: false,
+        backup: None,
         requests: BTreeMap::new(),
     };
     if status.servers.iter().any(|server| server.state == ServerState::Unreachable) {

@@ -81,6 +81,15 @@ pub fn exists(tables: &Tables, lease: LeaseId) -> Result<bool, vault::Error> {
     Ok(tables.get(LEASES, &lease.0)?.is_some())
 }
 
+/// Adds a lease of the era before, which stands for those that the service has forgotten. Nobody renews it.
+pub fn begin_era(tables: &mut Tables, era: protocol::history::Era) {
+    tables.put(LEASES, &(era.base() - 1), &());
+}
+
+pub fn has_lease_below(tables: &Tables, id: u64) -> Result<bool, vault::Error> {
+    Ok(tables.range(LEASES, ..id).next().transpose()?.is_some())
+}
+
 pub fn leases(tables: &Tables) -> Result<Vec<LeaseId>, vault::Error> {
     tables.range(LEASES, ..).map(|row| Ok(LeaseId(row?.0))).collect()
 }

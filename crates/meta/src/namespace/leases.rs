@@ -109,9 +109,20 @@ impl Leases {
             other => return Ok(other.map(|_| None)),
         };
         if verdict == Some(Verdict::Granted) && !is_test {
+            self.await_earlier_eras().await?;
             self.cluster.await_cuts(file).await?;
         }
         Ok(Ok(verdict))
+    }
+
+    /// After a restore, a client may believe in a lock under a lease that this service has never heard of. So nothing is
+    /// granted until the leases of earlier eras have lapsed, of which `holds::begin_era` has made sure that there is one.
+    async fn await_earlier_eras(&self) -> Result<(), Deposed> {
+        let (mut ticks, base) = (self.ticks.subscribe(), self.leader.era().base());
+        while base > 0 && self.leader.peek(|tables| holds::has_lease_below(tables, base))? {
+            ticks.changed().await.map_err(|_| Deposed)?;
+        }
+        Ok(())
     }
 
     /// Whether a lease stands. If so it has its full time again, as after a renewal.

@@ -120,6 +120,18 @@ fn add_inode(
     detail: Detail,
 ) -> Result<Node, Stop> {
     let id = super::ids::take_file(edit.tables)?;
+    Ok(put_inode(edit, id, kind, device, permissions, detail))
+}
+
+/// Saves a new inode whose id has been taken and counted.
+pub fn put_inode(
+    edit: &mut Edit,
+    id: protocol::FileId,
+    kind: Kind,
+    device: u32,
+    permissions: Permissions,
+    detail: Detail,
+) -> Node {
     let Permissions { mode, uid, gid } = permissions;
     let (mode, links, size) = match &detail {
         Detail::Directory(_) => (mode & MODE_BITS, 2, DIRECTORY_SIZE),
@@ -131,5 +143,5 @@ fn add_inode(
         Attributes { id, kind, mode, links, uid, gid, device, size, atime: now, mtime: now, ctime: now };
     let node = Node { attributes, detail };
     node.save(edit.tables);
-    Ok(node)
+    node
 }

@@ -16,6 +16,7 @@ mod locks;
 mod make;
 mod remove;
 mod rename;
+mod salvage;
 mod schema;
 mod service;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::{Deserialize, Serialize};
 use vault::Tables;
 
+pub use holds::begin_era;
 pub use service::Service;
 
 /// A change to the namespace, as the log holds it.
@@ -65,6 +67,8 @@ enum Change {
     /// has succeeded still gets its first answer.
     NoSpace,
     Retake(Retake),
+    LinkOrphan(protocol::namespace::LinkOrphan),
+    UnlinkDeleted(protocol::namespace::UnlinkDeleted),
     SetUnderLock(SetUnderLock),
 }
 
@@ -84,7 +88,7 @@ impl Change {
     /// Whether it can add to the metadata without bound. Opens cannot, because a close takes back what they add.
     fn can_grow(&self) -> bool {
         match self {
-            Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) => true,
+            Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
             Self::Rename(call) => call.to.name.len() > call.from.name.len(),
             _ => false,
         }
@@ -101,6 +105,11 @@ pub type Outcome = Bytes;
 
 impl crate::Proposal for Command {
     type Outcome = Outcome;
+}
+
+/// How many files and directories there are.
+pub fn count_files(tables: &Tables) -> Result<u64, vault::Error> {
+    Ok(tables.get(schema::COUNTS, &())?.unwrap_or_default().live_inodes)
 }
 
 /// Applies a committed command.
@@ -126,6 +135,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::Retake(call) => encode(holds::retake(edit, call)),
         Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
+        Change::LinkOrphan(call) => encode(salvage::link(edit, call)),
+        Change::UnlinkDeleted(call) => encode(salvage::unlink_deleted(edit, &call.0)),
         Change::LeaveLimbo(ids) => encode(limbo::leave(edit, ids)),
     }
 }

@@ -92,6 +92,11 @@ impl Service {
                 return Ok(wire::encode(&self.cluster.fence(&groups).await?));
             }
             Request::SetUnderLock(call) => Change::SetUnderLock(call),
+            Request::PlanOrphan(call) => {
+                return self.ask(|tables| super::salvage::plan(tables, &caller, &call)).await;
+            }
+            Request::LinkOrphan(call) => Change::LinkOrphan(call),
+            Request::UnlinkDeleted(call) => Change::UnlinkDeleted(call),
             Request::Make(call) => Change::Make(call),
             Request::Create(call) => Change::Create(call),
             Request::Link(call) => Change::Link(call),

@@ -73,6 +73,9 @@ crate::calls! {
         Walk => Answer<Walked>,
         SetUnderLock => Answer<Inode>,
         Retake => Answer<()>,
+        PlanOrphan => Answer<layout::Layout>,
+        LinkOrphan => Answer<String>,
+        UnlinkDeleted => Answer<()>,
         Fence => (),
     }
 }
@@ -390,3 +393,26 @@ pub struct RemoveXattr {
     /// The attribute.
     pub name: Vec<u8>,
 }
+
+/// For `fsck`: asks for the layout that an id would have with this unit, over every group. It is refused with
+/// [`Refusal::Exists`] unless the id is an *orphan*: a file that a restored service has never heard of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlanOrphan {
+    /// The file.
+    pub id: FileId,
+    /// Its stripe unit, if that is known.
+    pub unit: Option<u32>,
+}
+
+/// For `fsck`: gives an orphan an inode, and a name in `lost+found`. The reply is its path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkOrphan {
+    /// The file.
+    pub id: FileId,
+    /// A layout that puts each of its chunks where the servers have it.
+    pub layout: layout::Layout,
+}
+
+/// For `fsck`: removes a name that a restore has brought back, if its file has a tombstone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnlinkDeleted(pub Place);

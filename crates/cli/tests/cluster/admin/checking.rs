@@ -30,7 +30,7 @@ fn six_servers_and_no_spare() -> Plan {
 }
 
 #[test]
-fn fsck_counts_every_byte_and_names_each_range_once_it_is_lost() {
+fn fsck_counts_every_byte_and_names_each_range_that_is_out_of_reach_or_lost() {
     let cluster = launch(six_servers_and_no_spare());
     write_files(&cluster, &vec![1; 20 << 20]);
     let sound = json(&cluster, "fsck");
@@ -40,10 +40,13 @@ fn fsck_counts_every_byte_and_names_each_range_once_it_is_lost() {
     let dead = kill_servers(&cluster, 3);
     let ended = Running::start(&mut command(&cluster, "fsck --json")).finish();
     let report: Value = serde_json::from_str(&ended.stdout).unwrap();
-    let lost = |path, start: u64, end: u64| json!({ "kind": "lost", "path": path, "range": { "start": start, "end": end } });
+    let problem = |kind, path, start: u64, end: u64| json!({ "kind": kind, "path": path, "range": { "start": start, "end": end } });
     assert_eq!(
         report["problems"],
-        json!([lost("/run/dense", 0, 20 << 20), lost("/run/far", FAR, FAR + 100_000)])
+        json!([
+            problem("unreachable", "/run/dense", 0, 20 << 20),
+            problem("unreachable", "/run/far", FAR, FAR + 100_000)
+        ])
     );
     assert_eq!((ended.status, report["silent_servers"].as_array().unwrap().len()), (Some(1), 3));
 
@@ -53,6 +56,19 @@ fn fsck_counts_every_byte_and_names_each_range_once_it_is_lost() {
     });
     let weakened = json(&cluster, "fsck");
     assert_eq!((&weakened["problems"], &weakened["weakened_records"]), (&json!([]), &sound["records"]));
+
+    // Once the disks of three servers are known to be empty, the same ranges are lost.
+    for &server in &dead {
+        cluster.wipe(Node::Store(server)).unwrap();
+        cluster.start(Node::Store(server)).unwrap();
+    }
+    let expected =
+        json!([problem("lost", "/run/dense", 0, 20 << 20), problem("lost", "/run/far", FAR, FAR + 100_000)]);
+    harness::wait_until("fsck to call the ranges lost", || {
+        let ended = Running::start(&mut command(&cluster, "fsck --json")).finish();
+        Ok(serde_json::from_str::<Value>(&ended.stdout).is_ok_and(|report| report["problems"] == expected))
+    })
+    .unwrap();
 }
 
 #[test]

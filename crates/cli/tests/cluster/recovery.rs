@@ -1,0 +1,324 @@
+//! The metadata service is lost or goes back in time, and comes back: `backup`, `recover` and `lost+found`.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::process::Command;
+
+use client::namespace::{OpenOptions, Striping};
+use client::{Client, Error};
+use harness::{Cluster, Node, Plan, wait_until};
+use host::Host;
+use protocol::cluster::FetchGroups;
+use protocol::{FileId, GroupId};
+use serde_json::{Value, json};
+
+use crate::fixture::{Running, assert_refused, command, connect, json, launch, meta_link};
+
+const META: Node = Node::Meta(0);
+const MIB: usize = 1 << 20;
+
+fn plan(servers: usize, code: &str, grace: &str) -> Plan {
+    Plan { code: Some(code.into()), daemon_flags: vec![format!("--grace={grace}")], ..Plan::servers(servers) }
+}
+
+/// Bytes that differ from those of any other seed, and from one block to the next.
+fn bytes(seed: u8, length: usize) -> Vec<u8> {
+    (0..length).map(|at| (at / 4093) as u8 ^ (at as u8) ^ seed).collect()
+}
+
+fn with_client<T>(cluster: &Cluster, work: impl AsyncFnOnce(&Client) -> T) -> T {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = connect(cluster, &Host::real()).await;
+        let result = work(&client).await;
+        client.shutdown().await;
+        result
+    })
+}
+
+/// Writes a file afresh, which truncates it if it exists.
+fn write(cluster: &Cluster, path: &str, offset: u64, bytes: &[u8]) -> FileId {
+    write_striped(cluster, path, Striping::default(), offset, bytes)
+}
+
+fn write_striped(cluster: &Cluster, path: &str, striping: Striping, offset: u64, bytes: &[u8]) -> FileId {
+    with_client(cluster, async |client| {
+        let options = OpenOptions { truncate: true, striping, ..OpenOptions::default() };
+        let file = client.create_path(path, options).await.unwrap();
+        file.write_all(offset, bytes).await.unwrap();
+        file.id()
+    })
+}
+
+fn read(cluster: &Cluster, path: &str) -> Result<Vec<u8>, Error> {
+    with_client(cluster, async |client| {
+        let file = client.open_path(path).await?;
+        Ok(file.read(0, file.measure().await?.size as usize + 1).await?.into())
+    })
+}
+
+#[track_caller]
+fn assert_holds(cluster: &Cluster, path: &str, expected: &[u8]) {
+    assert!(read(cluster, path).unwrap() == expected, "{path} has other bytes");
+}
+
+fn await_status(cluster: &Cluster, what: &str, condition: impl Fn(&Value) -> bool) -> Value {
+    let mut status = Value::Null;
+    let waited = wait_until(what, || {
+        status = cluster.status().unwrap_or_default();
+        Ok(condition(&status))
+    });
+    waited.unwrap_or_else(|error| panic!("{error}: {status:#}"));
+    status
+}
+
+/// Waits for six voters that have all caught up, and returns the storage servers that vote and those that do not.
+fn await_voters(cluster: &Cluster) -> (Vec<Node>, Vec<Node>) {
+    let has_six = |status: &Value| status["voters"].as_array().is_some_and(|voters| voters.len() == 6);
+    let status =
+        await_status(cluster, "six voters", |status| has_six(status) && status["voters_whole"] == true);
+    let votes = |&node: &Node| status["voters"].as_array().unwrap().contains(&cluster.address(node).into());
+    (0..cluster.plan().servers).map(Node::Store).partition(votes)
+}
+
+fn await_groups(cluster: &Cluster, groups: usize) {
+    await_status(cluster, "every group to be whole", |it| it["groups"] == groups && it["health"] == "ok");
+}
+
+fn recover(cluster: &Cluster, node: Node, flags: &str) -> Command {
+    command(cluster, &format!("recover --dir {} {flags}", cluster.home(node).display()))
+}
+
+#[track_caller]
+fn succeed(command: &mut Command) -> String {
+    let ended = Running::start(command).finish();
+    assert_eq!(ended.status, Some(0), "{ended:#?}");
+    ended.stdout
+}
+
+fn back_up(cluster: &Cluster) -> String {
+    let file = cluster.dir().join("metadata.backup").display().to_string();
+    cluster.run(&["backup", &file]).unwrap();
+    file
+}
+
+fn start_all(cluster: &Cluster, nodes: impl IntoIterator<Item = Node>) {
+    nodes.into_iter().for_each(|node| cluster.start(node).unwrap());
+}
+
+fn daemons(servers: usize) -> Vec<Node> {
+    (0..servers).map(Node::Store).chain([META]).collect()
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn old_copies_of_every_voter_free_nothing_and_repeat_no_file_id_though_put_back_twice() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    let saved = |node| cluster.home(node).with_extension("saved");
+    write(&cluster, "old", 0, &bytes(1, 24 * MIB));
+    write(&cluster, "rewritten", 0, &bytes(2, 9 * MIB));
+    write(&cluster, "deleted", 0, &bytes(3, MIB));
+    cluster.kill_all(daemons(5)).unwrap();
+    daemons(5).into_iter().for_each(|node| copy(&cluster.home(node).join("voter"), &saved(node)));
+    let restore = || {
+        cluster.kill_all(daemons(8)).unwrap();
+        for node in daemons(8) {
+            fs::remove_dir_all(cluster.home(node).join("voter")).unwrap();
+            saved(node).exists().then(|| copy(&saved(node), &cluster.home(node).join("voter")));
+        }
+        start_all(&cluster, daemons(8));
+    };
+
+    start_all(&cluster, daemons(8));
+    with_client(&cluster, async |client| client.remove_path("deleted").await.unwrap());
+    (4..7).for_each(|seed| _ = write(&cluster, "rewritten", 0, &bytes(seed, 6 * MIB)));
+    await_groups(&cluster, 8);
+    let first = write(&cluster, "new", 0, &bytes(7, 40 * MIB));
+    restore();
+    let second = write(&cluster, "new", 0, b"second");
+    assert_holds(&cluster, "rewritten", &bytes(6, 6 * MIB));
+    write(&cluster, "rewritten", 0, b"short");
+    restore();
+    let third = write(&cluster, "new", 0, b"third");
+
+    assert!(first != second && second != third && first != third);
+    assert_holds(&cluster, "new", b"third");
+    assert_holds(&cluster, "old", &bytes(1, 24 * MIB));
+    assert_holds(&cluster, "rewritten", b"short");
+    assert!(matches!(read(&cluster, "deleted"), Err(Error::Stale)));
+    await_groups(&cluster, 8);
+    let report = json(&cluster, "fsck");
+    assert_eq!((&report["removed"], report["linked"].as_array().unwrap().len()), (&json!(["/deleted"]), 2));
+    assert_holds(&cluster, &format!("lost+found/{first}"), &bytes(7, 40 * MIB));
+    assert_holds(&cluster, &format!("lost+found/{second}"), b"second");
+}
+
+#[test]
+fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
+    let cluster = launch(plan(8, "4+2", "1h").mounts(1));
+    let (voters, mount) = (await_voters(&cluster).0, cluster.home(Node::Mount(0)));
+    // Clients are given the addresses of the first few servers, so those must not all be lost.
+    let (lost, laggard, survivor) = ([META, voters[4], voters[3]], voters[2], voters[1]);
+    fs::write(mount.join("draft"), bytes(1, 9 * MIB)).unwrap();
+    cluster.wait_healthy().unwrap();
+    cluster.kill(laggard).unwrap();
+    assert_refused(&mut recover(&cluster, laggard, "--yes"), 1, "has a quorum");
+    fs::rename(mount.join("draft"), mount.join("kept")).unwrap();
+    let open = fs::File::options().read(true).write(true).open(mount.join("kept")).unwrap();
+    cluster.kill_all(lost).unwrap();
+    cluster.wipe(META).unwrap();
+
+    let status = Running::start(&mut command(&cluster, "status --json --timeout 1s")).finish();
+    let status: Value = serde_json::from_str(&status.stdout).unwrap();
+    let mut missing: Vec<_> = lost.iter().chain([&laggard]).map(|&node| cluster.address(node)).collect();
+    missing.sort();
+    assert_eq!((&status["health"], &status["missing_voters"]), (&json!("unavailable"), &json!(missing)));
+    assert_refused(&mut recover(&cluster, laggard, "--yes"), 1, "has a better copy");
+    cluster.start(laggard).unwrap();
+    wait_until("a survivor to say what to do", || Ok(cluster.log(survivor).contains("stripeline recover")))
+        .unwrap();
+
+    let best = (0..8).map(Node::Store).find(|&node| status["best_copy"] == cluster.address(node)).unwrap();
+    assert_refused(&mut recover(&cluster, best, "--yes"), 1, "is in use");
+    cluster.stop(best).unwrap();
+    assert_refused(&mut recover(&cluster, best, ""), 1, "nothing was changed");
+    assert!(succeed(&mut recover(&cluster, best, "--yes")).contains("may be lost"));
+    assert!(cluster.home(best).join("voter.before-recovery-1").read_dir().unwrap().next().is_some());
+    cluster.start(best).unwrap();
+    assert_holds(&cluster, "kept", &bytes(1, 9 * MIB));
+    open.write_all_at(b"tail", 9 * MIB as u64).unwrap();
+    fs::rename(mount.join("kept"), mount.join("renamed")).unwrap();
+
+    start_all(&cluster, lost);
+    await_status(&cluster, "the old order", |it| {
+        it["health"] == "ok" && it["leader"] == cluster.address(META)
+    });
+    await_voters(&cluster);
+    assert_holds(&cluster, "renamed", &[&bytes(1, 9 * MIB)[..], b"tail"].concat());
+}
+
+#[test]
+fn a_backup_is_recovered_into_an_empty_directory_and_the_old_voters_never_lead_again() {
+    let cluster = launch(plan(9, "2+2", "1h"));
+    let voters = await_voters(&cluster).0;
+    write(&cluster, "old", 0, &bytes(1, 9 * MIB));
+    let backup = back_up(&cluster);
+    let narrow = Striping { unit: Some(65536), count: Some(6) };
+    let newer = [
+        (write(&cluster, "wide", 0, &bytes(2, 40 * MIB)), bytes(2, 40 * MIB)),
+        (write_striped(&cluster, "narrow", narrow, 0, &bytes(3, 20 * MIB)), bytes(3, 20 * MIB)),
+        (write(&cluster, "sparse", 20 << 20, b"end"), [&vec![0; 20 * MIB][..], b"end"].concat()),
+    ];
+    cluster.kill_all(voters.iter().copied()).unwrap();
+    cluster.wipe(META).unwrap();
+
+    let torn = format!("{backup}.torn");
+    fs::write(&torn, fs::read(&backup).unwrap().split_last().unwrap().1).unwrap();
+    assert_refused(&mut recover(&cluster, META, &format!("--yes --from {torn}")), 1, "cut short");
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    cluster.start(META).unwrap();
+    with_client(&cluster, async |client| client.mkdir_path("after").await.unwrap());
+
+    // With five servers stopped, the newer files may be incomplete, and a range out of reach is not lost.
+    let report: Value =
+        serde_json::from_str(&Running::start(&mut command(&cluster, "fsck --json")).finish().stdout).unwrap();
+    assert!(
+        report["problems"].as_array().unwrap().iter().all(|problem| problem["kind"] != "lost"),
+        "{report:#}"
+    );
+    assert!(!report["linked"].to_string().contains(&newer[0].0.to_string()), "{report:#}");
+
+    // These five are a quorum of the old voters. They return while the new leader is stopped.
+    await_status(&cluster, "four new voters", |it| it["voters_whole"] == true && it["voters"][3].is_string());
+    cluster.stop(META).unwrap();
+    start_all(&cluster, voters.iter().copied());
+    let is_superseded = |&node: &Node| cluster.log(node).contains("has superseded");
+    wait_until("the old voters to stand down", || Ok(voters.iter().all(is_superseded))).unwrap();
+    assert!(voters.iter().all(|&node| !cluster.log(node).contains("was restored; run")));
+    cluster.start(META).unwrap();
+    await_groups(&cluster, 9);
+    await_voters(&cluster);
+
+    json(&cluster, "fsck");
+    assert_holds(&cluster, "old", &bytes(1, 9 * MIB));
+    newer.iter().for_each(|(id, bytes)| assert_holds(&cluster, &format!("lost+found/{id}"), bytes));
+    cluster.start(Node::Mount(0)).unwrap();
+    let found = cluster.home(Node::Mount(0)).join("lost+found").metadata().unwrap();
+    assert_eq!((found.uid(), found.mode() & 0o7777), (0, 0o700));
+    assert!(cluster.home(Node::Mount(0)).join("after").is_dir() && read(&cluster, "wide").is_err());
+}
+
+#[test]
+fn with_every_voter_gone_recover_finds_a_backup_that_nobody_asked_for() {
+    let cluster = launch(plan(8, "4+2", "1h"));
+    let (voters, others) = await_voters(&cluster);
+    write(&cluster, "kept", 0, &bytes(1, 9 * MIB));
+    let has_it_all =
+        |backup: &Value| backup["is_current"] == true && backup["holders"].as_array().unwrap().len() == 3;
+    let status = await_status(&cluster, "a backup", |status| has_it_all(&status["backup"]));
+    assert!(
+        others.iter().all(|&node| status["backup"]["holders"].to_string().contains(&cluster.address(node)))
+    );
+
+    cluster.kill_all(daemons(8)).unwrap();
+    cluster.wipe(META).unwrap();
+    for &node in &voters {
+        fs::remove_dir_all(cluster.home(node).join("voter")).unwrap();
+        fs::remove_dir_all(cluster.home(node).join("backups")).ok();
+    }
+    // The end of one copy has rotted.
+    let rotten =
+        fs::File::options().write(true).open(cluster.home(others[0]).join("backups/latest")).unwrap();
+    rotten.write_all_at(b"rot", rotten.metadata().unwrap().len() - 30).unwrap();
+    fs::create_dir(cluster.home(META)).unwrap();
+    assert_refused(&mut recover(&cluster, META, "--yes"), 1, "has no copy");
+    start_all(&cluster, voters.iter().chain(&others).copied());
+    wait_until("a backup to be found", || {
+        Ok(recover(&cluster, META, "--yes").output().unwrap().status.success())
+    })
+    .unwrap();
+    cluster.start(META).unwrap();
+    await_groups(&cluster, 8);
+    assert_holds(&cluster, "kept", &bytes(1, 9 * MIB));
+}
+
+/// At 2+2, two members could rebuild the other two. These two have missed every write since the backup.
+#[test]
+fn members_that_were_replaced_after_the_backup_cannot_rebuild_their_group_from_stale_data() {
+    let cluster = launch(plan(8, "2+2", "3s"));
+    await_voters(&cluster);
+    let one_group = Striping { count: Some(1), ..Striping::default() };
+    write_striped(&cluster, "file", one_group, 0, &bytes(1, MIB));
+    let group = with_client(&cluster, async |it| it.open_path("file").await.unwrap().layout().first_group());
+    let (original, backup) = (members(&cluster, group), back_up(&cluster));
+    let stale = [original[0], original[1]];
+    cluster.kill_all(stale).unwrap();
+    wait_until("replacements", || Ok(members(&cluster, group).iter().all(|it| !stale.contains(it)))).unwrap();
+    await_groups(&cluster, 8);
+    write(&cluster, "file", 0, &bytes(2, MIB));
+    let informed = members(&cluster, group);
+
+    cluster.kill_all(daemons(8)).unwrap();
+    daemons(8).iter().for_each(|&node| fs::remove_dir_all(cluster.home(node).join("voter")).unwrap());
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    start_all(&cluster, daemons(8).into_iter().filter(|node| !informed.contains(node)));
+    let waits = |status: &Value| status["findings"].to_string().contains("is not rebuilt");
+    await_status(&cluster, "a group to wait", waits);
+    // What must not happen gives no condition to wait for. This is three times the grace.
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    assert_eq!(members(&cluster, group), original);
+
+    start_all(&cluster, informed);
+    await_groups(&cluster, 8);
+    assert_holds(&cluster, "file", &bytes(2, MIB));
+}
+
+fn members(cluster: &Cluster, group: GroupId) -> Vec<Node> {
+    let fetch = async { meta_link(cluster).call(FetchGroups(vec![group])).await.unwrap().remove(0) };
+    let group = tokio::runtime::Runtime::new().unwrap().block_on(fetch);
+    let at = |address: &str| (0..8).map(Node::Store).find(|&node| cluster.address(node) == address).unwrap();
+    group.members.iter().map(|member| at(&member.address)).collect()
+}

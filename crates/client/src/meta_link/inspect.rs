@@ -1,0 +1,247 @@
+//! What the nodes say one by one, for when there is no leader to speak for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use protocol::backup::CopyInfo;
+use protocol::meta::{Answer, Ask, ClusterId, Directory, NodeReport, Question, Verdict};
+use protocol::wire;
+use tokio::time::timeout;
+use transport::{Link, Message};
+
+use super::MetaLink;
+
+/// How long a node has to answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const NODES_AT_ONCE: usize = 128;
+
+/// The answers of one cluster's nodes.
+pub struct Inspection {
+    /// By address. A node of no cluster is here too.
+    pub reports: BTreeMap<String, NodeReport>,
+    /// The nodes of other clusters.
+    pub foreign: BTreeMap<String, ClusterId>,
+    /// The nodes that refused the key or the version, with what they said.
+    pub refusals: Vec<String>,
+    /// The latest directory that anyone has.
+    pub directory: Option<Directory>,
+}
+
+/// What has become of a voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoterState {
+    /// It answers, and has its copy of the metadata.
+    Running,
+    /// Nothing answers at its address.
+    Silent,
+    /// A node answers at its address, without the voter's copy.
+    Empty,
+}
+
+/// Why the service has no leader, and what to do.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    /// Each voter, by address.
+    pub voters: Vec<(String, VoterState)>,
+    /// The node that has the best copy of the metadata, of those that answer.
+    pub best_copy: Option<String>,
+}
+
+impl MetaLink {
+    /// Asks the voters and the addresses that this link was given.
+    pub async fn inspect_voters(&self) -> Inspection {
+        self.crawl(None, Vec::new(), false).await
+    }
+
+    /// Asks every node that can be found, starting from those addresses and `more`.
+    pub async fn inspect_all(&self, cluster: Option<ClusterId>, more: Vec<String>) -> Inspection {
+        self.crawl(cluster, more, true).await
+    }
+
+    /// Copies out the backup file that a node keeps. `None` if the node stops answering.
+    pub fn fetch_backup(&self, address: &str) -> impl futures::Stream<Item = Option<Bytes>> + use<> {
+        stream::unfold((self.shared.link(address), 0), async |(link, offset)| {
+            let bytes = ask(&link, Question::FetchBackup(offset)).await.ok();
+            let length = bytes.as_ref().map(|bytes| bytes.len() as u64);
+            (length != Some(0)).then(|| (bytes, (link, offset + length.unwrap_or(0))))
+        })
+    }
+
+    async fn crawl(&self, cluster: Option<ClusterId>, more: Vec<String>, follow_peers: bool) -> Inspection {
+        let directory = self.shared.directory.borrow().clone();
+        let mut cluster = cluster.or(directory.as_ref().map(|own| own.cluster));
+        let mut found = Inspection {
+            reports: BTreeMap::new(),
+            foreign: BTreeMap::new(),
+            refusals: Vec::new(),
+            directory,
+        };
+        let mut asked = BTreeSet::from([String::new()]);
+        let mut wave = [self.shared.places(), more].concat();
+        loop {
+            wave.retain(|address| asked.insert(address.clone()));
+            if wave.is_empty() {
+                return found;
+            }
+            let inspect = |address: String| {
+                let link = self.shared.link(&address);
+                async move { (address, ask(&link, Question::Inspect).await) }
+            };
+            let answers = stream::iter(std::mem::take(&mut wave)).map(inspect).buffered(NODES_AT_ONCE);
+            for (address, answer) in answers.collect::<Vec<_>>().await {
+                match answer.and_then(|reply| wire::decode::<NodeReport>(&reply).map_err(|_| None)) {
+                    Ok(report) => wave.extend(found.add(&mut cluster, address, report, follow_peers)),
+                    Err(refusal) => found.refusals.extend(refusal),
+                }
+            }
+        }
+    }
+}
+
+/// The error says why, if the node will never answer.
+async fn ask(link: &Link, question: Question) -> Result<Bytes, Option<String>> {
+    let call = link.call(Message::new(wire::encode(&Ask { knows: None, question })));
+    let reply = timeout(ANSWER_TIMEOUT, call).await.map_err(|_| None)?;
+    let reply = reply.map_err(|error| error.is_permanent().then(|| error.to_string()))?;
+    let answer =
+        wire::decode::<Answer>(&reply.head).ok().filter(|answer| answer.verdict == Verdict::Answered);
+    Ok(answer.ok_or(None)?.reply)
+}
+
+impl Inspection {
+    /// Takes in a report, and returns the addresses that it leads to.
+    fn add(
+        &mut self,
+        cluster: &mut Option<ClusterId>,
+        address: String,
+        mut report: NodeReport,
+        follow_peers: bool,
+    ) -> Vec<String> {
+        let mut next = Vec::new();
+        if let Some(directory) = &report.directory {
+            if *cluster.get_or_insert(directory.cluster) != directory.cluster {
+                self.foreign.insert(address, directory.cluster);
+                return next;
+            }
+            next.extend(directory.voters.iter().map(|voter| voter.address.clone()));
+            if self.directory.as_ref().is_none_or(|known| known.edition().is_before(directory.edition())) {
+                self.directory = Some(directory.clone());
+            }
+        }
+        report.voter.take_if(|(_, copy)| *cluster.get_or_insert(copy.cluster) != copy.cluster);
+        report.backup.take_if(|copy| *cluster.get_or_insert(copy.cluster) != copy.cluster);
+        for copy in report.voter.iter().map(|(_, copy)| copy).chain(&report.backup) {
+            next.extend(copy.voters.iter().map(|(_, voter)| voter.address.clone()));
+            next.extend(copy.servers.iter().filter(|_| follow_peers).cloned());
+        }
+        next.extend(report.peers.iter().filter(|_| follow_peers).cloned());
+        self.reports.insert(address, report);
+        next
+    }
+
+    /// The node that leads, if one answered.
+    pub fn leader(&self) -> Option<&str> {
+        self.reports.iter().find(|(_, report)| report.leads).map(|(address, _)| address.as_str())
+    }
+
+    /// The voter with the best copy.
+    pub fn best_voter(&self) -> Option<(&str, &CopyInfo)> {
+        let copies =
+            self.reports.iter().filter_map(|(address, it)| Some((&**address, &it.voter.as_ref()?.1)));
+        copies.max_by_key(|(_, copy)| copy.progress)
+    }
+
+    /// The backups that nodes keep, best first.
+    pub fn backups(&self) -> Vec<(&str, &CopyInfo)> {
+        let copies = self.reports.iter().filter_map(|(address, it)| Some((&**address, it.backup.as_ref()?)));
+        let mut copies: Vec<_> = copies.collect();
+        copies.sort_by_key(|(_, copy)| std::cmp::Reverse(copy.progress));
+        copies
+    }
+
+    /// Whether the voter with this id answered, at any address.
+    pub fn is_running(&self, voter: u64) -> bool {
+        self.reports.values().any(|report| report.voter.as_ref().is_some_and(|(id, _)| *id == voter))
+    }
+
+    /// What is wrong, unless a leader answered or no node of any cluster did.
+    pub fn outage(&self) -> Option<Outage> {
+        let directory = self.directory.as_ref().filter(|_| self.leader().is_none())?;
+        let state = |address: &String, is_running| match (is_running, self.reports.contains_key(address)) {
+            (true, _) => (address.clone(), VoterState::Running),
+            (false, true) => (address.clone(), VoterState::Empty),
+            (false, false) => (address.clone(), VoterState::Silent),
+        };
+        let mut voters: Vec<_> =
+            match self.best_voter().filter(|(_, it)| it.progress.recovery >= directory.recovery) {
+                Some((_, copy)) => {
+                    copy.voters.iter().map(|(id, it)| state(&it.address, self.is_running(*id))).collect()
+                }
+                None => directory.voters.iter().map(|voter| state(&voter.address, false)).collect(),
+            };
+        voters.sort_by(|a, b| a.0.cmp(&b.0));
+        let copies = self.backups().into_iter().take(1).chain(self.best_voter());
+        Some(Outage {
+            voters,
+            best_copy: copies.max_by_key(|(_, it)| it.progress).map(|(address, _)| address.into()),
+        })
+    }
+}
+
+impl Outage {
+    /// How many voters it takes to elect a leader.
+    pub fn quorum(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    /// The addresses of the voters that are not running.
+    pub fn missing(&self) -> Vec<&str> {
+        self.voters.iter().filter(|(_, state)| *state != VoterState::Running).map(|(it, _)| &**it).collect()
+    }
+
+    /// What is wrong, in a sentence.
+    pub fn problem(&self) -> String {
+        let (all, missing, quorum) = (self.voters.len(), self.missing(), self.quorum());
+        let running = all - missing.len();
+        match running >= quorum {
+            true => format!(
+                "the metadata service has no leader, though {running} of its {all} voters are running"
+            ),
+            false => format!(
+                "the metadata service has no quorum: {running} of its {all} voters are running, and it needs {quorum}; \
+                 missing are {}",
+                missing.join(", ")
+            ),
+        }
+    }
+
+    /// What to do, in order.
+    pub fn advice(&self) -> Vec<String> {
+        if self.voters.len() - self.missing().len() >= self.quorum() {
+            return vec![
+                "wait for an election; if this lasts, check that the voters can reach one another".into(),
+            ];
+        }
+        let node =
+            self.best_copy.as_ref().map_or("any node".into(), |it| format!("{it}, which has the best copy,"));
+        vec![
+            "start the missing voters on their own directories, and the service goes on by itself".into(),
+            format!("if they are lost for good, stop {node} and run `stripeline recover --dir DIR` there"),
+            "keep every node's directory as it is, because the files' data is still on the storage servers"
+                .into(),
+        ]
+    }
+}
+
+impl fmt::Display for VoterState {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.pad(match self {
+            Self::Running => "running",
+            Self::Silent => "does not answer",
+            Self::Empty => "answers without its copy of the metadata",
+        })
+    }
+}

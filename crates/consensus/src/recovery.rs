@@ -1,0 +1,136 @@
+//! Starts a service again from one copy of its tables, when its quorum is gone for good.
+//!
+//! The copy becomes the only voter of a new Raft group, under a new voter id, and that voter then enlists the rest.
+//! No message passes between the new group and the old, because each names the voter that it is for. Each vault is
+//! tagged with the recovery that founded its group, and [`crate::Replica::supersede`] stops those of earlier ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::backup::Row;
+use protocol::history::RecoveryId;
+use protocol::meta::Voter;
+use vault::{Error, Frozen, Tables, Vault};
+
+use crate::machine::Machine;
+use crate::summary::Summary;
+use crate::tables::{APPLIED, ID, LOG, MEMBERSHIP, PURGED, RECOVERY, REPLICATED, VOTE};
+use crate::types::{LogId, Membership, Vote, VoterId};
+use crate::{Apply, snapshot};
+
+/// How many bytes of rows are copied under one lock.
+const COPY_STEP: usize = 256 << 10;
+
+/// A voter's place in its Raft group.
+pub struct Position {
+    /// The voter.
+    pub id: VoterId,
+    /// The recovery that founded the group.
+    pub recovery: RecoveryId,
+    /// The term and index of the last entry that it has applied.
+    pub applied: (u64, u64),
+    /// The term and index of the last entry in its log.
+    pub last: (u64, u64),
+    /// The voters that its log lists.
+    pub voters: Vec<(u64, Voter)>,
+}
+
+/// Where the voter in these tables is, if they have one.
+pub fn position(tables: &Tables) -> Result<Option<Position>, Error> {
+    let Some(id) = tables.get(ID, &())? else { return Ok(None) };
+    let Summary { last, membership, .. } = Summary::of(tables)?;
+    let pair = |id: Option<LogId>| id.map_or((0, 0), |id| (id.leader_id.term, id.index));
+    let voters = membership.voter_ids().filter_map(|id| Some((id.0, membership.get_node(&id)?.clone())));
+    let applied = pair(tables.get(APPLIED, &())?);
+    Ok(Some(Position { id, recovery: of(tables)?, applied, last: pair(last), voters: voters.collect() }))
+}
+
+/// The recovery that founded the group of the voter in these tables.
+pub(crate) fn of(tables: &Tables) -> Result<RecoveryId, Error> {
+    Ok(tables.get(RECOVERY, &())?.unwrap_or_default())
+}
+
+/// About `bytes` of the replicated rows, after the one with this table and key. There are none at the end.
+pub fn rows(view: &Frozen, after: Option<(u8, &[u8])>, bytes: usize) -> Result<Vec<Row>, Error> {
+    let (mut rows, mut taken) = (Vec::new(), 0);
+    for table in REPLICATED.filter(|&table| after.is_none_or(|(first, _)| table >= first)) {
+        for row in view.raw_range(table, after.filter(|(first, _)| *first == table).map(|(_, key)| key)) {
+            let (key, value) = row?;
+            taken += key.len() + value.len() + 1;
+            rows.push(Row { table, key: key.into(), value: value.into() });
+            if taken >= bytes {
+                return Ok(rows);
+            }
+        }
+    }
+    Ok(rows)
+}
+
+/// Puts rows that [`rows`] gave into a new vault.
+pub async fn put_rows(vault: &Vault, rows: &[Row]) -> Result<(), Error> {
+    if let Some(row) = rows.iter().find(|row| !REPLICATED.contains(&row.table)) {
+        return Err(Error::Corrupt(format!("table {} is no part of the metadata", row.table)));
+    }
+    vault.room().await;
+    let mut tables = vault.lock();
+    rows.iter().for_each(|row| tables.raw_put(row.table, &row.key, &row.value));
+    Ok(())
+}
+
+/// Finishes whatever a stopped voter was in the middle of, so that its tables can be read.
+pub async fn settle(vault: &Vault) -> Result<(), Error> {
+    snapshot::recover(vault).await
+}
+
+/// Copies a stopped voter's tables into a new vault, and applies the rest of its log there. Those entries may have been
+/// committed and acknowledged without this voter's knowing, so they are all taken as committed.
+pub async fn copy_voter(old: &Vault, new: &Vault, apply: Apply) -> Result<(), Error> {
+    let (view, mut page) = (old.lock().freeze(), Vec::<Row>::new());
+    loop {
+        page = rows(&view, page.last().map(|row| (row.table, &row.key[..])), COPY_STEP)?;
+        if page.is_empty() {
+            break;
+        }
+        put_rows(new, &page).await?;
+    }
+    let machine = Machine::new(new.clone(), apply);
+    let mut next = old.lock().get(APPLIED, &())?.map_or(0, |applied| applied.index + 1);
+    loop {
+        let Some(entry) = old.lock().get(LOG, &next)? else { return Ok(()) };
+        new.room().await;
+        machine.apply_entry(entry)?;
+        next += 1;
+    }
+}
+
+/// Makes a vault that has a copy of the tables the only voter of a new group. Its log starts after `last`, the term
+/// and index that the copy had reached, so every voter that joins is sent a snapshot.
+pub fn found(tables: &mut Tables, id: VoterId, recovery: RecoveryId, last: (u64, u64)) {
+    let vote = Vote::new(last.0 + 1, id);
+    let start = LogId::new(vote.leader_id, last.1 + 1);
+    tables.put(ID, &(), &id);
+    tables.put(RECOVERY, &(), &recovery);
+    tables.put(VOTE, &(), &vote);
+    tables.put(APPLIED, &(), &start);
+    tables.put(PURGED, &(), &start);
+    seat_alone(tables, Some(start), id, Voter::default());
+}
+
+/// Readies a vault for its voter to start, and returns the recovery that founded its group.
+///
+/// A vault with no voter yet is tagged with `latest`. The voter that [`found`] made learns here where its node is.
+pub(crate) fn prepare(tables: &mut Tables, latest: RecoveryId, node: &Voter) -> Result<RecoveryId, Error> {
+    let Some(id) = tables.get(ID, &())? else {
+        tables.put(RECOVERY, &(), &latest);
+        return Ok(latest);
+    };
+    let membership = tables.get(MEMBERSHIP, &())?.unwrap_or_default();
+    if membership.nodes().eq([(&id, &Voter::default())]) {
+        seat_alone(tables, *membership.log_id(), id, node.clone());
+    }
+    of(tables)
+}
+
+fn seat_alone(tables: &mut Tables, at: Option<LogId>, id: VoterId, node: Voter) {
+    let alone = openraft::Membership::new(vec![BTreeSet::from([id])], BTreeMap::from([(id, node)]));
+    tables.put(MEMBERSHIP, &(), &Membership::new(at, alone.expect("its one voter has a node")));
+}

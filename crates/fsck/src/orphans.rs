@@ -1,0 +1,172 @@
+//! Links into `lost+found` the files that are newer than the restored metadata.
+//!
+//! Servers store no layouts, so that writes pay nothing for this. A layout is worked out instead. The seed follows from
+//! the file's id, each record's header has the unit, and the chunk size follows from the unit. That leaves the list of
+//! groups. Any list will do that puts every chunk that the servers have in the right group with the right rotation,
+//! because the rest of the file is holes.
+//!
+//! That holds only if every group has said which chunks it has. Otherwise a chunk in a silent group would read as a
+//! hole, so the file waits for a later `fsck`, unless its first group vouches that it has all of it.
+
+use std::collections::BTreeSet;
+
+use client::namespace::Refusal;
+use client::{Client, Result};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use layout::{Chunk, Layout, MAX_CHUNK};
+use protocol::namespace::{LinkOrphan, PlanOrphan};
+use protocol::quorum::Tally;
+use protocol::store::{Lookup, Measure};
+use protocol::{Fact, FileId, GroupId, Seats};
+
+use crate::members::Members;
+use crate::{Problem, Report, restored};
+
+const LOOKUPS_AT_ONCE: usize = 32;
+
+/// Links a file that has these chunks and no inode, unless it was deleted.
+pub async fn link(
+    client: &Client,
+    members: &Members,
+    file: FileId,
+    chunks: &[(GroupId, u64)],
+    has_every_group: bool,
+    report: &mut Report,
+) -> Result<()> {
+    if client.meta().call(PlanOrphan { id: file, unit: None }).await? == Err(Refusal::Exists) {
+        report.unfreed_files += 1;
+        return Ok(());
+    }
+    let linked = match has_every_group || is_in_one_group(members, file, chunks).await {
+        true => link_whole(client, members, file, chunks).await?,
+        false => Err("part of it may be in a group that does not answer".into()),
+    };
+    match linked {
+        Ok(path) => report.linked.push(path),
+        Err(reason) => report.problems.push(Problem::Orphan { path: format!("file {file}"), reason }),
+    }
+    Ok(())
+}
+
+/// Returns the file's new path, or why it has none.
+async fn link_whole(
+    client: &Client,
+    members: &Members,
+    file: FileId,
+    chunks: &[(GroupId, u64)],
+) -> Result<std::result::Result<String, String>> {
+    let lookups = stream::iter(chunks).map(|&(group, offset)| locate(members, file, group, offset));
+    let located: Option<Vec<_>> =
+        lookups.buffered(LOOKUPS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect();
+    let Some(located) = located else { return Ok(Err("one of its groups stopped answering".into())) };
+    let found: Vec<(GroupId, Chunk)> = located.into_iter().flatten().collect();
+
+    let unit = found.first().map(|(_, chunk)| chunk.unit);
+    let usual = client.meta().call(PlanOrphan { id: file, unit }).await?;
+    let Some(layout) = usual.ok().and_then(|usual| infer(&usual, &found)) else {
+        return Ok(Err("no layout fits its chunks".into()));
+    };
+    // The layout may differ from the original where the file has holes, so its groups may lack these facts.
+    if found.iter().any(|(group, _)| *group != layout.first_group()) {
+        client.servers().announce(vec![(layout.first_group(), file, Fact::Spilled)]).await?;
+    }
+    restored::spread_last_cut(client, members, file, &layout.groups).await?;
+    Ok(client.meta().call(LinkOrphan { id: file, layout }).await?.map_err(|refusal| refusal.to_string()))
+}
+
+/// How a chunk is laid out, if it has any record. `None` unless a witness set answers.
+async fn locate(
+    members: &Members,
+    file: FileId,
+    id: GroupId,
+    offset: u64,
+) -> Option<Option<(GroupId, Chunk)>> {
+    let (group, mut lacking) = (members.group(id), Tally::default());
+    let lookup = Lookup {
+        at: group.at(),
+        file,
+        chunk: offset,
+        range: 0..MAX_CHUNK,
+        columns: Seats::default(),
+        floor: None,
+    };
+    for member in &group.members {
+        let Some((found, _)) = members.ask(&group, &member.address, lookup.clone()).await else { continue };
+        match found.records.iter().max_by_key(|record| record.marked) {
+            Some(record) => return Some(Some((id, record.header.stripe.chunk))),
+            None => lacking.add(found.standing),
+        }
+    }
+    lacking.has_witness_set(group.code).then_some(None)
+}
+
+/// Whether the group that has the file's first chunk knows that no other group has any.
+async fn is_in_one_group(members: &Members, file: FileId, chunks: &[(GroupId, u64)]) -> bool {
+    let Some(&(first, _)) = chunks.iter().find(|(_, offset)| *offset == 0) else { return false };
+    let group = members.group(first);
+    let measure = Measure { file, groups: vec![group.at()] };
+    let answers =
+        join_all(group.members.iter().map(|it| members.ask(&group, &it.address, measure.clone()))).await;
+    let extents: Vec<_> = answers.into_iter().flatten().flat_map(|(extents, _)| extents).flatten().collect();
+    let tally: Tally = extents.iter().map(|extent| extent.standing).collect();
+    tally.has_witness_set(group.code) && extents.iter().all(|extent| !extent.outline.spilled)
+}
+
+/// A layout that puts each chunk where it was found. `usual` has every group, in order.
+///
+/// A file with the default striping has the groups that existed when it was made, so those lists are tried first.
+/// A file with a stripe count has some groups in an order of its own, which its chunks give away.
+fn infer(usual: &Layout, found: &[(GroupId, Chunk)]) -> Option<Layout> {
+    let with = |groups: Vec<GroupId>| Layout { groups, ..usual.clone() };
+    let fits = |layout: &Layout| {
+        let is_placed = |(group, chunk): &(GroupId, Chunk)| {
+            let piece = layout.piece_at(chunk.start);
+            (piece.group, piece.chunk) == (*group, *chunk)
+        };
+        found.iter().all(is_placed) && layout.check().is_ok()
+    };
+    let counts = 1..=usual.groups.len();
+    let default_stripings = counts.clone().rev().map(|count| usual.groups[..count].to_vec());
+    let others = counts.filter_map(|count| arrange(usual, count, found));
+    default_stripings.chain(others).map(with).find(fits)
+}
+
+/// A list of `count` groups, in which each group that has a chunk takes the place to which that chunk is dealt.
+fn arrange(usual: &Layout, count: usize, found: &[(GroupId, Chunk)]) -> Option<Vec<GroupId>> {
+    let by_place = Layout { groups: (0..count as u32).map(GroupId).collect(), ..usual.clone() };
+    let mut places = vec![None; count];
+    for (group, chunk) in found {
+        let place = &mut places[by_place.piece_at(chunk.start).group.0 as usize];
+        (place.get_or_insert(*group) == group).then_some(())?;
+    }
+    let used: BTreeSet<_> = places.iter().flatten().copied().collect();
+    let mut unused = usual.groups.iter().copied().filter(|group| !used.contains(group));
+    places.into_iter().map(|place| place.or_else(|| unused.next())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use layout::Code;
+
+    use super::*;
+
+    #[test]
+    fn the_inferred_layout_places_every_chunk_as_the_original_did() {
+        let ids = |ids: &[u32]| ids.iter().copied().map(GroupId).collect::<Vec<_>>();
+        let (code, all) = (Code::new(4, 2).unwrap(), ids(&[0, 1, 2, 3, 4, 5, 6, 7, 1 << 22]));
+        for seed in 0..200 {
+            let usual = Layout { code, unit: 4096, chunk: 1 << 20, groups: all.clone(), seed };
+            for groups in [all.clone(), all[..6].to_vec(), ids(&[5]), ids(&[7, 2, 4])] {
+                for indexes in [vec![0], vec![3, 1 << 30], Vec::from_iter(0..40)] {
+                    let place = |layout: &Layout| {
+                        let pieces = indexes.iter().map(|index: &u64| layout.piece_at(index << 20));
+                        pieces.map(|piece| (piece.group, piece.chunk)).collect::<Vec<_>>()
+                    };
+                    let found = place(&Layout { groups: groups.clone(), ..usual.clone() });
+                    assert_eq!(infer(&usual, &found).as_ref().map(place), Some(found));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The file of a backup: reading one from the leader, and reading one back.
+//!
+//! A file is the magic, which names the format, and then frames of `length (u32), payload, XXH3 of the payload (u64)`,
+//! each checksum seeded by the one before. The first payload is a [`CopyInfo`], and each of the rest is a page of rows.
+//! The last page is empty, so a file that was cut short is refused.
+
+use std::io::{self, Read};
+
+use client::{MetaError, MetaLink};
+use protocol::backup::{BackupView, CopyInfo, ReadBackup, Row};
+use protocol::wire;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const NAME: &[u8] = b"stripeline backup ";
+/// The rows are those of the tables on disk, so the two formats rise together.
+const FORMAT: u32 = vault::DISK_VERSION;
+/// Far more than any page, so that a damaged length allocates little.
+const FRAME_MAX: usize = 64 << 20;
+
+/// Why a backup cannot be taken or read.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The service does not answer.
+    #[error(transparent)]
+    Service(#[from] MetaError),
+    /// The view is gone.
+    #[error("the metadata service changed its leader during the backup; try again")]
+    Interrupted,
+    /// The file is something else.
+    #[error("it is not a backup that `stripeline backup` made")]
+    NotABackup,
+    /// Another release wrote the file.
+    #[error("it is in format {0}, and this release reads format {FORMAT}; use the release that made it")]
+    OtherFormat(u32),
+    /// The file is incomplete, or fails a checksum.
+    #[error("it is damaged or cut short; use another backup")]
+    Damaged,
+    /// The disk failed.
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+}
+
+/// Turns a view on the leader into the bytes of a file, piece by piece.
+pub struct Download {
+    link: MetaLink,
+    /// What to ask for next, until the end.
+    next: Option<ReadBackup>,
+    unsent: Vec<u8>,
+    checksum: u64,
+}
+
+impl Download {
+    /// Starts at the beginning of a view.
+    pub fn new(link: MetaLink, view: &BackupView) -> Self {
+        let next = Some(ReadBackup { view: view.id, after: None });
+        let mut download = Self { link, next, unsent: [NAME, &FORMAT.to_le_bytes()].concat(), checksum: 0 };
+        download.push_frame(&view.info);
+        download
+    }
+
+    /// The next bytes of the file, or `None` at its end.
+    pub async fn next(&mut self) -> Result<Option<Vec<u8>>, BackupError> {
+        let Some(request) = self.next.clone() else { return Ok(None) };
+        let rows = self.link.call(request.clone()).await?.ok_or(BackupError::Interrupted)?;
+        self.next =
+            rows.last().map(|row| ReadBackup { after: Some((row.table, row.key.clone())), ..request });
+        self.push_frame(&rows);
+        Ok(Some(std::mem::take(&mut self.unsent)))
+    }
+
+    fn push_frame(&mut self, value: &impl Serialize) {
+        let payload = wire::encode(value);
+        self.checksum = xxh3_64_with_seed(&payload, self.checksum);
+        self.unsent.extend((payload.len() as u32).to_le_bytes());
+        self.unsent.extend(payload);
+        self.unsent.extend(self.checksum.to_le_bytes());
+    }
+}
+
+/// Reads a backup's file, and checks it as it goes.
+pub struct Reader<R> {
+    source: R,
+    checksum: u64,
+}
+
+impl<R: Read> Reader<R> {
+    /// Reads the beginning of a file.
+    pub fn open(source: R) -> Result<(Self, CopyInfo), BackupError> {
+        let mut reader = Self { source, checksum: 0 };
+        match reader.array::<{ NAME.len() }>() {
+            Ok(name) if name == NAME => {}
+            Ok(_) | Err(BackupError::Damaged) => return Err(BackupError::NotABackup),
+            Err(error) => return Err(error),
+        }
+        match u32::from_le_bytes(reader.array()?) {
+            FORMAT => reader.frame().map(|info| (reader, info)),
+            other => Err(BackupError::OtherFormat(other)),
+        }
+    }
+
+    /// The next page of rows, or `None` at the end.
+    pub fn page(&mut self) -> Result<Option<Vec<Row>>, BackupError> {
+        Ok(Some(self.frame::<Vec<Row>>()?).filter(|rows| !rows.is_empty()))
+    }
+
+    fn frame<T: DeserializeOwned>(&mut self) -> Result<T, BackupError> {
+        let length = Some(u32::from_le_bytes(self.array()?) as usize).filter(|&length| length <= FRAME_MAX);
+        let mut payload = vec![0; length.ok_or(BackupError::Damaged)?];
+        self.fill(&mut payload)?;
+        self.checksum = xxh3_64_with_seed(&payload, self.checksum);
+        let is_sound = u64::from_le_bytes(self.array()?) == self.checksum;
+        is_sound.then(|| wire::decode(&payload).ok()).flatten().ok_or(BackupError::Damaged)
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N], BackupError> {
+        let mut bytes = [0; N];
+        self.fill(&mut bytes).map(|()| bytes)
+    }
+
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), BackupError> {
+        self.source.read_exact(bytes).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => BackupError::Damaged,
+            _ => error.into(),
+        })
+    }
+}

@@ -1,0 +1,71 @@
+//! What `fsck` asks for after a restore: names for the files that are newer than the restored metadata, and none for
+//! the files that were deleted since. Only root may ask.
+
+use layout::Layout;
+use protocol::FileId;
+use protocol::namespace::{
+    Blueprint, Credentials, Kind, LinkOrphan, Make, Permissions, Place, PlanOrphan, ROOT, Refusal,
+};
+use vault::Tables;
+
+use super::schema::{self, Detail, Node};
+use super::{Edit, Stop, entries, ids, make, remove, require};
+use crate::cluster;
+
+const LOST_AND_FOUND: &str = "lost+found";
+/// Nobody knows whose an orphan was, so only root may read it.
+const DIRECTORY: Permissions = Permissions { mode: 0o700, uid: 0, gid: 0 };
+const FILE: Permissions = Permissions { mode: 0o600, uid: 0, gid: 0 };
+
+pub fn plan(tables: &Tables, caller: &Credentials, call: &PlanOrphan) -> Result<Layout, Stop> {
+    check_orphan(tables, caller, call.id)?;
+    let layout = cluster::choose_layout(tables, call.id.0, call.unit, None)?;
+    Ok(layout.map_err(|reason| Refusal::BadStriping(reason.to_string()))?)
+}
+
+pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<String, Stop> {
+    let usual = plan(edit.tables, &edit.caller, &PlanOrphan { id, unit: Some(layout.unit) })?;
+    let has_known_groups = layout.groups.iter().all(|group| usual.groups.binary_search(group).is_ok());
+    require(layout.check().is_ok() && layout.code == usual.code && has_known_groups, Refusal::Invalid)?;
+
+    let (parent, path) = lost_and_found(edit)?;
+    let place = Place { parent, name: id.to_string().into() };
+    require(entries::child(edit.tables, &place)?.is_none(), Refusal::Exists)?;
+    schema::count(edit.tables, |counts| counts.live_inodes += 1)?;
+    // With no order of its own, the inode's mtime yields to that of the file's last write.
+    let detail = Detail::File { layout, mtime_order: Default::default() };
+    make::put_inode(edit, id, Kind::File, 0, FILE, detail);
+    edit.attach(&place, id, Kind::File, None)?;
+    Ok(format!("/{path}/{id}"))
+}
+
+pub fn unlink_deleted(edit: &mut Edit, place: &Place) -> Result<(), Stop> {
+    require(edit.caller.is_root(), Refusal::NotPermitted)?;
+    let child = entries::child(edit.tables, place)?.ok_or(Refusal::NotFound)?;
+    require(cluster::is_buried(edit.tables, child.id)?, Refusal::NotFound)?;
+    remove::unlink(edit, place)
+}
+
+fn check_orphan(tables: &Tables, caller: &Credentials, id: FileId) -> Result<(), Stop> {
+    require(caller.is_root(), Refusal::NotPermitted)?;
+    require(id.0 != 0 && id.0 >> FileId::BITS == 0, Refusal::Invalid)?;
+    Ok(require(!ids::is_known(tables, id)?, Refusal::Exists)?)
+}
+
+/// The directory for orphans and its name. If a user has taken the usual name, or others may enter that directory,
+/// it is `lost+found.1` or the like.
+fn lost_and_found(edit: &mut Edit) -> Result<(FileId, String), Stop> {
+    let mut name = LOST_AND_FOUND.to_owned();
+    for number in 1.. {
+        let place = Place { parent: ROOT, name: name.clone().into() };
+        let Some(child) = entries::child(edit.tables, &place)? else { break };
+        let found = Node::load(edit.tables, child.id)?.attributes;
+        if child.is_directory() && found.uid == 0 && found.mode & 0o077 == 0 {
+            return Ok((child.id, name));
+        }
+        name = format!("{LOST_AND_FOUND}.{number}");
+    }
+    let place = Place { parent: ROOT, name: name.clone().into() };
+    let made = make::make(edit, Make { place, permissions: DIRECTORY, blueprint: Blueprint::Directory })?;
+    Ok((made.attributes.id, name))
+}

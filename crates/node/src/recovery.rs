@@ -1,0 +1,365 @@
+//! `stripeline recover`: gives a stopped node's directory a new voter, made from the best copy of the metadata.
+//!
+//! [`Recovery::plan`] asks every node that it can find, chooses the copy, and replaces nothing. [`Recovery::run`]
+//! builds the new voter beside the old one, and then swaps them. Everything else happens when the node starts: its voter
+//! leads alone, notices that it has gone back (`meta::history`), and enlists the others.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use client::{Inspection, MetaLink};
+use consensus::VoterId;
+use futures::StreamExt;
+use host::{Disk, Host};
+use meta::backup::{BackupError, LATEST, Reader};
+use protocol::Timestamp;
+use protocol::backup::CopyInfo;
+use protocol::history::RecoveryId;
+use protocol::meta::{ClusterId, Edition};
+use vault::Vault;
+
+use crate::{BACKUPS, RECORDS, VOTER, identity};
+
+const NEW_VOTER: &str = "voter.new";
+const OLD_VOTER: &str = "voter.before-recovery";
+const FETCHED: &str = "backup.fetched";
+
+/// Why there will be no recovery. The node's directory is as it was.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum Refusal {
+    #[error("{} is in use; stop its node first", .0.display())]
+    InUse(PathBuf),
+    #[error("cannot use {}: {error}", path.display())]
+    Disk { path: PathBuf, error: io::Error },
+    #[error("cannot use {}: {error}", path.display())]
+    Vault { path: PathBuf, error: vault::Error },
+    #[error("cannot use {}: {error}", path.display())]
+    Backup { path: PathBuf, error: BackupError },
+    #[error("{what} belongs to file system {theirs}, and the copy to {ours}; check --dir, --from and --meta")]
+    OtherCluster { what: String, theirs: ClusterId, ours: ClusterId },
+    #[error("cannot tell whether a quorum lives: {0}")]
+    Unheard(String),
+    #[error("the metadata service has a quorum, and {0} leads it; there is nothing to recover")]
+    Leads(String),
+    #[error(
+        "a quorum lives: {alive} of the {all} voters still have their copies; start every one of them instead"
+    )]
+    QuorumLives { alive: usize, all: usize },
+    #[error(
+        "{0} has a better copy of the metadata; stop that node, and run `stripeline recover` on its directory"
+    )]
+    BetterCopy(String),
+    #[error(
+        "{} has no copy of the metadata, and no node that answers has one; start the storage servers, name some with \
+         --meta, or give a backup with --from",
+        .0.display()
+    )]
+    NoCopy(PathBuf),
+}
+
+/// Where a copy of the metadata is.
+#[derive(Clone, Debug)]
+pub enum Source {
+    /// In the directory's own voter, which has this id.
+    Voter(u64),
+    /// In a backup on this machine.
+    File(PathBuf),
+    /// In the backup that the storage server at this address keeps.
+    Server(String),
+}
+
+/// A recovery that has been checked, and holds the directory.
+pub struct Recovery {
+    host: Host,
+    dir: PathBuf,
+    disk: Arc<dyn Disk>,
+    id: RecoveryId,
+    /// The copy that will be used.
+    pub copy: CopyInfo,
+    /// Where it is.
+    pub source: Source,
+    /// The voters that did not answer, and so may have a better one.
+    pub silent_voters: Vec<String>,
+    /// Better copies, which are passed over because a file was named.
+    pub passed_over: Vec<Source>,
+    /// What could not be read, and so was left out.
+    pub unreadable: Vec<Refusal>,
+}
+
+impl Recovery {
+    /// Chooses a copy, or refuses. `link` leads to the other nodes.
+    pub async fn plan(
+        host: &Host,
+        dir: &Path,
+        from: Option<&Path>,
+        link: &MetaLink,
+    ) -> Result<Self, Refusal> {
+        let named = from.map(|file| Ok((check_backup(file)?, Source::File(file.into())))).transpose()?;
+        if named.is_none() {
+            fs::metadata(dir).map_err(at(dir))?;
+        }
+        let lock = host.open_disk(dir).map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => Refusal::InUse(dir.into()),
+            _ => at(dir)(error),
+        })?;
+        let directory = identity::last_directory(&*lock).map_err(at(dir))?;
+        let mut unreadable = Vec::new();
+        let (own, mut addresses) = read_directory(host, dir, &mut unreadable).await;
+
+        let clusters = directory.iter().map(|it| it.cluster).chain(own.iter().map(|(copy, _)| copy.cluster));
+        let cluster = named.iter().map(|(copy, _)| copy.cluster).chain(clusters.clone()).next();
+        if let Some((ours, theirs)) =
+            cluster.and_then(|ours| Some((ours, clusters.take(1).find(|&it| it != ours)?)))
+        {
+            return Err(Refusal::OtherCluster { what: dir.display().to_string(), theirs, ours });
+        }
+        for (copy, _) in own.iter().chain(&named) {
+            addresses
+                .extend(copy.voters.iter().map(|(_, voter)| &voter.address).chain(&copy.servers).cloned());
+        }
+        directory.into_iter().for_each(|directory| link.adopt(directory));
+        let others = link.inspect_all(cluster, addresses).await;
+        check_no_quorum(&others, cluster, &own)?;
+
+        let is_named = named.is_some();
+        let chosen = match named {
+            Some(named) => Some(named),
+            None => best_copy(dir, link, &own, &others, &mut unreadable).await,
+        };
+        let better_voter = others
+            .best_voter()
+            .filter(|(_, it)| chosen.as_ref().is_none_or(|own| it.progress > own.0.progress));
+        if let Some((address, _)) = better_voter {
+            return Err(Refusal::BetterCopy(address.into()));
+        }
+        let (copy, source) = chosen.ok_or_else(|| Refusal::NoCopy(dir.into()))?;
+
+        let backups =
+            others.backups().into_iter().map(|(address, it)| (it.clone(), Source::Server(address.into())));
+        let known: Vec<_> = own.into_iter().chain(backups).collect();
+        let recoveries = known
+            .iter()
+            .map(|(it, _)| it.progress.recovery)
+            .chain(others.directory.iter().map(|it| it.recovery));
+        let id = recoveries.fold(copy.progress.recovery, Ord::max).next(host.random() as u32);
+        let is_silent = |voter| {
+            !others.is_running(voter)
+                && !known.iter().any(|it| matches!(it.1, Source::Voter(own) if own == voter))
+        };
+        let silent = copy
+            .voters
+            .iter()
+            .filter(|(id, voter)| is_silent(*id) && !others.reports.contains_key(&voter.address));
+        let silent_voters = silent.map(|(_, voter)| voter.address.clone()).collect();
+        let passed_over = known
+            .into_iter()
+            .filter(|(it, _)| is_named && it.progress > copy.progress)
+            .map(|it| it.1)
+            .collect();
+        Ok(Self {
+            host: host.clone(),
+            dir: dir.into(),
+            disk: lock,
+            id,
+            copy,
+            source,
+            silent_voters,
+            passed_over,
+            unreadable,
+        })
+    }
+
+    /// Makes the new voter. Returns where the old one's directory is kept, if there was one.
+    pub async fn run(&self) -> Result<Option<PathBuf>, Refusal> {
+        let (voter, new) = (self.dir.join(VOTER), self.dir.join(NEW_VOTER));
+        // Only an earlier run that was cut short leaves this, and it was never a voter.
+        if new.exists() {
+            fs::remove_dir_all(&new).map_err(at(&new))?;
+        }
+        let vault = open(&self.host, &new).await?;
+        let filled = self.fill(&vault, &new).await;
+        filled.and(vault.close().await.map_err(in_vault(&new)))?;
+
+        let mut names = (1..).map(|number| self.dir.join(format!("{OLD_VOTER}-{number}")));
+        let kept = names.find(|path| !path.exists()).filter(|_| has_files(&voter));
+        if let Some(kept) = &kept {
+            fs::rename(&voter, kept).map_err(at(&voter))?;
+        }
+        fs::rename(&new, &voter).map_err(at(&voter))?;
+        self.disk.sync().map_err(at(&self.dir))?;
+        let edition = Edition {
+            cluster: self.copy.cluster,
+            recovery: self.id,
+            era: self.copy.progress.era,
+            version: 0,
+        };
+        identity::note_recovery(&*self.disk, edition).map_err(at(&self.dir))?;
+        Ok(kept)
+    }
+
+    async fn fill(&self, vault: &Vault, path: &Path) -> Result<(), Refusal> {
+        match &self.source {
+            Source::Voter(_) => {
+                let old = open(&self.host, &self.dir.join(VOTER)).await?;
+                let copied = consensus::recovery::copy_voter(&old, vault, meta::apply).await;
+                copied.and(old.close().await).map_err(in_vault(&self.dir.join(VOTER)))?;
+            }
+            Source::File(file) => load_backup(file, vault, path).await?,
+            Source::Server(_) => load_backup(&self.dir.join(FETCHED), vault, path).await?,
+        }
+        let last = (self.copy.progress.term, self.copy.progress.index);
+        consensus::recovery::found(&mut vault.lock(), VoterId(self.host.random()), self.id, last);
+        Ok(())
+    }
+}
+
+/// The copies that a stopped node holds, and the addresses that its records lead to.
+async fn read_directory(
+    host: &Host,
+    dir: &Path,
+    unreadable: &mut Vec<Refusal>,
+) -> (Vec<(CopyInfo, Source)>, Vec<String>) {
+    let now = Timestamp(host.wall_nanos());
+    let path = dir.join(VOTER);
+    let voter = read_vault(host, &path, async |vault| {
+        consensus::recovery::settle(vault).await?;
+        meta::backup::voter_copy(&vault.lock(), now)
+    });
+    let voter = voter.await.map_err(|error| unreadable.push(error)).unwrap_or_default();
+    let file = dir.join(BACKUPS).join(LATEST);
+    let backup =
+        file.exists().then(|| check_backup(&file).map_err(|error| unreadable.push(error)).ok()).flatten();
+    let copies = backup.map(|copy| (copy, Source::File(file))).into_iter();
+    let copies: Vec<_> = copies.chain(voter.map(|(id, copy)| (copy, Source::Voter(id)))).collect();
+    if !copies.is_empty() {
+        return (copies, Vec::new());
+    }
+    let peers = read_vault(host, &dir.join(RECORDS), async |vault| store::peers(&vault.lock())).await;
+    (copies, peers.map_err(|error| unreadable.push(error)).unwrap_or_default())
+}
+
+async fn read_vault<T: Default>(
+    host: &Host,
+    path: &Path,
+    read: impl AsyncFnOnce(&Vault) -> Result<T, vault::Error>,
+) -> Result<T, Refusal> {
+    if !has_files(path) {
+        return Ok(T::default());
+    }
+    let vault = open(host, path).await?;
+    let value = read(&vault).await;
+    vault.close().await.and(value).map_err(in_vault(path))
+}
+
+/// Refuses if the service runs, or would if this node were started.
+fn check_no_quorum(
+    others: &Inspection,
+    cluster: Option<ClusterId>,
+    own: &[(CopyInfo, Source)],
+) -> Result<(), Refusal> {
+    if let Some(leader) = others.leader() {
+        return Err(Refusal::Leads(leader.into()));
+    }
+    if others.reports.is_empty() {
+        if let Some(refusal) = others.refusals.first() {
+            return Err(Refusal::Unheard(refusal.clone()));
+        }
+        if let Some(((address, &theirs), ours)) = others.foreign.first_key_value().zip(cluster) {
+            return Err(Refusal::OtherCluster { what: address.clone(), theirs, ours });
+        }
+    }
+    let own_voter =
+        own.iter().find_map(|(copy, it)| if let Source::Voter(id) = it { Some((*id, copy)) } else { None });
+    let copies = others.best_voter().map(|(_, copy)| copy).into_iter().chain(own_voter.map(|(_, copy)| copy));
+    let latest = others.directory.as_ref().map(|directory| directory.recovery).unwrap_or_default();
+    let Some(best) = copies.max_by_key(|copy| copy.progress).filter(|copy| copy.progress.recovery >= latest)
+    else {
+        return Ok(());
+    };
+    let is_alive = |id| others.is_running(id) || own_voter.is_some_and(|(own, _)| own == id);
+    let (alive, all) = (best.voters.iter().filter(|(id, _)| is_alive(*id)).count(), best.voters.len());
+    // A lone voter is what an earlier recovery made, and it may be made again from another copy.
+    if alive * 2 > all && all > 1 { Err(Refusal::QuorumLives { alive, all }) } else { Ok(()) }
+}
+
+/// The best of this node's copies and of the backups that the storage servers keep. A backup counts only once it has
+/// been fetched and checked.
+async fn best_copy(
+    dir: &Path,
+    link: &MetaLink,
+    own: &[(CopyInfo, Source)],
+    others: &Inspection,
+    unreadable: &mut Vec<Refusal>,
+) -> Option<(CopyInfo, Source)> {
+    let own = own.iter().max_by_key(|(copy, _)| copy.progress);
+    let beats =
+        |copy: &CopyInfo, other: Option<&CopyInfo>| other.is_none_or(|other| copy.progress > other.progress);
+    let best_voter = others.best_voter().map(|(_, copy)| copy);
+    for (address, copy) in others.backups() {
+        if !beats(copy, own.map(|(own, _)| own)) || best_voter.is_some_and(|voter| beats(voter, Some(copy))) {
+            break;
+        }
+        match fetch(link, address, &dir.join(FETCHED)).await {
+            Ok(copy) => return Some((copy, Source::Server(address.into()))),
+            Err(error) => {
+                unreadable.push(Refusal::Backup { path: format!("the backup on {address}").into(), error })
+            }
+        }
+    }
+    own.cloned()
+}
+
+async fn fetch(link: &MetaLink, address: &str, path: &Path) -> Result<CopyInfo, BackupError> {
+    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    let mut pieces = std::pin::pin!(link.fetch_backup(address));
+    while let Some(piece) = pieces.next().await {
+        file.write_all(&piece.ok_or(io::Error::from(io::ErrorKind::TimedOut))?)?;
+    }
+    read_through(path)
+}
+
+fn check_backup(path: &Path) -> Result<CopyInfo, Refusal> {
+    read_through(path).map_err(in_backup(path))
+}
+
+fn read_through(path: &Path) -> Result<CopyInfo, BackupError> {
+    let (mut reader, copy) = open_backup(path)?;
+    while reader.page()?.is_some() {}
+    Ok(copy)
+}
+
+fn open_backup(path: &Path) -> Result<(Reader<BufReader<File>>, CopyInfo), BackupError> {
+    Reader::open(BufReader::new(File::open(path)?))
+}
+
+async fn load_backup(file: &Path, vault: &Vault, vault_path: &Path) -> Result<(), Refusal> {
+    let (mut reader, _) = open_backup(file).map_err(in_backup(file))?;
+    while let Some(rows) = reader.page().map_err(in_backup(file))? {
+        consensus::recovery::put_rows(vault, &rows).await.map_err(in_vault(vault_path))?;
+    }
+    Ok(())
+}
+
+async fn open(host: &Host, path: &Path) -> Result<Vault, Refusal> {
+    Vault::open(host, path, vault::Options::default()).await.map_err(in_vault(path))
+}
+
+fn has_files(path: &Path) -> bool {
+    fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
+}
+
+fn at(path: &Path) -> impl FnOnce(io::Error) -> Refusal {
+    move |error| Refusal::Disk { path: path.into(), error }
+}
+
+fn in_vault(path: &Path) -> impl FnOnce(vault::Error) -> Refusal {
+    move |error| Refusal::Vault { path: path.into(), error }
+}
+
+fn in_backup(path: &Path) -> impl FnOnce(BackupError) -> Refusal {
+    move |error| Refusal::Backup { path: path.into(), error }
+}

@@ -1,0 +1,54 @@
+# Going back in time
+
+## The problem
+
+An outside review showed two things on real processes. With most voters lost, every file was stranded, though the data and two copies of
+the names survived. And restoring cold copies of the voters freed live data and handed out file ids again, so that one user read another's file.
+
+Reading the code for everything else that the service counts turned up more. A truncate with a generation that the servers had passed would
+be ignored in silence. A server's tombstone cursor would skip new tombstones, and a joiner would wait for ever for a peer's cursor. A client
+would refuse a lower term for ever, and every node a lower version of the voter list.
+
+## File ids
+
+| option | why not, or why |
+|---|---|
+| Add a large gap in `recover` | The same backup restored twice gets the same gap, and a copy by hand gets none. |
+| The clock | Clocks can be wrong. |
+| Reserve ranges on the storage servers | Creates would then need a quorum of servers, and so would the first create after a restore. |
+| A random start for each leadership | Chosen. It needs nobody to notice the restore. Ids stay consecutive, so tombstones merge. |
+
+The space is 52 bits, because a FUSE node id also holds the lane; lanes went from 16 bits to 12. The chance of a repeat is
+(forgotten ids x later leaderships + later ids x forgotten leaderships) / 2^52. Inode numbers no longer fit in 32 bits.
+
+## Everything else: eras
+
+The other counters must rise, so they cannot be random. We considered treating every change of leader as a possible restore, which needs no
+detection. That makes each failover wait for a quorum of every group. Instead the servers keep a stamp, and a stamp that the service does not know
+begins an era. A new leader asks the servers for their stamps first, and waits for half of them or 1 s.
+
+Our first idea was to adopt whichever descriptor has the highest epoch. That is wrong: a restored service raises the epoch of its stale members each
+time that one registers. So descriptors are ordered by their last change of members.
+
+At 8+2 the rule for replacing a server already needs more members than a read quorum. At 2+2 it does not: two stale members could rebuild the other two.
+Hence a group is confirmed before it changes. We considered excusing members that say that they are caught up, so that 2+2 with two servers lost would
+need no operator. A member that was cut off says so too, so we did not.
+
+## Layouts for lost+found
+
+We considered sending the layout with the note that a file has spilled. A sparse file in one group sends no such note, so inference was needed anyway, and
+inference alone costs the write path nothing. Its price is that a file cannot be linked while any group that may hold part of it is silent.
+
+## What failed
+
+- The search for a free id looped for ever when the fuzzer sent a tombstone for every id. It is now bounded.
+- The first test of stale members killed them one after the other. The second then knew of the first's replacement, and rightly taught it to the service.
+
+## What is left
+
+- Between a restore by hand and the first word from a server that was up after the copy, the service does not know that it has gone back. If such servers
+  are all down, it can serve for that long in the old era. File ids are safe even then, and so are the shards of the servers that are down.
+- Old voters that still form a quorum, and can reach no node that has heard of the recovery, cannot be told from a partition. They serve new mounts until they
+  hear of it.
+- An inferred layout may differ from the original where the file has holes. A program that still has the file open, and writes there after `fsck` has linked it,
+  puts chunks where readers do not look. `fsck` then reports them as misplaced.
