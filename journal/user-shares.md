@@ -1,0 +1,64 @@
+# Bounded work, and a share for each user
+
+## The problem
+
+A user with no key sent one-byte records to four members of a group, and never finished them. Each write, mark and vote read every
+record that overlapped it, so the work grew with the square of the pile, on the one thread that a server has. A review found that 15 s of
+this stopped the cluster until the file was deleted. The same user could store records in groups outside the file's layout, and give two
+headers one version, because 64 bits of digest collide in a birthday search.
+
+## What was chosen
+
+**Bound the scan, not the chunk.** A limit on a chunk's records that is low enough to make scans cheap would refuse honest programs: 16-byte
+records put 260,000 in a chunk. So a scan stops after 256 records and errs on the safe side, and `book/reclaim.rs` finishes in the
+background. A write that is the highest in its chunk scans nothing.
+
+Two things had to follow from that.
+
+- A vote may now say "lacks" of a record that the member has reclaimed. I reasoned that dropping a covered record is harmless. The model
+  disagreed in 18 steps (`without-marks-stay`): if the cover is a compaction that only one member has marked, a member that drops its marked
+  record leaves a read stuck. The code never dropped a marked record for the settler, but the model did not have that rule. It does now, and passes
+  the ten configurations that I ran.
+- A member that cannot see a record's cover takes a late mark as news. If it logged that for its peers, the record could circulate
+  for ever. So it does not. I reasoned this, and did not see it happen.
+
+**Count in memory.** A table of counts by user would add a change to every write. An upper bound in memory, counted afresh from the table when it
+passes the limit, adds none, and needs nothing for restarts.
+
+**Deficit round robin on measured time,** because the costs of requests differ a thousandfold, and a list of costs would miss the next
+expensive request. With 32 connections against one, a server answered 4,223 lookups against 320 without it. The test demands better than 3 to 1.
+
+**A 128-bit writer id** costs 8 bytes in each key. Telling records apart by their whole headers would have changed every quorum rule.
+
+## Measurements
+
+Twelve servers at 8+2 and two mounts on one machine, in a debug build with optimization, at a load average of 40 to 65 on 32 cores. So these are
+rough. The victim is one stream of 1 MiB writes, in calls a second: for 4 s before the attack, and then twice for 5 s during it.
+
+| attack | equal shares only | with throttling, as landed |
+|---|---|---|
+| One pile on one byte, 16 connections | 146; 116, 160 | 137; 105, 131 |
+| Piles in all 12 groups | 117; 52, 21 | 76; 84, 106 |
+| Lookups of a pile of 16,000 | 167; 83, 112 | 203; 110, 172 |
+| 64 complete writes of 1 MiB in flight | 92; 32, 27 | 222; 75, 43 |
+
+I had guessed that an equal share of the thread would be enough. It was not for piles in all groups, where the servers took 60,000 fragments a second.
+So a user past a limit is throttled even when the thread is idle.
+
+The last row is still worse than twice, and is what any large honest job does to a single stream. To protect the stream, a server would have to
+hold a job of 512 ranks to the queue depth of one `dd`. I did not measure a victim with many ranks.
+
+One thing is unexplained. If the victim starts a second after the flood of lookups, one of its writes takes up to 2 s (0.4 s in one run). If it was already
+writing, none took 0.2 s. I guessed that one sync released many long answers at once, and made those wait for their turn. The pause stayed.
+
+Honest load, as 512 threads of one user on two mounts, was never refused.
+
+| | before | after |
+|---|---|---|
+| 100 bytes each, on one hot range | 370 writes a second, 49 ms of server CPU each | 2,046, and 4.8 ms |
+| Interleaved 16-byte records, four runs | 5,600 to 9,500 a second | 6,600 to 10,000 |
+
+## Left open
+
+A guest that withholds one member's fragment looks like an honest writer that skips a slow server. It can keep that member healing, and so delay a drain.
+Cuts in one chunk are not bounded, though each costs its sender a commit by the metadata service.
