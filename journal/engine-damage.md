@@ -30,8 +30,20 @@ would count as held. Dropping only the bad fragment is wrong too, because later 
 frees). Only a second write after the sync can tell, and waiting for that would double every commit's latency. So it is written unsynced, once the log has
 been idle for 2 ms, and a busy log's next header serves instead.
 
-**What is left:** if a sector with fragment bytes of the very last batch is spoilt, and neither a marker nor any byte of a next batch has reached the
-medium, that server drops the whole batch. It is then an old disk. The protocol allows for one in a group, and does not for many. A voter has no blobs, so this cannot happen to one.
+That left a window. If a sector with fragment bytes of the very last batch was spoilt before any marker reached the medium, the server dropped an
+acknowledged batch, and on more than m servers that loses a write. **A wrong guess: that only a second sync could close it.** The two cases need not be
+told apart if the batch can be repaired, so each batch now carries one block of XOR parity over its blobs.
+
+| where the parity goes | cost |
+|---|---|
+| Inside the batch | Up to 4 KiB of space for each batch, for good: 3% of a batch that holds one 128 KiB fragment. |
+| In two fixed slots, used in turn | A second write before every sync. |
+| **Just past the batch, where the next one overwrites it** | One more block in the same write, and no space. |
+
+The header has a checksum for each sector of the parity. So if a torn next batch has left only a sector there, that still shows that it was begun.
+
+**What is left:** *several* bad blocks in the last batch, with no marker after it, look like a tear. So does one, if all that a tear left of the next batch
+is zeros, on top of the parity. That server is then an old disk, of which the protocol allows one in a group. The figures below are from before the parity.
 
 ## Cost
 

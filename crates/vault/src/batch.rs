@@ -10,19 +10,21 @@
 //!
 //! The header and the changes are stored twice, and the two copies never share a block, so one bad sector cannot
 //! take both. The next batch begins right after the second copy, and rewrites that block with the same first bytes.
-//! So the copy costs one more block of writing, but only its own length in space.
+//! So the copy costs one more block of writing, but only its own length in space. A batch with blobs is followed by
+//! a block of their `parity`, which the next batch overwrites.
 
 use std::ops::Range;
 
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::blocks::{block_ceiling, block_floor};
+use crate::blocks::{BLOCK_BYTES, block_ceiling, block_floor};
 use crate::key::Key;
+use crate::parity::{Parity, SectorSums};
 use crate::segments::{Position, SegmentId};
 use crate::slate::Slate;
 
-pub(crate) const HEADER_BYTES: u64 = 73;
+pub(crate) const HEADER_BYTES: u64 = 105;
 
 /// A point in the order of changes: the sequence number of a batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -119,6 +121,17 @@ impl Outline {
         self.copied_changes().end
     }
 
+    /// Where the blobs' parity lies: clear of an end marker, and within any next batch. Empty if there are no blobs.
+    pub(crate) fn parity(&self) -> Range<u64> {
+        match self.blob_bytes {
+            0 => block_ceiling(self.end_offset())..block_ceiling(self.end_offset()),
+            _ => {
+                let start = block_ceiling(self.end_offset() + HEADER_BYTES);
+                start..start + BLOCK_BYTES
+            }
+        }
+    }
+
     /// Where an offset of the segment lies in a buffer that begins with the batch's first block.
     fn in_buffer(&self, offset: u64) -> usize {
         (offset - block_floor(self.start.next.offset)) as usize
@@ -142,12 +155,19 @@ pub(crate) struct Header {
     pub indexed: Lsn,
     pub blob_sum: u32,
     pub change_sum: u32,
+    pub parity_sums: SectorSums,
 }
 
 impl Header {
     /// A header with no batch, which the next batch overwrites. It shows that the batch before was synced.
     pub(crate) fn end_marker(end: Boundary, indexed: Lsn) -> Self {
-        Self { outline: Outline::empty(end), indexed, blob_sum: 0, change_sum: 0 }
+        Self {
+            outline: Outline::empty(end),
+            indexed,
+            blob_sum: 0,
+            change_sum: 0,
+            parity_sums: SectorSums::default(),
+        }
     }
 
     pub(crate) fn is_end_marker(&self) -> bool {
@@ -160,6 +180,7 @@ impl Header {
         (identity.0, start.next, start.lsn.0, self.indexed.0).encode(&mut bytes);
         (blob_bytes, change_bytes, live_bytes, ends_segment).encode(&mut bytes);
         (self.blob_sum, self.change_sum).encode(&mut bytes);
+        self.parity_sums.iter().for_each(|sum| sum.encode(&mut bytes));
         checksum(&bytes).encode(&mut bytes);
         assert_eq!(bytes.len() as u64, HEADER_BYTES);
         bytes
@@ -173,12 +194,16 @@ impl Header {
         let (next, lsn, indexed): (Position, _, _) = Key::decode(&mut fields)?;
         let (blob_bytes, change_bytes, live_bytes, ends_segment, blob_sum, change_sum) =
             Key::decode(&mut fields)?;
+        let mut parity_sums = SectorSums::default();
+        for sum in &mut parity_sums {
+            *sum = Key::decode(&mut fields)?;
+        }
         let start = Boundary { lsn: Lsn(lsn), next, ..Boundary::default() };
         let outline = Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment };
         let is_valid = checksum(body) == u32::from_be_bytes(*sum)
             && (next.offset | blob_bytes | change_bytes | live_bytes) < 1 << 60
             && (found_at == next || found_at == next.segment.at(outline.copy_offset()));
-        is_valid.then_some(Self { outline, indexed: Lsn(indexed), blob_sum, change_sum })
+        is_valid.then_some(Self { outline, indexed: Lsn(indexed), blob_sum, change_sum, parity_sums })
     }
 
     /// This header, if it is that of the batch after `start`.
@@ -195,13 +220,20 @@ pub(crate) struct Batch {
     /// Holds the blobs, where they will lie on disk.
     pub slate: Slate,
     blob_sum: Digest,
+    parity: Parity,
     changes: Vec<u8>,
 }
 
 impl Batch {
     pub(crate) fn after(start: Boundary, slate: Slate) -> Self {
         let outline = Outline::empty(start);
-        Self { outline, slate, blob_sum: Digest::new(CrcAlgorithm::Crc32Iscsi), changes: Vec::new() }
+        Self {
+            outline,
+            slate,
+            blob_sum: Digest::new(CrcAlgorithm::Crc32Iscsi),
+            parity: Parity::default(),
+            changes: Vec::new(),
+        }
     }
 
     /// Every blob comes with a change, its row in the table of live blobs.
@@ -214,6 +246,7 @@ impl Batch {
         let start = self.outline.in_buffer(self.outline.blobs().end);
         self.slate.part(start..start + bytes.len()).copy_from_slice(bytes);
         self.blob_sum.update(bytes);
+        self.parity.add(self.outline.blobs().end, bytes);
         let blob = Blob { at: self.outline.segment().at(self.outline.blobs().end), len: bytes.len() as u64 };
         self.outline.blob_bytes += blob.len;
         self.outline.live_bytes += blob.len;
@@ -230,9 +263,12 @@ impl Batch {
         let (outline, changes) = (self.outline, &self.changes[..]);
         assert_eq!(lead.len(), outline.in_buffer(outline.start.next.offset));
         let (blob_sum, change_sum) = (self.blob_sum.finalize() as u32, checksum(changes));
-        let header = Header { outline, indexed, blob_sum, change_sum }.encode(identity);
-        let bytes = self.slate.part(0..outline.in_buffer(block_ceiling(outline.end_offset())));
-        let (front, rest) = bytes.split_at_mut(outline.in_buffer(outline.blobs().start));
+        let parity_sums = self.parity.sector_sums();
+        let header = Header { outline, indexed, blob_sum, change_sum, parity_sums }.encode(identity);
+        let bytes = self.slate.part(0..outline.in_buffer(outline.parity().end));
+        let (batch, parity) = bytes.split_at_mut(outline.in_buffer(outline.parity().start));
+        parity.copy_from_slice(&self.parity.0[..parity.len()]);
+        let (front, rest) = batch.split_at_mut(outline.in_buffer(outline.blobs().start));
         let (first, second) = rest[outline.blob_bytes as usize..]
             .split_at_mut((outline.copy_offset() - outline.changes().start) as usize);
         fill(front, &[lead, &header]);

@@ -4,7 +4,8 @@
 //! the next segment exists, durably, before the batch that points to it is written.
 //!
 //! So a header shows that the batch before it was synced. When no batch follows soon, an *end marker* is written in
-//! its place. Without one, recovery could not tell a bad sector in the last batch's blobs from a torn write.
+//! its place. Without one, recovery could not tell several bad sectors in the last batch's blobs from a torn write.
+//! (One is repaired from the batch's `parity`, marker or not.)
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -135,7 +136,9 @@ impl Writer {
         self.runway.extend(shared, &*file, &outline)?;
         file.sync().map_err(Error::failed_sync)?;
         let lead_bytes = (outline.end().next.offset % BLOCK_BYTES) as usize;
-        bytes[bytes.len() - BLOCK..][..lead_bytes].clone_into(&mut self.lead);
+        let last_block =
+            (block_floor(outline.end_offset()) - block_floor(outline.start.next.offset)) as usize;
+        bytes[last_block..][..lead_bytes].clone_into(&mut self.lead);
         self.file = (!outline.ends_segment).then_some(file);
         shared.directory.check()
     }

@@ -30,6 +30,7 @@ mod key;
 mod options;
 mod overlay;
 mod pages;
+mod parity;
 mod raw;
 mod recover;
 mod replay;

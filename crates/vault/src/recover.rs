@@ -11,13 +11,13 @@ use host::{Access, Host};
 
 use crate::aligned::AlignedBuffer;
 use crate::batch::{Boundary, HEADER_BYTES, Identity};
-use crate::blocks::{block_ceiling, block_floor, read_or_zeros};
+use crate::blocks::{BLOCK_BYTES, block_ceiling, block_floor, read_or_zeros};
 use crate::commit::Writer;
 use crate::directory::{Directory, INDEX_SUSPECT};
 use crate::error::{Error, Result};
 use crate::index::{self, Index, Snapshot};
 use crate::options::Options;
-use crate::replay::{self, Replayed};
+use crate::replay::{self, Repair, Replayed};
 use crate::row_log::{self, Found, RowLog};
 use crate::scan::Span;
 use crate::segments::{Position, SegmentId, Segments};
@@ -61,7 +61,7 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
     let (index, is_rebuilt) = load_index(directory, identity, options, rows.as_mut())?;
     let rows = rows.filter(|rows| rows.last.end == index.summary.boundary);
 
-    let Replayed { changes, end, is_next_lost } =
+    let Replayed { changes, end, is_next_lost, repair } =
         replay::replay(&segments, identity, index.summary.boundary)?;
     // Without the row log's word for it, the index may be an old copy, and the gap in the log may have been swept.
     if is_next_lost && (on_loss == OnLoss::Refuse || rows.is_none()) {
@@ -75,6 +75,9 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
         directory.sync()?;
     }
     directory.remove(INDEX_SUSPECT)?;
+    if let Some(repair) = repair {
+        write_repair(directory, &segments, repair)?;
+    }
     if is_next_lost {
         set_rest_aside(directory, &segments, end.next)?;
     }
@@ -182,6 +185,21 @@ fn check_blobs_exist(state: &State, segments: &Segments, options: &Options) -> R
         }
     }
     Ok(())
+}
+
+/// Rewrites a block of the last batch. [`resume`] syncs it.
+fn write_repair(directory: &Directory, segments: &Segments, Repair { at, bytes }: Repair) -> Result<()> {
+    let (name, file, start) = (at.segment.name(), segments.writer(at.segment)?, block_floor(at.offset));
+    tracing::warn!(
+        rare = "last batch repaired",
+        "repairing the block at offset {start} of `{name}` from parity"
+    );
+    let (found, _) = read_or_zeros(&*file, &name, start..start + BLOCK_BYTES)?;
+    let mut buffer = AlignedBuffer::default();
+    let block = buffer.get(found.len());
+    block.copy_from_slice(&found);
+    block[(at.offset - start) as usize..][..bytes.len()].copy_from_slice(&bytes);
+    directory.with_room(|| file.write_at(start, block))
 }
 
 /// Keeps the log from `end` on under other names, so that the vault can go on from there.

@@ -1,12 +1,13 @@
 //! Reading the log from the last checkpoint on, and deciding why it ends where it does. Nothing here writes.
 //!
-//! Nothing but zeros is written after a batch until that batch is durable. So a later header, or an end marker, shows that
+//! Nothing but its parity and zeros is written after a batch until that batch is durable. So a later header, or an end marker, shows that
 //! a batch was once whole and may have been acknowledged:
 //!
 //! | the batch | something follows it | nothing does |
 //! |---|---|---|
 //! | either copy of its header and changes is sound, and so are its blobs | replayed | replayed |
-//! | either copy is sound, but a blob is not | replayed: the blob's owner finds the damage | torn |
+//! | either copy is sound, but one block of its blobs is not | replayed: the blob's owner finds the damage | repaired from parity |
+//! | either copy is sound, but several such blocks are not | the same | torn |
 //! | neither copy is sound | lost | torn |
 //!
 //! So only the last batch's blobs are checked, or even read.
@@ -22,6 +23,7 @@ use crate::batch::{Boundary, HEADER_BYTES, Header, Identity, Outline, checksum};
 use crate::blocks::{block_ceiling, block_floor, read_or_zeros};
 use crate::error::{Error, Result};
 use crate::overlay::Overlay;
+use crate::parity::Parity;
 use crate::segments::{Position, SegmentId, Segments};
 
 /// How much is read at once when looking for a header.
@@ -33,6 +35,14 @@ pub(crate) struct Replayed {
     pub end: Boundary,
     /// Whether the batch after that was once whole.
     pub is_next_lost: bool,
+    /// Blob bytes of the last batch that are wrong on disk, and must be written there before anything relies on them.
+    pub repair: Option<Repair>,
+}
+
+pub(crate) struct Repair {
+    pub at: Position,
+    /// They lie within one block.
+    pub bytes: Vec<u8>,
 }
 
 pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -> Result<Replayed> {
@@ -41,12 +51,12 @@ pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -
         return Err(start.next.segment.corrupt("is cut short"));
     }
     let last_header = log.find_last(start.next)?;
-    let (mut changes, mut end) = (Overlay::default(), start);
-    while let Some((outline, bytes)) = log.batch_after(end)? {
+    let (mut changes, mut end, mut repair) = (Overlay::default(), start, None);
+    while let Some((outline, bytes, repaired)) = log.batch_after(end)? {
         if !changes.apply_all(&bytes) {
             return Err(outline.segment().corrupt("has a malformed batch"));
         }
-        end = outline.end();
+        (end, repair) = (outline.end(), repaired.or(repair));
     }
     log.check_readable_from(end.next)?;
     let is_next_lost = log.last_begun > end.next;
@@ -57,7 +67,7 @@ pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -
     if is_next_lost && log.length(end.next.segment)? <= block_ceiling(end.next.offset) {
         return Err(end.next.segment.corrupt("is cut short"));
     }
-    Ok(Replayed { changes, end, is_next_lost })
+    Ok(Replayed { changes, end, is_next_lost, repair })
 }
 
 struct Log<'a> {
@@ -118,10 +128,12 @@ impl Log<'_> {
     }
 
     /// The next batch and its changes, unless it is torn or lost or was never written.
-    fn batch_after(&self, start: Boundary) -> Result<Option<(Outline, Bytes)>> {
+    fn batch_after(&self, start: Boundary) -> Result<Option<(Outline, Bytes, Option<Repair>)>> {
         let segment = start.next.segment;
         let length = self.length(segment)?;
-        let Some(Header { outline, blob_sum, change_sum, .. }) = self.header_after(start, length)? else {
+        let Some(Header { outline, blob_sum, change_sum, parity_sums, .. }) =
+            self.header_after(start, length)?
+        else {
             return Ok(None);
         };
         if outline.changes().end > length {
@@ -129,17 +141,26 @@ impl Log<'_> {
         }
         let read =
             |range, sum| self.read(segment, range).map(|bytes| (checksum(&bytes) == sum).then_some(bytes));
-        // A batch that has lost both headers to a tear may still have left bytes.
-        let is_followed = self.last_begun > start.next
-            || !self.has_only_zeros(segment, block_ceiling(outline.end_offset())..length)?;
-        if !is_followed && read(outline.blobs(), blob_sum)?.is_none() {
-            return Ok(None);
+        let mut repair = None;
+        // A next batch that has lost both headers to a tear may still have left bytes.
+        if self.last_begun <= start.next && self.has_only_zeros(segment, outline.parity().end..length)? {
+            let (offset, blobs) = (outline.blobs().start, self.read(segment, outline.blobs())?);
+            if checksum(&blobs) != blob_sum {
+                let mut parity = Parity::default();
+                parity.add(0, &self.read(segment, outline.parity())?);
+                if !parity.is_overwritten(&parity_sums) {
+                    let Some((at, bytes)) = parity.repair(offset, &blobs, blob_sum) else { return Ok(None) };
+                    repair = Some(Repair { at: segment.at(at), bytes });
+                }
+            }
         }
-        if let Some(changes) = read(outline.changes(), change_sum)? {
-            return Ok(Some((outline, changes)));
-        }
-        let copy = read(outline.copied_changes(), change_sum)?;
-        Ok(copy.inspect(|_| report_repair("changes", start.next)).map(|changes| (outline, changes)))
+        let changes = match read(outline.changes(), change_sum)? {
+            None => {
+                read(outline.copied_changes(), change_sum)?.inspect(|_| report_repair("changes", start.next))
+            }
+            sound => sound,
+        };
+        Ok(changes.map(|changes| (outline, changes, repair)))
     }
 
     /// Either copy of the next batch's header. The second begins a block, but only a header says which.

@@ -7,7 +7,6 @@ use host::{BLOCK, DiskFile};
 
 use crate::aligned::AlignedBuffer;
 use crate::batch::Outline;
-use crate::blocks::block_ceiling;
 use crate::error::{Error, Result};
 use crate::segments::Position;
 use crate::state::Shared;
@@ -27,7 +26,7 @@ impl Runway {
     pub(crate) fn extend(&mut self, shared: &Shared, file: &dyn DiskFile, batch: &Outline) -> Result<()> {
         let is_small = batch.length() <= SMALL_BATCH;
         self.small_batches = if is_small { self.small_batches.saturating_add(1) } else { 0 };
-        let (start, options) = (batch.segment().at(block_ceiling(batch.end_offset())), &shared.options);
+        let (start, options) = (batch.segment().at(batch.parity().end), &shared.options);
         let has_room = shared.directory.space().free > options.reserve_bytes + options.runway_bytes;
         if self.small_batches < RUN || start < self.end || batch.ends_segment || !has_room {
             return Ok(());

@@ -123,6 +123,34 @@ fn any_one_bad_sector_costs_at_most_the_blob_bytes_in_it() {
     }
 }
 
+#[test]
+fn a_bad_sector_in_the_last_batch_loses_nothing_though_no_end_marker_was_written() {
+    for (seed, how) in (0..).zip(Spoil::ALL) {
+        for length in [10, BLOCK, 5 * BLOCK + 7] {
+            simulate(seed, async |node| {
+                let vault = open_with(&node, Options::default()).await.unwrap();
+                let bytes = Bytes::from_iter((0..length).map(|at| (at % 251) as u8 + 1));
+                let blob = vault.lock().append_blob(bytes.clone()).unwrap();
+                vault.lock().put(FILES, &0, &blob);
+                commit(&vault).await.unwrap();
+                node.power_off();
+                let (image, log) = (node.snapshot(), path(FIRST_SEGMENT));
+                for offset in node.used_blocks(&log) {
+                    node.restore(image.clone());
+                    node.spoil(&log, offset, how);
+                    // The second opening finds the repair on the disk.
+                    for _ in 0..2 {
+                        let vault = open_with(&node, Options::default()).await.unwrap();
+                        let files = Contents::of(&vault).await.unwrap().files;
+                        assert!(files.get(&0) == Some(&bytes), "{how:?} at {offset}, of {length} bytes");
+                        node.power_off();
+                    }
+                }
+            });
+        }
+    }
+}
+
 /// Lets the disk finish writing the end marker, which nothing syncs.
 fn sync_every_file(node: &Node) {
     let names = disk(node).list().unwrap();
@@ -345,11 +373,13 @@ fn count_files(vault: &Vault) -> usize {
 }
 
 #[test]
-fn a_bad_blob_makes_a_batch_torn_only_if_nothing_shows_that_it_was_synced() {
+fn two_bad_blocks_make_a_batch_torn_only_if_nothing_shows_that_it_was_synced() {
     simulate(0, async |node| {
         for (batch, pause, kept) in [(2, Duration::ZERO, 2), (2, MOMENT, 3), (1, Duration::ZERO, 3)] {
             let headers = three_batches(&node, pause).await;
-            node.spoil(&path(FIRST_SEGMENT), headers[batch] + BLOCK as u64, Spoil::Zeros);
+            for block in [0, BLOCK as u64] {
+                node.spoil(&path(FIRST_SEGMENT), headers[batch] + BLOCK as u64 + block, Spoil::Zeros);
+            }
             assert_eq!(count_files(&open(&node).await.unwrap()), kept);
         }
     });

@@ -16,7 +16,7 @@ async fn open(node: &Node) -> Result<Vault, Error> {
     open_with(node, Options { runway_bytes: 8 * BLOCK as u64, ..Options::default() }).await
 }
 
-/// Commits a batch with one blob, which begins at its byte 73.
+/// Commits a batch with one blob, which begins at its byte 105.
 async fn add(vault: &Vault, key: u16, length: usize) -> Result<(), Error> {
     let blob = vault.lock().append_blob(Bytes::from(vec![9; length]))?;
     vault.lock().put(FILES, &key, &blob);
@@ -36,15 +36,15 @@ async fn blocks_after(node: &Node, batches: u16, length: usize) -> u64 {
 #[test]
 fn only_a_run_of_small_batches_gets_zeros_ahead_of_it() {
     simulate(0, async |node| {
-        assert_eq!(blocks_after(&node, 15, 1000).await, 16);
-        assert_eq!(blocks_after(&node, 16, 1000).await, 25);
-        assert_eq!(blocks_after(&node, 23, 1000).await, 25);
-        assert_eq!(blocks_after(&node, 20, 9 * BLOCK).await, 201);
+        assert_eq!(blocks_after(&node, 15, 1000).await, 17);
+        assert_eq!(blocks_after(&node, 16, 1000).await, 26);
+        assert_eq!(blocks_after(&node, 23, 1000).await, 26);
+        assert_eq!(blocks_after(&node, 20, 9 * BLOCK).await, 202);
     });
 }
 
 /// How many of twenty small batches are left after damage to these bytes of these blocks. Block n holds the second
-/// copy of batch n - 1 in its first hundred bytes or so, and then batch n.
+/// copy of batch n - 1 in its first hundred bytes or so, and then batch n. Block 21 holds the parity of the last.
 async fn left_after(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usize, Error> {
     blocks_after(node, 20, 1000).await;
     for (block, bytes) in damage {
@@ -57,7 +57,10 @@ async fn left_after(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usi
 #[test]
 fn zeros_after_it_make_no_torn_batch_corrupt_and_excuse_no_earlier_one() {
     simulate(0, async |node| {
-        assert!(matches!(left_after(&node, &[(19, 500..503)]).await, Ok(19)));
+        assert!(matches!(left_after(&node, &[(19, 500..503)]).await, Ok(20)), "its parity repairs it");
+        assert!(matches!(left_after(&node, &[(19, 500..503), (21, 0..BLOCK)]).await, Ok(19)));
+        let overwritten = left_after(&node, &[(19, 500..503), (21, 600..603)]).await;
+        assert!(matches!(overwritten, Ok(20)), "other bytes on its parity are from a next batch");
         assert!(matches!(left_after(&node, &[(19, 100..BLOCK), (20, 0..BLOCK)]).await, Ok(19)));
         assert!(matches!(left_after(&node, &[(18, 100..BLOCK), (19, 0..100)]).await, Err(Error::Corrupt(_))));
     });

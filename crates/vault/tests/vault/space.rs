@@ -234,7 +234,8 @@ fn a_disk_with_no_room_at_all_fails_as_full_and_not_as_corrupt() {
         let vault = open(&node).await.unwrap();
         let blobs = fill(&vault, 5).await;
         node.set_capacity(0);
-        vault.lock().put(ROWS, &0, &vec![1]);
+        // A shorter row would fit in the block that holds the last batch's parity.
+        vault.lock().put(ROWS, &0, &vec![1; 2 * BLOCK]);
         assert!(matches!(commit(&vault).await, Err(Error::Full)));
         node.power_off();
         node.set_capacity(1 << 30);
