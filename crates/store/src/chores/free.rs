@@ -26,7 +26,11 @@ pub(super) async fn run(server: Arc<Server>) {
         server.vault.ample_room().await;
         let freed = book::free_some(&mut server.vault.lock(), &server.config.tuning);
         match freed {
-            Ok(true) => sleep(PAUSE).await,
+            Ok(true) => {
+                // Trimming after a truncate may have left a crowded chunk to the chore that reclaims.
+                server.unreclaimed.notify_one();
+                sleep(PAUSE).await;
+            }
             Ok(false) => server.garbage.notified().await,
             Err(error) => return super::log_end("free", &error),
         }
