@@ -137,6 +137,27 @@ fn a_page_full_of_covered_records_does_not_hide_the_record_that_covers_them() {
 }
 
 #[test]
+fn a_record_that_many_writes_and_a_truncate_cover_together_is_reclaimed() {
+    let plan = |dice: &Dice| Plan { page: 2, compact_after: SECOND * 3600, ..Plan::quiet(dice, "2+2", 4) };
+    passes(2, plan, async |cluster, workload| {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        worker.write(0, 100).await.expect("all is well");
+        for offset in (0..50).step_by(5) {
+            worker.write(offset, 5).await.expect("all is well");
+        }
+        // By then the servers have nothing left to reclaim, and only the truncate can wake them.
+        sleep(SECOND * 10).await;
+        worker.truncate(50).await.expect("all is well");
+        sleep(SECOND * 60).await;
+        let (file, client) = (worker.open.as_ref().expect("it is open").id(), &worker.client);
+        inspection::inspect_file(cluster, client, file).await?;
+        assert_ne!(cluster.world.count_rare("reclaimed in the background"), 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_failed_write_that_was_read_is_not_undone_by_a_compaction() {
     passes(4, |dice| traps::compacting(dice, "2+2"), traps::write_late);
 }
