@@ -10,14 +10,13 @@ use soak::Trial;
 
 use crate::scene::*;
 
-/// Stops each pair's first node, and starts its directory as the second.
+/// Stops each pair's first node, and gives its directory to the second.
 fn relocate(trial: &Trial, moves: &[(Node, Node)]) -> Result<()> {
     let cluster = &trial.cluster;
     let aside = |node: Node| cluster.dir().join(format!("{node}.moving"));
     cluster.kill_all(moves.iter().map(|&(from, _)| from))?;
     moves.iter().try_for_each(|&(from, _)| fs::rename(cluster.home(from), aside(from)))?;
-    moves.iter().try_for_each(|&(from, to)| fs::rename(aside(from), cluster.home(to)))?;
-    Ok(moves.iter().try_for_each(|&(_, to)| cluster.start(to))?)
+    Ok(moves.iter().try_for_each(|&(from, to)| fs::rename(aside(from), cluster.home(to)))?)
 }
 
 /// Each server's id, and the seats that it has.
@@ -42,8 +41,14 @@ fn servers_that_swap_addresses_under_load_keep_their_seats() -> Result<()> {
     let (voters, others) = voters_and_others(&trial)?;
     let (before, all) = (seats(&trial)?, [voters, others.clone()].concat());
     relocate(&trial, &[(others[0], others[1]), (others[1], others[0])])?;
+    trial.cluster.start(others[0])?;
+    await_status(&trial, "the other server to be missed, and not replaced", |status| {
+        servers(status).any(|server| server["address"] == "(unknown)" && server["state"] == "down")
+    })?;
+    trial.cluster.start(others[1])?;
     trial.await_recovery()?;
     relocate(&trial, &Vec::from_iter(all.iter().copied().zip(all.iter().copied().cycle().skip(1))))?;
+    all.iter().try_for_each(|&node| trial.cluster.start(node))?;
     trial.await_recovery()?;
     assert_nothing_was_rebuilt(&trial, &before, &Vec::from_iter(trial.cluster.plan().daemons()))?;
     trial.conclude().map(drop)
@@ -60,6 +65,7 @@ fn every_node_comes_back_at_a_new_address_and_is_told_only_of_the_metadata_node(
     let config = format!("meta = [\"{}\"]\nkey = \"key\"\n", cluster.address(Node::Meta(1)));
     fs::write(cluster.config_file(), config)?;
     relocate(&trial, &moves)?;
+    moves.iter().try_for_each(|&(_, to)| cluster.start(to))?;
 
     await_status(&trial, "full health", |status| status["health"] == "ok" && status["voters_whole"] == true)?;
     assert_nothing_was_rebuilt(&trial, &before, &Vec::from_iter(moves.iter().map(|&(_, to)| to)))?;
