@@ -74,6 +74,7 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
         directory.rename(index::DRAFT, index::FILE)?;
         directory.sync()?;
     }
+    let is_beyond_rebuilding = !is_rebuilt && directory.has(INDEX_SUSPECT)?;
     directory.remove(INDEX_SUSPECT)?;
     if let Some(repair) = repair {
         write_repair(directory, &segments, repair)?;
@@ -82,7 +83,12 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
         set_rest_aside(directory, &segments, end.next)?;
     }
     let shared = Shared::new(host.clone(), options.clone(), identity, directory.clone(), segments, state);
-    resume(&shared, rows, end)?;
+    resume(&shared, rows, end).map_err(|error| match error {
+        Error::Io(error) if is_beyond_rebuilding => {
+            Error::Unreadable(format!("the index fails again, and cannot be rebuilt: {error}"))
+        }
+        error => error,
+    })?;
     Ok(shared)
 }
 
