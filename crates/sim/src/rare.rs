@@ -13,6 +13,10 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),
     ("filled in under a floor", "needs a failed write beneath a compaction: about 1 seed in 400"),
     ("group learnt", "drawn seeds restore no backup; staged in restores.rs"),
+    (
+        "last batch repaired",
+        "needs a bad sector in the last batch of a log; staged in the tests of the vault",
+    ),
     ("log salvaged", "needs damage in the part of a log that is replayed: about 1 seed in 300"),
     ("new epoch to decide afresh", "needs a loss while a record is filled in: about 1 seed in 1,000"),
     ("outdated voter elected", "needs `stripeline recover`, which only the tests on real processes run"),
