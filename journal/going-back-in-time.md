@@ -41,6 +41,9 @@ inference alone costs the write path nothing. Its price is that a file cannot be
 
 ## What failed
 
+- Following the runbook by hand, `ls -l` hung on a file that was deleted after the backup: a lookup that met a tombstone asked for the name again,
+  280,000 times in ten minutes. The tests had only opened that file through the library. A lookup now gives up when it meets the same id twice.
+- A node recovered into an empty directory called itself unformatted until it had won its election. `recover` now leaves it a note of its cluster.
 - The search for a free id looped for ever when the fuzzer sent a tombstone for every id. It is now bounded.
 - The first test of stale members killed them one after the other. The second then knew of the first's replacement, and rightly taught it to the service.
 

@@ -19,6 +19,7 @@ impl Volume {
     /// A file that cannot be measured just now gets one too, and its caller then waits with no lock held.
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
         let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
+        let mut buried = None;
         loop {
             let step = self.follow(&self.reader_for(caller), route, &place).await;
             self.told.note_name(&place, step.as_ref().ok().map(|inode| inode.attributes.id));
@@ -34,8 +35,11 @@ impl Volume {
                 return Ok(Found { node, attributes });
             };
             match measured {
-                // A file that is buried before it is measured has lost the name, perhaps to another.
-                Err(client::Error::Stale) => route.clear(),
+                // A file that is buried before it is measured has lost the name, perhaps to another. If the
+                // name still leads to it, the metadata was restored from before the file was deleted.
+                Err(client::Error::Stale) if buried.replace(attributes.id) != Some(attributes.id) => {
+                    route.clear()
+                }
                 measured => return Ok(self.found(measured.inspect(|&found| route.remember(found))?)),
             }
         }

@@ -115,7 +115,7 @@ fn copy(from: &Path, to: &Path) {
 }
 
 #[test]
-fn old_copies_of_every_voter_free_nothing_and_repeat_no_file_id_though_put_back_twice() {
+fn old_copies_of_every_voter_put_back_twice_free_nothing_and_repeat_no_file_id_when_mounted() {
     let cluster = launch(plan(5, "2+2", "1h"));
     let saved = |node| cluster.home(node).with_extension("saved");
     write(&cluster, "old", 0, &bytes(1, 24 * MIB));
@@ -149,6 +149,9 @@ fn old_copies_of_every_voter_free_nothing_and_repeat_no_file_id_though_put_back_
     assert_holds(&cluster, "old", &bytes(1, 24 * MIB));
     assert_holds(&cluster, "rewritten", b"short");
     assert!(matches!(read(&cluster, "deleted"), Err(Error::Stale)));
+    cluster.start(Node::Mount(0)).unwrap();
+    let through_a_mount = cluster.home(Node::Mount(0)).join("deleted").metadata();
+    assert_eq!(through_a_mount.unwrap_err().kind(), std::io::ErrorKind::StaleNetworkFileHandle);
     await_groups(&cluster, 8);
     let report = json(&cluster, "fsck");
     assert_eq!((&report["removed"], report["linked"].as_array().unwrap().len()), (&json!(["/deleted"]), 2));
@@ -201,7 +204,7 @@ fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
 }
 
 #[test]
-fn a_backup_is_recovered_into_an_empty_directory_and_the_old_voters_never_lead_again() {
+fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
     let cluster = launch(plan(9, "2+2", "1h"));
     let voters = await_voters(&cluster).0;
     write(&cluster, "old", 0, &bytes(1, 9 * MIB));

@@ -16,11 +16,14 @@ const MEASURES: usize = 64;
 impl Client {
     /// Looks a name up, and measures it if it is a regular file.
     pub async fn lookup(&self, parent: FileId, name: &[u8]) -> Result<Attributes> {
-        // A file that is buried before it is measured has lost the name, perhaps to another.
+        // A file that is buried before it is measured has lost the name, perhaps to another. If the name
+        // still leads to it, the metadata was restored from before the file was deleted.
+        let mut buried = None;
         loop {
             let inode = self.ask(Find(Place::new(parent, name))).await?;
+            let id = inode.attributes.id;
             match self.measured(inode).await {
-                Err(Error::Stale) => {}
+                Err(Error::Stale) if buried.replace(id) != Some(id) => {}
                 found => return found,
             }
         }
