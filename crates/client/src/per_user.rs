@@ -23,6 +23,11 @@ impl PerUser {
         self.semaphore(uid).acquire_owned().await.expect("the semaphore is never closed")
     }
 
+    /// Waits for several of the user's permits at once.
+    pub async fn acquire_many(&self, uid: u32, count: u32) -> OwnedSemaphorePermit {
+        self.semaphore(uid).acquire_many_owned(count).await.expect("the semaphore is never closed")
+    }
+
     /// None if the user has no permit left.
     pub fn try_acquire(&self, uid: u32) -> Option<OwnedSemaphorePermit> {
         self.semaphore(uid).try_acquire_owned().ok()

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use client::Buffering;
 use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -26,8 +27,16 @@ pub(crate) struct Write {
 impl Write {
     /// The memory that it will hold until it is answered.
     pub(crate) fn cost(&self) -> usize {
-        let copied = if self.appends() { self.length } else { 0 };
+        let copied = if self.appends() || self.may_buffer() { self.length } else { 0 };
         copied + encoded_size(&self.file, self.length)
+    }
+
+    /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes
+    /// back from a mapping has waited in its own cache already, and `msync` expects it to be on disk.
+    fn may_buffer(&self) -> bool {
+        !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
+            && !self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+            && self.file.handle.buffering() != Buffering::None
     }
 
     fn appends(&self) -> bool {
@@ -36,6 +45,19 @@ impl Write {
 }
 
 impl Volume {
+    /// Puts a write in the file's buffer, if that needs no waiting. Returns whether it did.
+    pub(crate) fn try_buffer(&self, write: &Write, bytes: &[u8]) -> Result<bool> {
+        if !write.may_buffer() || self.drops_privileges(write) {
+            return Ok(false);
+        }
+        Ok(write.file.handle.try_buffer((!write.appends()).then_some(write.offset), bytes)?)
+    }
+
+    fn drops_privileges(&self, write: &Write) -> bool {
+        write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
+            && self.set_id.must_clear(&write.caller, write.file.handle.id())
+    }
+
     /// Encodes the bytes, or copies them if it is too soon for that, and returns the rest of the work.
     pub(crate) fn start_write(
         self: &Arc<Self>,
@@ -43,10 +65,9 @@ impl Volume {
         bytes: &[u8],
     ) -> BoxFuture<'static, Result<()>> {
         let handle = &write.file.handle;
-        let drops_privileges = write.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
-            && self.set_id.must_clear(&write.caller, handle.id());
-        if !write.appends() && !drops_privileges {
-            return handle.write(write.offset, bytes).map(|outcome| Ok(outcome?)).boxed();
+        let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
+        if !write.appends() && !drops_privileges && !may_buffer {
+            return handle.write_through(write.offset, bytes).map(|outcome| Ok(outcome?)).boxed();
         }
 
         let (volume, handle, bytes) = (self.clone(), handle.clone(), bytes.to_vec());
@@ -58,8 +79,10 @@ impl Volume {
                 volume.clear_set_id(&caller, &handle).await?;
             }
             match offset {
-                Some(offset) => Ok(handle.write(offset, &bytes).await?),
-                None => Ok(handle.append(&bytes).await.map(drop)?),
+                Some(offset) if may_buffer => Ok(handle.write_all(offset, &bytes).await?),
+                Some(offset) => Ok(handle.write_through(offset, &bytes).await?),
+                None if may_buffer => Ok(handle.append(&bytes).await.map(drop)?),
+                None => Ok(handle.append_through(&bytes).await.map(drop)?),
             }
         })
     }
@@ -94,7 +117,7 @@ impl Volume {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
             let cost = encoded_size(&target, read.bytes.len());
             let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
-            target.handle.write(to.1, &read.bytes).await?;
+            target.handle.write_through(to.1, &read.bytes).await?;
         }
         Ok(read.bytes.len() as u64)
     }

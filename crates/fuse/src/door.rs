@@ -91,8 +91,17 @@ impl Door {
     pub(crate) fn answer_write(&self, request: &Request, reply: ReplyWrite, write: Write, bytes: &[u8]) {
         let _entered = self.runtime.enter();
         let (file, length) = (write.file.clone(), write.length as u32);
+        let caller = self.volume.trails.caller(request);
+        match self.volume.try_buffer(&write, bytes) {
+            Ok(false) => {}
+            Ok(true) => return reply.written(length),
+            Err(Failure(errno)) => {
+                file.note_failed_write();
+                return reply.error(errno);
+            }
+        }
         let work = self.volume.take_in(write, bytes);
-        let give_up = self.on_death(request, &self.volume.trails.caller(request));
+        let give_up = self.on_death(request, &caller);
         self.runtime.spawn(async move {
             let outcome = unless(give_up, work).await;
             reply.send(outcome.map(|()| length).inspect_err(|_| file.note_failed_write()));

@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
 use client::{Handle, PerUser};
-use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
 use parking_lot::RwLock;
 use protocol::guest::Right;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::{Place, file_of};
 use crate::names::Found;
 use crate::trails::{Caller, Step};
@@ -150,6 +151,22 @@ impl Volume {
         self.trails.leave(caller, Step::Created);
         let place = self.lanes.enter_any(attributes.id, caller.thread, self.wants_own_lane(flags));
         Ok((Found { node: place.node(), attributes }, self.files.insert(slot, created.handle, place, flags)))
+    }
+
+    /// For each `close`. The locks are released first, because the caller may be killed while it waits for its
+    /// buffered writes. They still pass on only after the writes that were made under them.
+    pub(crate) async fn flush(&self, caller: &Caller, file: FileHandle, owner: LockOwner) -> Result<()> {
+        let unlocked = self.unlock_on_close(file, owner).await;
+        let handle = &self.files.get(file)?.handle;
+        if let Err(error) = handle.drain().await {
+            // The kernel drops the error of a process that is exiting, so the next descriptor must get it too.
+            let is_exiting = match caller.thread {
+                Some(thread) => isolation::run(caller.uid, JOB_TIMEOUT, move || thread.is_exiting()).await,
+                None => None,
+            };
+            return Ok(if is_exiting == Some(false) { handle.sync().await } else { Err(error) }?);
+        }
+        unlocked
     }
 
     /// Appends take turns in any case.

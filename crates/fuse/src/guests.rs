@@ -61,6 +61,7 @@ impl Volume {
                     // Only a write of the kernel's own drops the cached pages that it makes stale.
                     return Err(Errno::EOPNOTSUPP.into());
                 }
+                file.handle.drain().await?;
                 Told::Pass(file.handle.pass(caller.uid, right).ok_or(Errno::EOPNOTSUPP)?)
             }
             Question::Layout(from) => {

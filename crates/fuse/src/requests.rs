@@ -305,7 +305,7 @@ impl Filesystem for Door {
     }
 
     fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        self.answer_here(request, reply, async move |volume, _| volume.unlock_on_close(file, owner).await);
+        self.answer_here(request, reply, async move |volume, caller| volume.flush(&caller, file, owner).await);
     }
 
     fn release(

@@ -30,10 +30,20 @@ impl Thread {
 
     /// How long it has run outside the kernel, in ticks of 10 ms. This can block: see [`crate::isolation`].
     pub(crate) fn user_ticks(self) -> Option<u64> {
-        const FIELDS_AFTER_NAME: usize = 11;
+        self.stat_field(11)
+    }
+
+    /// Whether it is past the point of running its own code again. This can block too.
+    pub(crate) fn is_exiting(self) -> bool {
+        const PF_EXITING: u64 = 4;
+        self.stat_field(6).is_none_or(|flags| flags & PF_EXITING != 0)
+    }
+
+    /// A number from its `stat` file, counted from the field after its name.
+    fn stat_field(self, place: usize) -> Option<u64> {
         let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;
         let after_name = str::from_utf8(shown.rsplit(|&byte| byte == b')').next()?).ok()?;
-        after_name.split_whitespace().nth(FIELDS_AFTER_NAME)?.parse().ok()
+        after_name.split_whitespace().nth(place)?.parse().ok()
     }
 }
 

@@ -64,6 +64,18 @@ impl Client {
         changes: Changes,
         open_for_writing: bool,
     ) -> Result<Attributes> {
+        let change = self.set_now(under_lock, id, changes, open_for_writing);
+        let needs_writes_first = changes.size.is_some() || changes.mtime.is_some() || changes.atime.is_some();
+        if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }
+    }
+
+    async fn set_now(
+        &self,
+        under_lock: Option<Change>,
+        id: FileId,
+        changes: Changes,
+        open_for_writing: bool,
+    ) -> Result<Attributes> {
         // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
         let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
         let open = self.session().file(id);
@@ -75,7 +87,7 @@ impl Client {
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
         let change = self.send_change(under_lock, SetAttributes { id, changes, written, open_for_writing });
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
-            let (inode, measure) = futures::try_join!(change, file.measure_by_proxy())?;
+            let (inode, measure) = futures::try_join!(change, self.session().measure(&file))?;
             return Ok(combine(&inode, Some(measure)));
         }
         let inode = change.await?;
@@ -150,7 +162,9 @@ impl Client {
     pub(super) async fn await_cut(&self, inode: &Inode) -> Result<()> {
         let Body::File(contents) = &inode.body else { return Ok(()) };
         let cut = AwaitCut { id: inode.attributes.id, generation: contents.generation };
-        Ok(self.meta().with_deadline(None).call(cut).await?)
+        self.meta().with_deadline(None).call(cut).await?;
+        self.session().buffer(inode.attributes.id).inspect(|buffer| buffer.forget_size());
+        Ok(())
     }
 
     /// The attributes of an inode that has just been fetched.
@@ -172,7 +186,7 @@ impl Client {
     async fn inspect(&self, id: FileId) -> Result<(Inode, Option<Measure>)> {
         if let Some(file) = self.session().file(id) {
             return futures::try_join!(self.ask(Describe(id)), async {
-                file.measure_by_proxy().await.map(Some)
+                self.session().measure(&file).await.map(Some)
             });
         }
         let inode = self.ask(Describe(id)).await?;
@@ -182,7 +196,7 @@ impl Client {
 
     async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
         let Body::File(contents) = &inode.body else { return Ok(None) };
-        self.file(inode.attributes.id, contents).await?.measure_by_proxy().await.map(Some)
+        self.session().measure(&self.file(inode.attributes.id, contents).await?).await.map(Some)
     }
 }
 

@@ -69,9 +69,10 @@ impl Client {
         &self.1
     }
 
-    /// Finishes sending to stragglers, then closes every file and releases every lock. A client that ends
+    /// Finishes sending buffered writes and to stragglers, then closes every file and releases every lock. A client that ends
     /// without this leaves them until its lease lapses.
     pub async fn shutdown(&self) {
+        self.0.session.stop_buffering().await;
         self.0.servers.drain().await;
         self.0.keeper.lock().take();
         if let Err(error) = self.0.session.end().await {

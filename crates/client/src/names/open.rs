@@ -53,9 +53,11 @@ impl Client {
             let handle = self.open_for(id, access).await?;
             return self.truncate(id, 0).await.map(|()| handle);
         }
-        let (reservation, inode) =
-            self.with_hold(|hold| self.ask(Open { id, access, truncate: true, hold })).await?;
-        self.await_cut(&inode).await?;
+        let open = async {
+            let opened = self.with_hold(|hold| self.ask(Open { id, access, truncate: true, hold })).await?;
+            self.await_cut(&opened.1).await.map(|()| opened)
+        };
+        let (reservation, inode) = self.session().around_buffer(id, open).await?;
         self.adopt_or_open(reservation, &inode).await
     }
 
@@ -67,6 +69,9 @@ impl Client {
         permissions: Permissions,
         options: OpenOptions,
     ) -> Result<Created> {
+        if options.truncate {
+            self.drain_by_name(parent, name).await?;
+        }
         let create = |hold| self.ask(Create { place: Place::new(parent, name), permissions, options, hold });
         let (reservation, Opened { inode, existed }) = self.with_hold(create).await?;
         if existed && options.truncate {

@@ -101,6 +101,7 @@ impl Client {
 
     /// Gives an inode one more name.
     pub async fn link(&self, id: FileId, parent: FileId, name: &[u8]) -> Result<Attributes> {
+        self.session().drain(id).await;
         self.measured(self.ask(Link { id, place: Place::new(parent, name) }).await?).await
     }
 
@@ -123,7 +124,24 @@ impl Client {
         new_name: &[u8],
         mode: RenameMode,
     ) -> Result<()> {
+        self.drain_by_name(parent, name).await?;
+        if mode == RenameMode::Exchange {
+            self.drain_by_name(new_parent, new_name).await?;
+        }
         self.ask(Rename { from: Place::new(parent, name), to: Place::new(new_parent, new_name), mode }).await
+    }
+
+    /// Waits for the buffered writes of the file with this name. It costs a request only while some file has any.
+    pub(super) async fn drain_by_name(&self, parent: FileId, name: &[u8]) -> Result<()> {
+        if self.session().has_buffered_writes() {
+            match self.find(parent, name).await {
+                Ok(found) => self.session().drain(found.id).await,
+                // The caller's own request will be refused for the same reason, or needs no such file.
+                Err(Error::Refused(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     async fn make(

@@ -2,13 +2,15 @@
 
 use protocol::namespace::{Lock, LockFamily, LockMode, LockOwner, Refusal};
 
+use super::buffer::WHOLE_FILE;
 use super::{Change, Handle};
 use crate::Result;
 use crate::file::Guard;
 
 impl Handle {
-    /// Writes at the end of the file, and returns where that was. Appends never overlap, on any client.
-    pub async fn append(&self, bytes: &[u8]) -> Result<u64> {
+    /// Like [`Self::append`], but never buffered.
+    pub async fn append_through(&self, bytes: &[u8]) -> Result<u64> {
+        self.sync().await?;
         // This is not kept while the append waits for its turn, because the append before it would wait for it.
         let lease = self.0.watch.begin_change()?.map(|change| change.lease());
         // With a descriptor of its own, a lapse in the middle fails this append and no other.
@@ -38,7 +40,10 @@ impl Handle {
     }
 
     async fn write_at_end(self, bytes: &[u8], _change: Option<Change>) -> Result<u64> {
-        let end = self.measure().await?.size;
-        self.write_all(end, bytes).await.map(|()| end)
+        let append = async {
+            let end = self.file().measure().await?.size;
+            self.file().write_all(end, bytes).await.map(|()| end)
+        };
+        self.around_buffer(WHOLE_FILE, append).await
     }
 }

@@ -80,6 +80,15 @@ pub(crate) struct Change {
 }
 
 impl Change {
+    /// A change that no lock waits for, but that must stop when the lease lapses: a buffered write.
+    pub(super) fn under_lease(session: &Arc<Session>, file: FileId, lease: LeaseId) -> Self {
+        Self { session: session.clone(), file, lease, number: u64::MAX, sent: Mutex::default() }
+    }
+
+    pub(super) fn is_older_than(&self, other: &Self) -> bool {
+        self.number < other.number
+    }
+
     /// Allows one attempt to write a record, once the attempt has chosen its epoch. An attempt that is allowed chose
     /// it before the lease could lapse, and so before the fence that precedes any new grant.
     pub async fn admit(&self, group: GroupId) -> Result<()> {

@@ -10,11 +10,12 @@ use protocol::{FileId, Timestamp, wire};
 use tokio::time::Instant;
 use transport::Credential;
 
-use super::{Change, Descriptor, OpenFile, Reservation, Session, State};
+use super::{Buffer, Change, Descriptor, OpenFile, Reservation, Session, State};
 use crate::file::Guard;
 use crate::{Client, File, Result};
 
-/// One descriptor on a regular file. It dereferences to the [`File`], for reads and writes.
+/// One descriptor on a regular file. Its reads, writes and sizes go through the file's write buffer, and for the rest
+/// it dereferences to the [`File`].
 ///
 /// Dropping the last clone closes it, without waiting, and releases the locks that were taken through it.
 #[derive(Clone)]
@@ -33,6 +34,9 @@ pub(super) struct Watch {
     pub descriptor: Descriptor,
     /// Who opened it.
     pub user: u32,
+    pub buffer: Arc<Buffer>,
+    /// How many of the buffer's failures are not this descriptor's to report.
+    pub failures_known: u64,
 }
 
 impl Handle {
@@ -41,7 +45,7 @@ impl Handle {
         self.0.watch.id
     }
 
-    /// The file's data path.
+    /// The file's data path, without the write buffer.
     pub fn file(&self) -> &File {
         &self.0.file
     }
@@ -59,10 +63,14 @@ impl Handle {
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.
     ///
     /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
-    /// to write while this client holds any lock on the file.
+    /// to write while this client holds any lock on the file. Nor is there one while the file has buffered writes.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
         let Opened { client, watch, file } = &*self.0;
-        let (key, patron) = client.patron().filter(|_| watch.allows_guests(right))?;
+        let (key, patron) =
+            client.patron().filter(|_| watch.allows_guests(right) && watch.buffer.is_empty())?;
+        if right == Right::Write {
+            watch.buffer.stop_tracking_size();
+        }
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));
         let (placement, spilled) = (file.layout().into(), file.is_spill_noted());
@@ -92,6 +100,7 @@ impl Handle {
             return None;
         }
         // If another open came first, the reservation stays in doubt, and so its hold is closed.
+        let unreported = state.unreported.remove(&id);
         state.files.entry(id).or_insert_with(|| {
             reservation.in_doubt = false;
             OpenFile {
@@ -99,14 +108,16 @@ impl Handle {
                 file,
                 descriptors: Default::default(),
                 holdings: Default::default(),
+                buffer: Buffer::new(unreported),
             }
         });
         state.add_descriptor(id).map(|added| Self::new(client, id, added))
     }
 
-    fn new(client: &Client, id: FileId, (descriptor, file): (Descriptor, File)) -> Self {
+    fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
-        let watch = Arc::new(Watch { session: client.session().clone(), id, descriptor, user });
+        let (session, failures_known) = (client.session().clone(), buffer.failures_reported());
+        let watch = Arc::new(Watch { session, id, descriptor, user, buffer, failures_known });
         let file = file.guarded(watch.clone()).for_user(user);
         Self(Arc::new(Opened { client: client.clone(), file, watch }))
     }

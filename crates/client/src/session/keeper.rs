@@ -114,6 +114,7 @@ impl Session {
 
     fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
         state.files.values_mut().for_each(|open| open.holdings.lose());
+        state.files.values().for_each(|open| open.buffer.lose_lease());
         self.lease_news.notify_waiters();
         state.lease.take()
     }

@@ -146,12 +146,14 @@ impl Watch {
     }
 
     /// Tells the service of a claim that has shrunk. If the caller stops waiting, the keeper does it.
+    /// The lock is released even if buffered writes were lost, but the caller is told of the loss.
     async fn declare(&self) -> Result<()> {
         let mut owed = Owed(Some(self));
+        self.buffer.drain().await;
         self.session.await_departures(self.id).await;
         self.session.declare(&self.session.meta, self.id).await?;
         owed.0 = None;
-        Ok(())
+        self.buffer.check(self.failures_known)
     }
 }
 

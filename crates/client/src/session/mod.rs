@@ -4,6 +4,7 @@
 //! open asks the service, and all descriptors share their measures. Closing never waits.
 
 mod append;
+mod buffer;
 mod changes;
 mod handle;
 mod holdings;
@@ -21,11 +22,13 @@ use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use buffer::Buffer;
+pub use buffer::Buffering;
 pub(crate) use changes::Change;
 pub use handle::Handle;
 use holdings::Holdings;
 
-use crate::{File, MetaLink, Result};
+use crate::{Error, File, MetaLink, Result};
 
 /// What a [`Client`](crate::Client), its handles and its background tasks share.
 pub(crate) struct Session {
@@ -40,6 +43,7 @@ pub(crate) struct Session {
     lease_news: Notify,
     closes_due: Notify,
     claims_due: Notify,
+    buffer_memory: Arc<buffer::Memory>,
 }
 
 struct State {
@@ -56,6 +60,10 @@ struct State {
     closed: Vec<HoldId>,
     /// Files whose claim has shrunk, with nobody waiting to tell the service.
     undeclared: BTreeSet<FileId>,
+    /// Closed files that lost buffered writes with no program there to be told. The next descriptor reports it.
+    unreported: BTreeMap<FileId, Error>,
+    /// Set when the client shuts down, after which nothing more is buffered.
+    is_ending: bool,
 }
 
 struct OpenFile {
@@ -63,6 +71,7 @@ struct OpenFile {
     file: File,
     descriptors: BTreeSet<Descriptor>,
     holdings: Holdings,
+    buffer: Arc<Buffer>,
 }
 
 /// Names one open of a file on this client.
@@ -82,11 +91,11 @@ impl State {
         Claim { file, serial, held, wishes }
     }
 
-    fn add_descriptor(&mut self, id: FileId) -> Option<(Descriptor, File)> {
+    fn add_descriptor(&mut self, id: FileId) -> Option<(Descriptor, File, Arc<Buffer>)> {
         let descriptor = Descriptor(self.next());
         let open = self.files.get_mut(&id)?;
         open.descriptors.insert(descriptor);
-        Some((descriptor, open.file.clone()))
+        Some((descriptor, open.file.clone(), open.buffer.clone()))
     }
 }
 
@@ -101,6 +110,8 @@ impl Session {
             files: BTreeMap::new(),
             closed: Vec::new(),
             undeclared: BTreeSet::new(),
+            unreported: BTreeMap::new(),
+            is_ending: false,
         };
         let session = Self {
             host: host.clone(),
@@ -111,6 +122,7 @@ impl Session {
             lease_news: Notify::new(),
             closes_due: Notify::new(),
             claims_due: Notify::new(),
+            buffer_memory: Arc::default(),
         };
         session.take_lease(&session.meta).await?;
         Ok(Arc::new(session))
@@ -159,11 +171,12 @@ impl Session {
         self.closes_due.notify_one();
     }
 
-    /// Closes a file that has no descriptor left, unless a leaving lock still needs its hold.
+    /// Closes a file that has no descriptor left, unless a leaving lock or a buffered write still needs its hold.
     fn close_if_unused(&self, state: &mut State, file: FileId) {
         let Some(open) = state.files.get(&file) else { return };
-        if open.descriptors.is_empty() && open.holdings.next_to_leave().is_none() {
+        if open.descriptors.is_empty() && open.holdings.next_to_leave().is_none() && open.buffer.is_empty() {
             let hold = open.hold;
+            state.unreported.extend(open.buffer.unreported_failure().map(|error| (file, error)));
             state.files.remove(&file);
             self.close_later(state, hold);
         }

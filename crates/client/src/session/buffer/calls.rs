@@ -1,0 +1,398 @@
+//! Writes, reads and sizes that take the buffer into account. They hide the methods of [`File`] with the same names.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all, ready};
+use layout::MAX_FILE_SIZE;
+use protocol::namespace::LeaseId;
+use protocol::{FileId, Timestamp};
+use tokio::time::Instant;
+
+use super::runs::{Origin, Stamp, window, windows_max};
+use super::sender::Sender;
+use super::{Buffer, Buffering, Bypass, CallKind, WHOLE_FILE};
+use crate::file::Guard;
+use crate::session::handle::Watch;
+use crate::session::{Change, Handle, Session};
+use crate::{File, Measure, Result};
+
+/// A larger write is not buffered, because one write may overshoot the limit on memory by its own size.
+const BUFFERED_WRITE_MAX: usize = 16 << 20;
+
+/// What became of a write that was offered to the buffer.
+enum Offer {
+    AcceptedAt(u64),
+    NoRoom,
+    /// It is an append, and the size must first be fetched.
+    SizeUnknown,
+    NotAllowed,
+}
+
+impl Handle {
+    /// Whether this client may buffer the file's writes just now.
+    pub fn buffering(&self) -> Buffering {
+        self.buffer().buffering()
+    }
+
+    /// Buffers a write if that needs no waiting, and returns whether it did. With no offset it is an append.
+    pub fn try_buffer(&self, offset: Option<u64>, bytes: &[u8]) -> Result<bool> {
+        Ok(matches!(self.offer(offset, bytes)?, Offer::AcceptedAt(_)))
+    }
+
+    /// Writes into the buffer if [`Self::buffering`] allows it, and otherwise as [`Self::write_through`] does.
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
+        match self.offer(Some(offset), bytes) {
+            Err(error) => ready(Err(error)).boxed(),
+            Ok(Offer::AcceptedAt(_)) => ready(Ok(())).boxed(),
+            Ok(Offer::NotAllowed) => self.write_through(offset, bytes),
+            Ok(Offer::NoRoom | Offer::SizeUnknown) => {
+                let (handle, bytes) = (self.clone(), bytes.to_vec());
+                async move { handle.write_all(offset, &bytes).await }.boxed()
+            }
+        }
+    }
+
+    /// Like [`Self::write`], for any number of bytes.
+    pub async fn write_all(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        if self.buffer_in_turn(Some(offset), bytes).await?.is_some() {
+            return Ok(());
+        }
+        self.around_buffer(span(offset, bytes.len()), self.file().write_all(offset, bytes)).await
+    }
+
+    /// A write that is on the servers when it returns, after all that were buffered before it.
+    pub fn write_through(&self, offset: u64, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
+        let (buffer, known) = (self.buffer().clone(), self.0.watch.failures_known);
+        let bypass = buffer.bypass(span(offset, bytes.len()));
+        // This only encodes. The record gets its version, and is sent, when the future is first polled.
+        let write = self.file().write(offset, bytes);
+        Box::pin(async move {
+            buffer.drain().await;
+            buffer.report(known)?;
+            bypass.conclude(write.await)
+        })
+    }
+
+    /// Writes at the end of the file, and returns where that was. Appends never overlap, on any client.
+    pub async fn append(&self, bytes: &[u8]) -> Result<u64> {
+        match self.buffer_in_turn(None, bytes).await? {
+            Some(offset) => Ok(offset),
+            None => self.append_through(bytes).await,
+        }
+    }
+
+    /// Makes the file at least `size` long, and changes no byte.
+    pub async fn extend(&self, size: u64) -> Result<()> {
+        self.around_buffer(WHOLE_FILE, self.file().extend(size)).await
+    }
+
+    /// Returns once every write that has returned on this client is on the servers. If a buffered write has been
+    /// lost, this and every later write and sync through this descriptor fail.
+    pub async fn sync(&self) -> Result<()> {
+        self.buffer().drain().await;
+        self.buffer().report(self.0.watch.failures_known)
+    }
+
+    /// The same, for a caller that may be unable to pass the error on. The next descriptor will get it too.
+    pub async fn drain(&self) -> Result<()> {
+        self.buffer().drain().await;
+        self.buffer().check(self.0.watch.failures_known)
+    }
+
+    /// The size, with the buffered bytes.
+    pub async fn measure(&self) -> Result<Measure> {
+        self.0.watch.session.measure_with(self.buffer(), || self.file().measure()).await
+    }
+
+    /// The same, but see [`File::measure_by_proxy`].
+    pub async fn measure_by_proxy(&self) -> Result<Measure> {
+        self.0.watch.session.measure_with(self.buffer(), || self.file().measure_by_proxy()).await
+    }
+
+    /// Reads up to `len` bytes. Fewer come only at the end of the file.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        if self.is_unbuffered() {
+            return self.file().read(offset, len).await;
+        }
+        let mut bytes = vec![0; len];
+        let read = self.read_into(offset, &mut bytes).await?;
+        bytes.truncate(read);
+        Ok(bytes.into())
+    }
+
+    /// Fills `out`, unless the file ends first. Returns how much was read.
+    pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
+        if self.is_unbuffered() {
+            return self.file().read_into(offset, out).await;
+        }
+        let range = span(offset, out.len());
+        let snapshot = self.snapshot(range.clone());
+        let stored = match snapshot.stored_len {
+            0 => self.0.watch.admit_read().await.map(|()| 0)?,
+            len => self.file().read_into(offset, &mut out[..len]).await?,
+        };
+        if snapshot.stored_len > 0 && snapshot.is_outdated() {
+            tracing::debug!(rare = "read raced a buffered write", file = %self.id());
+            return self.read_around_buffer(range, out).await;
+        }
+        let len = stored.max(snapshot.len_min);
+        out[stored..len].fill(0);
+        for (start, bytes) in &snapshot.parts {
+            out[(start - offset) as usize..][..bytes.len()].copy_from_slice(bytes);
+        }
+        if stored < snapshot.stored_len && self.buffer().state.lock().can_know_size() {
+            // The next read at the end of the file will need no round trip.
+            self.measure().await?;
+        }
+        Ok(len)
+    }
+
+    /// Runs a change to `range` after the buffered writes, and keeps later ones in that range out of the buffer.
+    pub(in crate::session) async fn around_buffer<T>(
+        &self,
+        range: Range<u64>,
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let bypass = self.buffer().bypass(range);
+        self.sync().await?;
+        bypass.conclude(change.await)
+    }
+
+    /// Meanwhile, writes to the range go through to the servers, where each is seen whole or not at all.
+    async fn read_around_buffer(&self, range: Range<u64>, out: &mut [u8]) -> Result<usize> {
+        let number = self.buffer().state.lock().begin_call(range.clone(), CallKind::Bypass);
+        let _bypass = Bypass { buffer: self.buffer().clone(), number, is_in_doubt: false };
+        self.buffer().drain().await;
+        self.file().read_into(range.start, out).await
+    }
+
+    fn buffer(&self) -> &Arc<Buffer> {
+        &self.0.watch.buffer
+    }
+
+    fn is_unbuffered(&self) -> bool {
+        let state = self.buffer().state.lock();
+        state.buffering == Buffering::None && state.runs.is_empty()
+    }
+
+    /// Waits for room. Returns the write's offset, or `None` if it may not be buffered.
+    async fn buffer_in_turn(&self, offset: Option<u64>, bytes: &[u8]) -> Result<Option<u64>> {
+        let session = &self.0.watch.session;
+        let offers = async {
+            loop {
+                let freed = session.buffer_memory.freed.notified();
+                match self.offer(offset, bytes)? {
+                    Offer::AcceptedAt(offset) => return Ok(Some(offset)),
+                    Offer::NotAllowed => return Ok(None),
+                    Offer::NoRoom => freed.await,
+                    Offer::SizeUnknown => drop(self.measure().await?),
+                }
+            }
+        };
+        self.0.client.servers().in_time(offers).await
+    }
+
+    fn offer(&self, offset: Option<u64>, bytes: &[u8]) -> Result<Offer> {
+        let Watch { session, buffer, user, failures_known, .. } = &*self.0.watch;
+        buffer.report(*failures_known)?;
+        if buffer.buffering() == Buffering::None || !(1..=BUFFERED_WRITE_MAX).contains(&bytes.len()) {
+            return Ok(Offer::NotAllowed);
+        }
+        let Some(lease) = session.standing_lease() else { return Ok(Offer::NotAllowed) };
+        // Both are declared before the guard, so that they are dropped after the lock is released.
+        let (mut changes, mut spare) = (self.begin_changes(bytes.len())?, Vec::new());
+        let mut state = buffer.state.lock();
+
+        let Some(offset) = offset.or_else(|| state.known_size()) else {
+            return Ok(if state.can_know_size() { Offer::SizeUnknown } else { Offer::NotAllowed });
+        };
+        let range = span(offset, bytes.len());
+        if state.buffering == Buffering::None || range.end > MAX_FILE_SIZE || state.is_bypassed(&range) {
+            return Ok(Offer::NotAllowed);
+        }
+        let memory = &session.buffer_memory;
+        if !memory.has_room(*user) {
+            memory.exhausted.notify_waiters();
+            return Ok(Offer::NoRoom);
+        }
+
+        let stamp = Stamp { number: state.accepted, time: Instant::now(), lease };
+        let (origin, mut next, mut has_work) = (Origin { stamp, user: *user, memory }, offset, false);
+        while next < range.end {
+            let window = window(self.layout(), next);
+            let end = window.end.min(range.end);
+            let part = &bytes[(next - offset) as usize..(end - offset) as usize];
+            let run = state.runs.insert(&window, (next, part), next > offset, &origin, &mut spare);
+            spare.extend(changes.pop().and_then(|change| run.keep_older(change)));
+            (next, has_work) = (end, has_work || run.is_complete);
+        }
+        state.accepted += 1;
+        state.written = Timestamp(session.host.wall_nanos().max(self.learnt().1.0.saturating_add(1)));
+        state.outdate_reads(&range);
+        let needs_sender = !mem::replace(&mut state.has_sender, true);
+        drop(state);
+
+        if needs_sender {
+            let file = session.file(self.id()).expect("a file is open while it has a descriptor");
+            session.host.detach(Sender { session: session.clone(), buffer: buffer.clone(), file }.run());
+        } else if has_work || memory.is_under_pressure(*user) {
+            buffer.work.notify_one();
+        }
+        Ok(Offer::AcceptedAt(offset))
+    }
+
+    /// A change for each run that a write of `len` bytes can touch, or none if it is under no lock.
+    fn begin_changes(&self, len: usize) -> Result<Vec<Change>> {
+        let begun = (0..windows_max(self.layout(), len)).map(|_| self.0.watch.begin_change());
+        begun.map_while(Result::transpose).collect()
+    }
+
+    fn snapshot(&self, range: Range<u64>) -> Snapshot<'_> {
+        let has_lease = self.0.watch.session.standing_lease().is_some();
+        let mut state = self.buffer().state.lock();
+        let len_below = |end: u64| (end.clamp(range.start, range.end) - range.start) as usize;
+        let parts: Vec<_> = state
+            .runs
+            .parts(range.clone())
+            .into_iter()
+            .map(|(start, bytes)| (start, bytes.to_vec()))
+            .collect();
+        let known_size = state.known_size().filter(|_| has_lease);
+        let stored_len = len_below(if known_size.is_some() { state.size.at_least } else { range.end });
+        let is_covered = has_lease && covers(&parts, range.start..range.start + stored_len as u64);
+        let is_changing = !state.runs.is_empty() && state.is_bypassed(&range);
+        Snapshot {
+            buffer: self.buffer(),
+            stored_len: if is_covered { 0 } else { stored_len },
+            len_min: len_below(known_size.unwrap_or(state.runs.end())),
+            parts,
+            number: state
+                .begin_call(range, if is_changing { CallKind::OutdatedRead } else { CallKind::Read }),
+        }
+    }
+}
+
+/// What the buffer held of a read's range when the read began. It must be taken before the servers are asked,
+/// because a run may land and leave the buffer after they have answered.
+struct Snapshot<'a> {
+    buffer: &'a Buffer,
+    number: u64,
+    parts: Vec<(u64, Vec<u8>)>,
+    /// How much of the range to ask the servers for.
+    stored_len: usize,
+    /// How much of the range is certainly inside the file.
+    len_min: usize,
+}
+
+impl Snapshot<'_> {
+    fn is_outdated(&self) -> bool {
+        self.buffer.state.lock().calls[&self.number].kind == CallKind::OutdatedRead
+    }
+}
+
+impl Drop for Snapshot<'_> {
+    fn drop(&mut self) {
+        self.buffer.state.lock().calls.remove(&self.number);
+    }
+}
+
+impl Session {
+    /// The buffer of a file that is open here.
+    pub fn buffer(&self, id: FileId) -> Option<Arc<Buffer>> {
+        self.state.lock().files.get(&id).map(|open| open.buffer.clone())
+    }
+
+    /// Whether any file has writes in its buffer.
+    pub fn has_buffered_writes(&self) -> bool {
+        !self.buffer_memory.is_unused()
+    }
+
+    /// Waits for a file's buffered writes, if it has any. A failure is for its descriptors to report.
+    pub async fn drain(&self, id: FileId) {
+        if let Some(buffer) = self.buffer(id) {
+            buffer.drain().await;
+        }
+    }
+
+    /// Runs a truncate or a change of times after the file's buffered writes, and buffers none meanwhile.
+    pub async fn around_buffer<T>(&self, id: FileId, change: impl Future<Output = Result<T>>) -> Result<T> {
+        let Some(buffer) = self.buffer(id) else { return change.await };
+        let bypass = buffer.bypass(WHOLE_FILE);
+        buffer.drain().await;
+        bypass.conclude(change.await)
+    }
+
+    /// Buffers no more, and waits for every buffered write.
+    pub async fn stop_buffering(&self) {
+        let buffers: Vec<_> = {
+            let mut state = self.state.lock();
+            state.is_ending = true;
+            state.files.values().map(|open| open.buffer.clone()).collect()
+        };
+        buffers.iter().for_each(|buffer| buffer.set_buffering(Buffering::None));
+        join_all(buffers.iter().map(|buffer| buffer.drain())).await;
+    }
+
+    /// A file's size for `stat`, with the buffered bytes if it is open here.
+    pub async fn measure(&self, file: &File) -> Result<Measure> {
+        match self.buffer(file.id()) {
+            Some(buffer) => self.measure_with(&buffer, || file.measure_by_proxy()).await,
+            None => file.measure_by_proxy().await,
+        }
+    }
+
+    async fn measure_with<F>(&self, buffer: &Buffer, ask_servers: impl Fn() -> F) -> Result<Measure>
+    where
+        F: Future<Output = Result<Measure>>,
+    {
+        loop {
+            let has_lease = self.standing_lease().is_some();
+            let (buffered, epoch) = {
+                let state = buffer.state.lock();
+                // With nothing buffered the servers are asked in any case, because they have the final mtime.
+                let buffered = (!state.runs.is_empty()).then(|| (state.runs.end(), state.written));
+                if let (Some(size), Some((_, written)), true) = (state.known_size(), buffered, has_lease) {
+                    return Ok(Measure { size, written });
+                }
+                (buffered, state.size.epoch)
+            };
+            let stored = ask_servers().await?;
+            {
+                let mut state = buffer.state.lock();
+                let is_current = state.size.epoch == epoch;
+                if is_current && state.can_know_size() {
+                    state.size.at_least = state.size.at_least.max(stored.size);
+                    state.size.is_exact = true;
+                }
+                let Some((end, written)) = buffered else { return Ok(stored) };
+                if is_current || end <= stored.size {
+                    return Ok(Measure { size: stored.size.max(end), written: stored.written.max(written) });
+                }
+            }
+            // A truncate may have cut off the bytes that were buffered.
+            buffer.drain().await;
+        }
+    }
+
+    /// The lease, if it is certain that it has not lapsed, and the client is not about to give it back.
+    fn standing_lease(&self) -> Option<LeaseId> {
+        let state = self.state.lock();
+        state.lease.filter(|_| Instant::now() < state.safe_until && !state.is_ending)
+    }
+}
+
+fn span(offset: u64, len: usize) -> Range<u64> {
+    offset..offset.saturating_add(len as u64)
+}
+
+/// Whether the parts leave no gap in `range`.
+fn covers(parts: &[(u64, Vec<u8>)], range: Range<u64>) -> bool {
+    let mut spans: Vec<_> = parts.iter().map(|(start, bytes)| span(*start, bytes.len())).collect();
+    spans.sort_by_key(|span| span.start);
+    let reach = |reach: u64, span: &Range<u64>| if span.start <= reach { reach.max(span.end) } else { reach };
+    spans.iter().fold(range.start, reach) >= range.end
+}

@@ -1,0 +1,106 @@
+//! The memory that all of a client's write buffers share, and each user's part of it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::PerUser;
+
+/// A user may buffer more while they hold less than is still free. So one user gets half of this, a second a
+/// quarter, and so on, and a user who holds nothing is refused only when nothing is left.
+const BUFFERED_MAX: usize = 56 << 20;
+/// Beyond this, counted in the same way, a user's runs are sent without waiting for them to grow.
+const PRESSURE_FROM: usize = 40 << 20;
+/// The encoded bytes of one user's records in flight. It is small because every `fsync` and every read queues
+/// behind them at the servers.
+const IN_FLIGHT_PER_USER_MAX: usize = 20 << 20;
+const IN_FLIGHT_MAX: usize = 2 * IN_FLIGHT_PER_USER_MAX;
+/// What even the smallest record counts for while it is in flight, which bounds their number.
+const RECORD_COST_MIN: usize = 128 << 10;
+
+pub(in crate::session) struct Memory {
+    usage: Mutex<Usage>,
+    /// Wakes the writers that wait for room.
+    pub(super) freed: Notify,
+    /// Wakes every file's sender when a writer finds no room.
+    pub(super) exhausted: Notify,
+    in_flight_by_user: PerUser,
+    in_flight: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+struct Usage {
+    total: usize,
+    by_user: BTreeMap<u32, usize>,
+}
+
+/// Bytes that count against a user until this is dropped.
+pub(super) struct Charge {
+    memory: Arc<Memory>,
+    pub user: u32,
+    pub bytes: usize,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self {
+            usage: Mutex::default(),
+            freed: Notify::new(),
+            exhausted: Notify::new(),
+            in_flight_by_user: PerUser::new(IN_FLIGHT_PER_USER_MAX),
+            in_flight: Arc::new(Semaphore::new(IN_FLIGHT_MAX)),
+        }
+    }
+}
+
+impl Memory {
+    /// Whether the user may buffer one more write. That write may overshoot the limit by its own size.
+    pub(super) fn has_room(&self, user: u32) -> bool {
+        self.weight(user) < BUFFERED_MAX
+    }
+
+    pub(super) fn is_under_pressure(&self, user: u32) -> bool {
+        self.weight(user) >= PRESSURE_FROM
+    }
+
+    pub(super) fn is_unused(&self) -> bool {
+        self.usage.lock().total == 0
+    }
+
+    pub(super) fn charge(self: &Arc<Self>, user: u32, bytes: usize) -> Charge {
+        let mut usage = self.usage.lock();
+        usage.total += bytes;
+        *usage.by_user.entry(user).or_default() += bytes;
+        Charge { memory: self.clone(), user, bytes }
+    }
+
+    /// Waits until one more record of this encoded size may be in flight.
+    pub(super) async fn admit_record(&self, user: u32, encoded: usize) -> [OwnedSemaphorePermit; 2] {
+        let cost = encoded.clamp(RECORD_COST_MIN, IN_FLIGHT_PER_USER_MAX) as u32;
+        let own = self.in_flight_by_user.acquire_many(user, cost).await;
+        let common = self.in_flight.clone().acquire_many_owned(cost).await;
+        [own, common.expect("the semaphore is never closed")]
+    }
+
+    /// `own < limit - total` is `total + own < limit`: the user's own bytes count twice.
+    fn weight(&self, user: u32) -> usize {
+        let usage = self.usage.lock();
+        usage.total + usage.by_user.get(&user).unwrap_or(&0)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let mut usage = self.memory.usage.lock();
+        usage.total -= self.bytes;
+        let own = usage.by_user.get_mut(&self.user).expect("a charge is counted until it is dropped");
+        *own -= self.bytes;
+        if *own == 0 {
+            usage.by_user.remove(&self.user);
+        }
+        drop(usage);
+        self.memory.freed.notify_waiters();
+    }
+}

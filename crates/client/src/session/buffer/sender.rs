@@ -1,0 +1,146 @@
+//! The task that turns one file's runs into records. It exists while the buffer holds any.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use super::runs::{InFlight, Waiting};
+use super::{Buffer, Memory, State};
+use crate::file::Guard;
+use crate::session::{Change, Session};
+use crate::{File, Result};
+
+/// How long a run may wait to grow. It leaves time to be on disk within a second.
+const RUN_AGE_MAX: Duration = Duration::from_millis(500);
+
+/// Why a run is sent now. The first reason goes first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    AwaitedOrOld,
+    Complete,
+    MemoryPressure,
+}
+
+enum Step {
+    Send { offset: u64, bytes: Bytes, user: u32, change: Change },
+    WaitUntil(Instant),
+    End,
+}
+
+pub(super) struct Sender {
+    pub session: Arc<Session>,
+    pub buffer: Arc<Buffer>,
+    pub file: File,
+}
+
+impl Sender {
+    pub async fn run(self) {
+        let Self { session, buffer, file } = &self;
+        loop {
+            let exhausted = session.buffer_memory.exhausted.notified();
+            match self.next_step() {
+                Step::Send { offset, bytes, user, change } => self.send(offset, bytes, user, change).await,
+                Step::WaitUntil(time) => tokio::select! {
+                    biased;
+                    () = buffer.work.notified() => {}
+                    () = exhausted => {}
+                    () = sleep_until(time) => {}
+                },
+                Step::End => return session.close_if_unused(&mut session.state.lock(), file.id()),
+            }
+        }
+    }
+
+    fn next_step(&self) -> Step {
+        // Declared before the guard, so that it is dropped after the lock is released.
+        let _discarded;
+        let mut state = self.buffer.state.lock();
+        _discarded = mem::take(&mut state.discarded);
+        if state.runs.is_empty() {
+            state.has_sender = false;
+            return Step::End;
+        }
+        let now = Instant::now();
+        let Some(offset) = state.most_urgent(&self.session.buffer_memory, now) else {
+            // A run that is old already waits for a record in flight, whose end wakes this task.
+            let due = state.runs.waiting.values().map(|run| run.stamp.time + RUN_AGE_MAX);
+            return Step::WaitUntil(due.filter(|&due| due > now).min().unwrap_or(now + RUN_AGE_MAX));
+        };
+        let Waiting { bytes, stamp, charge, change, .. } =
+            state.runs.waiting.remove(&offset).expect("it was just found");
+        let (bytes, user) = (Bytes::from(bytes), charge.user);
+        state.runs.in_flight.insert(offset, InFlight { bytes: bytes.clone(), number: stamp.number, charge });
+        let change =
+            change.unwrap_or_else(|| Change::under_lease(&self.session, self.file.id(), stamp.lease));
+        Step::Send { offset, bytes, user, change }
+    }
+
+    /// Returns once the record has a task of its own, so that several are encoded at once.
+    async fn send(&self, offset: u64, bytes: Bytes, user: u32, change: Change) {
+        let code = self.file.layout().code;
+        let permits = self.session.buffer_memory.admit_record(user, bytes.len() * code.n() / code.k()).await;
+        let file = self.file.guarded(Arc::new(Begun(Mutex::new(Some(change))))).for_user(user);
+        let buffer = self.buffer.clone();
+        self.session.host.detach(async move {
+            let outcome = file.write(offset, &bytes).await;
+            drop(permits);
+            if let Err(error) = &outcome {
+                tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
+            }
+            buffer.state.lock().land(offset, outcome);
+            buffer.work.notify_one();
+            buffer.progress.notify_waiters();
+        });
+    }
+}
+
+impl State {
+    /// The offset of the run to send next, if any should be sent now.
+    fn most_urgent(&self, memory: &Memory, now: Instant) -> Option<u64> {
+        let mut pressure = None;
+        let mut is_under_pressure = |user| match pressure {
+            Some((known, answer)) if known == user => answer,
+            _ => pressure.insert((user, memory.is_under_pressure(user))).1,
+        };
+        let due = self.runs.waiting.iter().filter_map(|(&offset, run)| {
+            let reason = if run.stamp.number < self.awaited || run.stamp.time + RUN_AGE_MAX <= now {
+                Reason::AwaitedOrOld
+            } else if run.is_complete {
+                Reason::Complete
+            } else {
+                is_under_pressure(run.charge.user).then_some(Reason::MemoryPressure)?
+            };
+            let must_wait = self.runs.overlaps_flight(offset..offset + run.bytes.len() as u64);
+            (!must_wait).then_some((reason, run.stamp.number, offset))
+        });
+        due.min().map(|(.., offset)| offset)
+    }
+
+    fn land(&mut self, offset: u64, outcome: Result<()>) {
+        let InFlight { bytes, charge, .. } =
+            self.runs.in_flight.remove(&offset).expect("a record lands once");
+        drop(charge);
+        match outcome {
+            Ok(()) => self.size.at_least = self.size.at_least.max(offset + bytes.len() as u64),
+            Err(error) => self.fail(error),
+        }
+    }
+}
+
+/// The guard of one record, whose change began when its bytes were accepted.
+struct Begun(Mutex<Option<Change>>);
+
+impl Guard for Begun {
+    fn begin_change(&self) -> Result<Option<Change>> {
+        Ok(Some(self.0.lock().take().expect("a record is written once")))
+    }
+
+    fn admit_read(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(ready(Ok(())))
+    }
+}
