@@ -26,6 +26,9 @@ pub struct Mount {
     /// How long a call waits while too many servers are down, before it fails with EIO [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     deadline: Option<Duration>,
+    /// Buffer writes to all files. If this node dies, it loses what was not yet synced
+    #[arg(long)]
+    buffered: bool,
     /// Allow MAP_SHARED (Linux 6.6 on). Nodes that write to one mapped page can undo each other's bytes
     #[arg(long)]
     shared_maps: bool,
@@ -61,7 +64,7 @@ impl Mount {
     }
 
     async fn await_cluster(&self, entrance: &Entrance) -> Result<Client> {
-        let mut options = client::Options::default();
+        let mut options = client::Options { buffered: self.buffered, ..Default::default() };
         options.deadline = self.deadline.unwrap_or(options.deadline);
         let mut last_reason = None;
         loop {

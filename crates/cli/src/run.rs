@@ -23,6 +23,10 @@ pub struct Run {
     /// The preload library [default: the one that came with this binary]
     #[arg(long, value_name = "FILE", env = "STRIPELINE_PRELOAD")]
     library: Option<PathBuf>,
+    /// Promise that no node reads or overwrites another's bytes before a sync. Shared files in a buffered directory are then
+    /// buffered even if CMD opens them for reading too. Not for MPI-IO, which reads and rewrites its neighbours' bytes
+    #[arg(long)]
+    disjoint: bool,
     /// The program, and its arguments
     #[arg(value_name = "CMD", required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
@@ -36,7 +40,9 @@ impl Run {
             preload = OsString::from_iter([others.as_os_str(), ":".as_ref(), &preload]);
         }
         let (program, arguments) = self.command.split_first().context("there is no program to run")?;
-        let error = Command::new(program).args(arguments).env("LD_PRELOAD", preload).exec();
+        let disjoint =
+            self.disjoint.then_some((protocol::guest::DISJOINT_VARIABLE.to_string_lossy().into_owned(), "1"));
+        let error = Command::new(program).args(arguments).env("LD_PRELOAD", preload).envs(disjoint).exec();
         Err(error).with_context(|| format!("cannot run {}", program.display()))
     }
 

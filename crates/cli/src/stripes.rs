@@ -23,6 +23,7 @@ pub struct GetStripe {
 #[command(after_help = "\
 Examples:
   stripeline setstripe /mnt/scratch/logs --count 10
+  stripeline setstripe /mnt/scratch/checkpoints --buffered
   stripeline setstripe /mnt/scratch/new-file --unit 64KiB")]
 pub struct SetStripe {
     /// A directory, whose new files get this layout; or a new file, which is created with it
@@ -33,6 +34,12 @@ pub struct SetStripe {
     /// Spread over at least this many servers, in whole groups [default: all]
     #[arg(long, value_name = "N")]
     count: Option<u32>,
+    /// Buffer writes to the files. If a node dies, it loses what was not yet synced
+    #[arg(long, conflicts_with = "no_buffered")]
+    buffered: bool,
+    /// Put every write on disk before it returns
+    #[arg(long)]
+    no_buffered: bool,
     /// Print the outcome as JSON
     #[arg(long)]
     json: bool,
@@ -51,16 +58,29 @@ impl GetStripe {
 
 impl SetStripe {
     pub fn run(self) -> Result<()> {
-        striping::set(&self.path, Striping { unit: self.unit, count: self.count })?;
+        let buffered = (self.buffered || self.no_buffered).then_some(self.buffered);
+        let mut striping = Striping { unit: self.unit, count: self.count, buffered };
+        // A directory's layout and its buffering are chosen separately: setting only one of them keeps the other.
+        if self.path.is_dir()
+            && let Stripes::Directory(old) = striping::get(&self.path)?
+        {
+            let sets_buffering_only = buffered.is_some() && (self.unit, self.count) == (None, None);
+            striping = striping.or(if sets_buffering_only {
+                old
+            } else {
+                Striping { unit: None, count: None, ..old }
+            });
+        }
+        striping::set(&self.path, striping)?;
         if self.json { GetStripe { path: self.path, json: true }.run() } else { Ok(()) }
     }
 }
 
 fn as_json(stripes: &Stripes) -> Value {
-    let FileStripes { code, unit, chunk, groups, servers } = match stripes {
+    let FileStripes { code, unit, chunk, buffered, groups, servers } = match stripes {
         Stripes::File(file) => file,
-        Stripes::Directory(Striping { unit, count }) => {
-            return json!({ "kind": "directory", "unit": unit, "count": count });
+        Stripes::Directory(Striping { unit, count, buffered }) => {
+            return json!({ "kind": "directory", "unit": unit, "count": count, "buffered": *buffered == Some(true) });
         }
     };
     let servers = servers.iter().map(|(id, address)| json!({ "id": id.to_string(), "address": address }));
@@ -73,22 +93,35 @@ fn as_json(stripes: &Stripes) -> Value {
         "unit": unit,
         "chunk": chunk,
         "count": servers.len(),
+        "buffered": buffered,
         "servers": Value::from_iter(servers),
         "groups": Value::from_iter(groups),
     })
 }
 
+fn writes(buffered: bool) -> &'static str {
+    if buffered { "buffered" } else { "on disk at once" }
+}
+
 fn as_text(stripes: &Stripes) -> Result<String> {
-    let FileStripes { code, unit, chunk, groups, servers } = match stripes {
+    let FileStripes { code, unit, chunk, buffered, groups, servers } = match stripes {
         Stripes::File(file) => file,
-        Stripes::Directory(Striping { unit, count }) => {
+        Stripes::Directory(Striping { unit, count, buffered }) => {
             let shown =
                 |value: &Option<u32>| value.map_or("the default".to_owned(), |value| value.to_string());
-            return Ok(format!("  unit   {}\n  count  {}\n", shown(unit), shown(count)));
+            return Ok(format!(
+                "  unit   {}\n  count  {}\n  writes {}\n",
+                shown(unit),
+                shown(count),
+                writes(*buffered == Some(true))
+            ));
         }
     };
-    let mut text =
-        format!("  code   {code}\n  unit   {unit}\n  chunk  {chunk}\n  count  {}\n", servers.len());
+    let mut text = format!(
+        "  code   {code}\n  unit   {unit}\n  chunk  {chunk}\n  count  {}\n  writes {}\n",
+        servers.len(),
+        writes(*buffered)
+    );
     writeln!(text, "\n  server  id                address")?;
     for (number, (id, address)) in servers.iter().enumerate() {
         writeln!(text, "  {number:6}  {id}  {address}")?;

@@ -42,6 +42,8 @@ pub struct Options {
     pub priority: Priority,
     /// A `stat` of a file in more groups than this goes through proxies: fewer messages, but more in a row.
     pub proxy_above: usize,
+    /// Whether to buffer writes to all files, and not only to those that were made in a buffered directory.
+    pub buffered: bool,
 }
 
 impl Default for Options {
@@ -51,6 +53,7 @@ impl Default for Options {
             trailing_budget: 4 << 20,
             priority: Priority::Client,
             proxy_above: 64,
+            buffered: false,
         }
     }
 }

@@ -31,6 +31,14 @@ pub fn layout_of(fd: BorrowedFd) -> Option<Layout> {
     Descriptor::recognize(fd)?.layout()
 }
 
+/// Has a descriptor count as write-only, so that its file can be buffered on several nodes. It does nothing to one that is
+/// not on a mount.
+pub fn declare_disjoint(fd: BorrowedFd) {
+    if let Some(descriptor) = Descriptor::recognize(fd) {
+        descriptor.ask(&Question::Disjoint);
+    }
+}
+
 impl<'a> Descriptor<'a> {
     /// Rules out nearly everything else with one system call, which no file system is asked about.
     pub(crate) fn recognize(fd: BorrowedFd<'a>) -> Option<Self> {

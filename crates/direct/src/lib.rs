@@ -23,10 +23,10 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-pub use descriptor::layout_of;
 use descriptor::{Descriptor, Pass};
+pub use descriptor::{declare_disjoint, layout_of};
 use process::Process;
-pub use protocol::guest::Right;
+pub use protocol::guest::{DISJOINT_VARIABLE, Right};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{OFlags, fcntl_getfl, tell};
 use rustix::process::{Resource, getrlimit};

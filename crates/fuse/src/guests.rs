@@ -86,6 +86,13 @@ impl Volume {
                 file.handle.note_spill().await?;
                 Told::Noted
             }
+            Question::Disjoint => {
+                if !file.allows(Right::Write) {
+                    return Err(Errno::EBADF.into());
+                }
+                file.handle.declare_disjoint().await?;
+                Told::Noted
+            }
             Question::Propose(shift) => {
                 self.trails.leave(caller, Step::Proposed(shift));
                 Told::Noted

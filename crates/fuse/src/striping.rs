@@ -44,6 +44,8 @@ pub struct FileStripes {
     pub unit: u32,
     /// The chunk size, in bytes.
     pub chunk: u32,
+    /// Whether every mount buffers writes to it.
+    pub buffered: bool,
     /// Each group's members, by seat.
     pub groups: BTreeMap<GroupId, Vec<ServerId>>,
     /// Where each server listens. There are as many as the stripe count.
@@ -110,14 +112,14 @@ impl Volume {
     pub(crate) async fn describe_stripes(&self, client: &Client, file: FileId) -> volume::Result<Vec<u8>> {
         let stripes = match client.get_stripes(file).await.map_err(Failure::of_inode)? {
             client::Stripes::Directory(striping) => Stripes::Directory(striping),
-            client::Stripes::File { layout, groups } => {
+            client::Stripes::File { layout, groups, buffered } => {
                 let members = groups.iter().flat_map(|group| &group.members);
                 let servers = members.map(|member| (member.server, member.address.clone())).collect();
                 let seated =
                     |group: &protocol::Group| group.members.iter().map(|member| member.server).collect();
                 let groups = groups.iter().map(|group| (group.id, seated(group))).collect();
                 let layout::Layout { code, unit, chunk, .. } = layout;
-                Stripes::File(FileStripes { code, unit, chunk, groups, servers })
+                Stripes::File(FileStripes { code, unit, chunk, buffered, groups, servers })
             }
         };
         Ok(encode(&stripes))

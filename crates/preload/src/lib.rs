@@ -7,6 +7,7 @@
 #![allow(unsafe_code, reason = "these are C functions")]
 
 mod call;
+mod opens;
 mod position;
 mod sizes;
 

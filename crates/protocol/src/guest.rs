@@ -154,6 +154,9 @@ pub fn first_word(digest: &[u8; 32]) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|at| digest[at]))
 }
 
+/// The environment variable with which `stripeline run --disjoint` has the preload library ask [`Question::Disjoint`].
+pub const DISJOINT_VARIABLE: &std::ffi::CStr = c"STRIPELINE_DISJOINT";
+
 /// What a guest asks of its mount, about the descriptor that it asks through.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
@@ -178,6 +181,8 @@ pub enum Question {
     Propose(Shift),
     /// A write will go beyond the first chunk. The mount notes that, and its later passes say [`Terms::spilled`].
     Spill,
+    /// The descriptor is to count as write-only when permits to buffer are granted: `stripeline run --disjoint`.
+    Disjoint,
 }
 
 /// A move of the file position that happens in one step, or not at all.

@@ -25,7 +25,7 @@ pub(crate) async fn spoil_four_fragments(cluster: &Cluster, workload: &Workload)
     worker.write(0, span).await.expect("all is well");
     sleep(SECOND * 5).await;
     let file = worker.open.as_ref().expect("it was just opened").id();
-    let Ok(Stripes::File { layout, groups }) = worker.client.get_stripes(file).await else {
+    let Ok(Stripes::File { layout, groups, .. }) = worker.client.get_stripes(file).await else {
         panic!("it is a file")
     };
     let piece = layout.pieces(0..span).next().expect("the file has a chunk");

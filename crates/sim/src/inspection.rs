@@ -93,7 +93,7 @@ pub(crate) async fn inspect_file(
     file: FileId,
 ) -> Result<(), Failure> {
     let check = async || {
-        let Stripes::File { layout, groups } =
+        let Stripes::File { layout, groups, .. } =
             client.get_stripes(file).await.map_err(|error| error.to_string())?
         else {
             return Err("it is a directory".into());

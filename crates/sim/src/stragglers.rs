@@ -134,7 +134,10 @@ fn what_one_more_loss_would_destroy_is_healed_first() {
     passes(2, plan, async |cluster, workload| {
         let (world, servers, mut worker) = (&cluster.world, servers(cluster), workload.worker(cluster).await);
         let (chunk, behind) = (u64::from(cluster.plan.chunk), &servers[..2]);
-        let options = OpenOptions { striping: Striping { unit: None, count: Some(1) }, ..Default::default() };
+        let options = OpenOptions {
+            striping: Striping { unit: None, count: Some(1), buffered: None },
+            ..Default::default()
+        };
         worker.client.create(ROOT, b"a", Permissions::default(), options).await.expect("all is well");
         worker.create("a", false).await.expect("all is well");
         // Two servers cannot heal. Each misses many records, and both miss the last few.

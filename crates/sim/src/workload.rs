@@ -370,7 +370,8 @@ impl Worker {
     }
 
     pub(crate) async fn create(&mut self, name: &str, exclusive: bool) -> Option<()> {
-        let striping = Striping { unit: None, count: self.workload.0.dice.pick(&[None, None, Some(1)]) };
+        let striping =
+            Striping { unit: None, count: self.workload.0.dice.pick(&[None, None, Some(1)]), buffered: None };
         let options = OpenOptions { exclusive, striping, ..OpenOptions::default() };
         let create = self.client.create(ROOT, name.as_bytes(), Permissions::default(), options);
         let call = Call::Create { name: name.into(), exclusive };

@@ -209,7 +209,7 @@ fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
     let voters = await_voters(&cluster).0;
     write(&cluster, "old", 0, &bytes(1, 9 * MIB));
     let backup = back_up(&cluster);
-    let narrow = Striping { unit: Some(65536), count: Some(6) };
+    let narrow = Striping { unit: Some(65536), count: Some(6), buffered: None };
     let newer = [
         (write(&cluster, "wide", 0, &bytes(2, 40 * MIB)), bytes(2, 40 * MIB)),
         (write_striped(&cluster, "narrow", narrow, 0, &bytes(3, 20 * MIB)), bytes(3, 20 * MIB)),

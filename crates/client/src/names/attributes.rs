@@ -12,6 +12,7 @@ use protocol::namespace::{
 use protocol::{FileId, Group, Timestamp};
 
 use super::Client;
+use super::open::Committed;
 use crate::session::Change;
 use crate::{Error, Measure, Result};
 
@@ -24,6 +25,8 @@ pub enum Stripes {
         layout: Layout,
         /// Its groups, as they are now.
         groups: Vec<Group>,
+        /// Whether every mount buffers writes to it.
+        buffered: bool,
     },
     /// A directory's default.
     Directory(Striping),
@@ -85,12 +88,13 @@ impl Client {
             None => self.inspect(id).await?.1,
         };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
-        let change = self.send_change(under_lock, SetAttributes { id, changes, written, open_for_writing });
+        let change = SetAttributes { id, changes, written, open_for_writing, lease: None };
+        let change = self.send_change(under_lock, change);
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
-            let (inode, measure) = futures::try_join!(change, self.session().measure(&file))?;
+            let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
             return Ok(combine(&inode, Some(measure)));
         }
-        let inode = change.await?;
+        let (inode, _recall) = change.await?;
         if changes.size.is_some() {
             self.await_cut(&inode).await?;
         }
@@ -146,7 +150,7 @@ impl Client {
         match self.ask(Describe(id)).await?.body {
             Body::File(contents) => {
                 let groups = self.meta().call(FetchGroups(contents.layout.groups.clone())).await?;
-                Ok(Stripes::File { layout: contents.layout, groups })
+                Ok(Stripes::File { layout: contents.layout, groups, buffered: contents.buffered })
             }
             Body::Directory(striping) => Ok(Stripes::Directory(striping)),
             Body::Other => Err(Refusal::Invalid.into()),
@@ -173,9 +177,15 @@ impl Client {
     }
 
     /// A lock need only wait for the commit of a truncate, because the service makes the next holder wait for its cut.
-    async fn send_change(&self, under_lock: Option<Change>, change: SetAttributes) -> Result<Inode> {
-        let Some(under_lock) = under_lock else { return self.ask(change).await };
-        let outcome = self.ask(SetUnderLock { hold: under_lock.hold(), change }).await;
+    async fn send_change(
+        &self,
+        under_lock: Option<Change>,
+        change: SetAttributes,
+    ) -> Result<(Inode, Option<Committed<'_>>)> {
+        let change = || SetAttributes { lease: self.session().current_lease(), ..change.clone() };
+        let Some(under_lock) = under_lock else { return self.despite_buffers(|| self.ask(change())).await };
+        let send = || self.ask(SetUnderLock { hold: under_lock.hold(), change: change() });
+        let outcome = self.despite_buffers(send).await;
         if matches!(outcome, Ok(_) | Err(Error::Refused(_))) {
             under_lock.conclude();
         }

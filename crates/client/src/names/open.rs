@@ -3,13 +3,20 @@
 
 use protocol::FileId;
 use protocol::namespace::{
-    Access, Attributes, Body, Contents, Create, Credentials, Hold, Inode, Open, OpenOptions, Opened,
+    Access, Attributes, Body, Contents, Create, Credentials, Grant, Hold, Intent, Open, OpenOptions, Opened,
     Permissions, Place, Refusal,
 };
 
 use super::Client;
-use crate::session::Reservation;
+use crate::session::{Granted, Reservation};
 use crate::{Error, File, Handle, Result};
+
+/// An open that the service has committed, and that no descriptor owns yet.
+pub(super) struct Committed<'a> {
+    reservation: Reservation<'a>,
+    intent: Intent,
+    reply: Opened,
+}
 
 /// A file that [`Client::create`] has opened.
 pub struct Created {
@@ -31,11 +38,12 @@ impl Client {
     pub async fn open_for(&self, id: FileId, access: Access) -> Result<Handle> {
         loop {
             if let Some(handle) = Handle::reopen(self, id) {
-                return self.check_access(id, access).await.map(|()| handle);
+                self.check_access(id, access).await?;
+                return handle.declare_access(access).await.map(|()| handle);
             }
-            let (reservation, inode) =
-                self.with_hold(|hold| self.ask(Open { id, access, truncate: false, hold })).await?;
-            if let Some(handle) = self.adopt(reservation, &inode).await? {
+            let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent });
+            if let Some(handle) = self.adopt(self.with_hold(self.intent(access), open).await?, access).await?
+            {
                 return Ok(handle);
             }
         }
@@ -53,12 +61,14 @@ impl Client {
             let handle = self.open_for(id, access).await?;
             return self.truncate(id, 0).await.map(|()| handle);
         }
-        let open = async {
-            let opened = self.with_hold(|hold| self.ask(Open { id, access, truncate: true, hold })).await?;
-            self.await_cut(&opened.1).await.map(|()| opened)
+        let open = |hold, intent| self.ask(Open { id, access, truncate: true, hold, intent });
+        let truncate = async {
+            let (committed, _recall) =
+                self.despite_buffers(|| self.with_hold(self.intent(access), open)).await?;
+            self.await_cut(&committed.reply.inode).await.map(|()| committed)
         };
-        let (reservation, inode) = self.session().around_buffer(id, open).await?;
-        self.adopt_or_open(reservation, &inode).await
+        let committed = self.session().around_buffer(id, truncate).await?;
+        self.adopt_or_open(committed, access).await
     }
 
     /// Opens a regular file, making it if there is none. Any other kind of thing with the name is refused.
@@ -72,12 +82,16 @@ impl Client {
         if options.truncate {
             self.drain_by_name(parent, name).await?;
         }
-        let create = |hold| self.ask(Create { place: Place::new(parent, name), permissions, options, hold });
-        let (reservation, Opened { inode, existed }) = self.with_hold(create).await?;
+        let create = |hold, intent| {
+            self.ask(Create { place: Place::new(parent, name), permissions, options, hold, intent })
+        };
+        let (committed, _recall) =
+            self.despite_buffers(|| self.with_hold(self.intent(options.access), create)).await?;
+        let Opened { inode, existed, .. } = committed.reply.clone();
         if existed && options.truncate {
             self.await_cut(&inode).await?;
         }
-        let handle = self.adopt_or_open(reservation, &inode).await?;
+        let handle = self.adopt_or_open(committed, options.access).await?;
         let attributes =
             if existed && !options.truncate { self.measured(inode).await? } else { inode.attributes };
         Ok(Created { handle, attributes, existed })
@@ -85,7 +99,7 @@ impl Client {
 
     /// The data path of a regular file, brought up to date with its inode. It is shared if the file is open.
     pub(super) async fn file(&self, id: FileId, contents: &Contents) -> Result<File> {
-        let Contents { layout, generation, mtime_order } = contents;
+        let Contents { layout, generation, mtime_order, .. } = contents;
         if let Some(file) = self.session().file(id) {
             file.learn(*generation, *mtime_order);
             return Ok(file.for_user(self.credentials().uid));
@@ -96,39 +110,82 @@ impl Client {
             .for_user(self.credentials().uid))
     }
 
-    /// Sends an open with a fresh hold, and again under the next lease if this one turns out to have lapsed.
-    async fn with_hold<T, F>(&self, open: impl Fn(Hold) -> F) -> Result<(Reservation<'_>, T)>
+    /// Sends a request that may truncate. If other clients have permits to buffer the file, it takes a hold that ends them,
+    /// and sends the request again. The caller keeps that hold until the cut is complete.
+    pub(super) async fn despite_buffers<T, F>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> Result<(T, Option<Committed<'_>>)>
     where
         F: Future<Output = Result<T>>,
     {
+        let mut recall = None;
+        loop {
+            let id = match request().await {
+                Err(Error::Refused(Refusal::Buffered(id))) => id,
+                outcome => return Ok((outcome?, recall)),
+            };
+            tracing::debug!(rare = "truncate recalls permits", file = %id);
+            // The service has checked the caller's right to truncate already.
+            let root = self.as_user(Credentials::ROOT);
+            let open =
+                |hold, intent| root.ask(Open { id, access: Access::READ, truncate: false, hold, intent });
+            recall = Some(self.with_hold(Intent::default(), open).await?);
+        }
+    }
+
+    fn intent(&self, access: Access) -> Intent {
+        self.session().intent(access, self.servers().options().buffered)
+    }
+
+    /// Sends an open with a fresh hold, and again under the next lease if this one turns out to have lapsed. Then it
+    /// waits for the buffers of other clients, if the open has ended their permits.
+    async fn with_hold<F>(&self, intent: Intent, open: impl Fn(Hold, Intent) -> F) -> Result<Committed<'_>>
+    where
+        F: Future<Output = Result<Opened>>,
+    {
         loop {
             let reservation = self.session().reserve_hold().await?;
-            match open(reservation.hold()).await {
+            match open(reservation.hold(), intent).await {
                 Err(Error::Refused(refusal)) => {
                     reservation.refused(&refusal);
                     if refusal != Refusal::Lapsed {
                         return Err(refusal.into());
                     }
                 }
-                opened => return Ok((reservation, opened?)),
+                reply => {
+                    let reply = reply?;
+                    if reply.grant == Grant::AfterRecall {
+                        self.session().await_recall(reply.inode.attributes.id).await?;
+                    }
+                    return Ok(Committed { reservation, intent, reply });
+                }
             }
         }
     }
 
-    async fn adopt(&self, reservation: Reservation<'_>, inode: &Inode) -> Result<Option<Handle>> {
+    async fn adopt(&self, committed: Committed<'_>, access: Access) -> Result<Option<Handle>> {
+        let Committed { reservation, intent, reply: Opened { inode, grant, .. } } = committed;
         let id = inode.attributes.id;
         let Body::File(contents) = &inode.body else { return Err(Refusal::Invalid.into()) };
-        Ok(Handle::adopt(self, reservation, id, self.file(id, contents).await?))
+        let granted =
+            (contents.buffered || intent.buffered_mount).then_some(Granted { usage: intent.usage, grant });
+        let Some(handle) = Handle::adopt(self, reservation, id, self.file(id, contents).await?, granted)
+        else {
+            return Ok(None);
+        };
+        handle.declare_access(access).await.map(|()| Some(handle))
     }
 
-    async fn adopt_or_open(&self, reservation: Reservation<'_>, inode: &Inode) -> Result<Handle> {
-        match self.adopt(reservation, inode).await? {
+    async fn adopt_or_open(&self, committed: Committed<'_>, access: Access) -> Result<Handle> {
+        let id = committed.reply.inode.attributes.id;
+        match self.adopt(committed, access).await? {
             Some(handle) => Ok(handle),
             // The service has allowed this open already, and a new file's mode may not allow a second.
             None => {
-                let id = inode.attributes.id;
-                let _held = self.as_user(Credentials::ROOT).open(id).await?;
-                Ok(Handle::reopen(self, id).ok_or(Refusal::NotFound)?)
+                let _held = self.as_user(Credentials::ROOT).open_for(id, access).await?;
+                let handle = Handle::reopen(self, id).ok_or(Refusal::NotFound)?;
+                handle.declare_access(access).await.map(|()| handle)
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Appends. Each takes a lock of a family of its own, measures the file, and writes there.
 
-use protocol::namespace::{Lock, LockFamily, LockMode, LockOwner, Refusal};
+use protocol::namespace::{Access, Lock, LockFamily, LockMode, LockOwner, Refusal};
 
 use super::buffer::WHOLE_FILE;
 use super::{Change, Handle};
@@ -11,6 +11,8 @@ impl Handle {
     /// Like [`Self::append`], but never buffered.
     pub async fn append_through(&self, bytes: &[u8]) -> Result<u64> {
         self.sync().await?;
+        // An append reads the size, so other clients must stop buffering.
+        self.declare_access(Access::READ).await?;
         // This is not kept while the append waits for its turn, because the append before it would wait for it.
         let lease = self.0.watch.begin_change()?.map(|change| change.lease());
         // With a descriptor of its own, a lapse in the middle fails this append and no other.

@@ -10,7 +10,7 @@ use protocol::{FileId, Timestamp, wire};
 use tokio::time::Instant;
 use transport::Credential;
 
-use super::{Buffer, Change, Descriptor, OpenFile, Reservation, Session, State};
+use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Session, State};
 use crate::file::Guard;
 use crate::{Client, File, Result};
 
@@ -63,7 +63,7 @@ impl Handle {
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.
     ///
     /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
-    /// to write while this client holds any lock on the file. Nor is there one while the file has buffered writes.
+    /// to write while this client holds any lock on the file. Nor is there any while this client may buffer the file.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
         let Opened { client, watch, file } = &*self.0;
         let (key, patron) =
@@ -94,6 +94,7 @@ impl Handle {
         mut reservation: Reservation,
         id: FileId,
         file: File,
+        granted: Option<Granted>,
     ) -> Option<Self> {
         let mut state = client.session().state.lock();
         if state.lease != Some(reservation.hold.lease) {
@@ -109,8 +110,12 @@ impl Handle {
                 descriptors: Default::default(),
                 holdings: Default::default(),
                 buffer: Buffer::new(unreported),
+                permit: None,
             }
         });
+        if let Some(granted) = granted.filter(|_| !reservation.in_doubt) {
+            client.session().begin_permit(&mut state, id, granted);
+        }
         state.add_descriptor(id).map(|added| Self::new(client, id, added))
     }
 
@@ -137,23 +142,26 @@ impl Drop for Opened {
         let state = &mut *session.state.lock();
         let Some(open) = state.files.get_mut(id) else { return };
         open.descriptors.remove(descriptor);
+        open.permit.iter_mut().for_each(|permit| permit.close(*descriptor));
         if open.holdings.close(*descriptor) {
             session.see_off(state, *id);
             session.declare_later(state, *id);
         }
         session.close_if_unused(state, *id);
+        session.review_permit(state, *id);
     }
 }
 
 impl Watch {
     /// Whether a process may go straight to the servers, where nothing would stop it once a lock has passed on.
     fn allows_guests(&self, right: Right) -> bool {
-        let state = self.session.state.lock();
-        let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return true };
-        match right {
+        let mut state = self.session.state.lock();
+        let Some(OpenFile { holdings, permit, .. }) = state.files.get_mut(&self.id) else { return true };
+        let locks_allow = match right {
             Right::Read => !holdings.is_lost(self.descriptor) && !holdings.is_locked_through(self.descriptor),
             Right::Write => holdings.covers_change(Some(self.descriptor)) == Ok(false),
-        }
+        };
+        locks_allow && permit.as_mut().is_none_or(|permit| permit.admit_guest())
     }
 
     /// Whether a read may return, or `None` while that depends on the next renewal.

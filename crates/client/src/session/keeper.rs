@@ -1,6 +1,7 @@
 //! The session's work in the background: renewing the lease, and telling the service what was let go.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,7 +9,7 @@ use protocol::FileId;
 use protocol::namespace::{
     BeginLease, Close, Declare, EndLease, LEASE_TIME, LeaseId, RenewLease, Retake, Setback, Term,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Session, State};
 use crate::{MetaLink, Result};
@@ -24,8 +25,8 @@ const FAREWELL: Duration = Duration::from_secs(5);
 
 impl Session {
     /// Runs for the life of the client.
-    pub async fn keep(&self) {
-        futures::join!(self.keep_lease(), self.send_closes(), self.send_claims());
+    pub async fn keep(self: &Arc<Self>) {
+        futures::join!(self.keep_lease(), self.send_closes(), self.send_claims(), self.follow_notices());
     }
 
     /// Gives the lease back, so that nobody has to wait for it to lapse. [`Session::keep`] must have stopped.
@@ -115,6 +116,7 @@ impl Session {
     fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
         state.files.values_mut().for_each(|open| open.holdings.lose());
         state.files.values().for_each(|open| open.buffer.lose_lease());
+        Self::lose_permits(state);
         self.lease_news.notify_waiters();
         state.lease.take()
     }
@@ -122,7 +124,7 @@ impl Session {
     async fn send_closes(&self) {
         loop {
             self.closes_due.notified().await;
-            sleep(CLOSE_DELAY).await;
+            let _delay_is_over = timeout(CLOSE_DELAY, self.closes_urgent.notified()).await;
             let (lease, closed) =
                 self.until(|state| Some((state.lease?, mem::take(&mut state.closed)))).await;
             for holds in closed.chunks(MAX_HOLDS) {

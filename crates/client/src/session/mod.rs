@@ -10,6 +10,7 @@ mod handle;
 mod holdings;
 mod keeper;
 mod locks;
+mod permits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +28,8 @@ pub use buffer::Buffering;
 pub(crate) use changes::Change;
 pub use handle::Handle;
 use holdings::Holdings;
+pub(crate) use permits::Granted;
+use permits::{FilePermit, Permits};
 
 use crate::{Error, File, MetaLink, Result};
 
@@ -42,8 +45,12 @@ pub(crate) struct Session {
     /// Wakes everyone when the lease is renewed, lost or replaced, and when a leaving lock makes progress.
     lease_news: Notify,
     closes_due: Notify,
+    /// Ends the delay with which closes are gathered.
+    closes_urgent: Notify,
     claims_due: Notify,
     buffer_memory: Arc<buffer::Memory>,
+    /// Raised when the request for notices lacks a file on which a permit is wanted.
+    notices_due: Notify,
 }
 
 struct State {
@@ -64,6 +71,7 @@ struct State {
     unreported: BTreeMap<FileId, Error>,
     /// Set when the client shuts down, after which nothing more is buffered.
     is_ending: bool,
+    permits: Permits,
 }
 
 struct OpenFile {
@@ -72,6 +80,8 @@ struct OpenFile {
     descriptors: BTreeSet<Descriptor>,
     holdings: Holdings,
     buffer: Arc<Buffer>,
+    /// `None` unless the file or this client is buffered.
+    permit: Option<FilePermit>,
 }
 
 /// Names one open of a file on this client.
@@ -112,6 +122,7 @@ impl Session {
             undeclared: BTreeSet::new(),
             unreported: BTreeMap::new(),
             is_ending: false,
+            permits: Permits::default(),
         };
         let session = Self {
             host: host.clone(),
@@ -121,8 +132,10 @@ impl Session {
             state: Mutex::new(state),
             lease_news: Notify::new(),
             closes_due: Notify::new(),
+            closes_urgent: Notify::new(),
             claims_due: Notify::new(),
             buffer_memory: Arc::default(),
+            notices_due: Notify::new(),
         };
         session.take_lease(&session.meta).await?;
         Ok(Arc::new(session))
@@ -136,6 +149,11 @@ impl Session {
     /// Whether a change to this file would be made under a lock, or under one that has been lost.
     pub fn is_locked(&self, id: FileId) -> bool {
         self.state.lock().files.get(&id).is_some_and(|open| open.holdings.covers_change(None) != Ok(false))
+    }
+
+    /// `None` between a lapse and the next lease.
+    pub fn current_lease(&self) -> Option<LeaseId> {
+        self.state.lock().lease
     }
 
     /// A hold for an open that is about to be sent.

@@ -64,7 +64,7 @@ fn no_message_changes_unnoticed() {
             meta::Ask, meta::Answer, meta::FormatProgress, meta::NodeReport, protocol::backup::BackupView, protocol::backup::Row, cluster::Registered, cluster::GroupList,
             cluster::Request, cluster::Orders, cluster::Objection, Group, status::Status,
             namespace::Request, namespace::Answer<namespace::Opened>, namespace::Entry, namespace::Capacity,
-            namespace::Credentials, namespace::Setback, namespace::Verdict,
+            namespace::Credentials, namespace::Setback, namespace::Verdict, namespace::Grant, namespace::Notices,
         };
     let now = now + &crate::schema::sent();
     crate::assert_pinned("wire", "transport::WIRE_VERSION", transport::WIRE_VERSION.into(), &now);

@@ -46,7 +46,7 @@ use std::time::Duration;
 
 pub use capacity::Capacity;
 pub use command::{Command, apply};
-pub use cuts::{generation, truncate};
+pub use cuts::{generation, pending as pending_cut, truncate};
 pub use graves::{bury, is_buried};
 pub use layouts::choose_layout;
 pub use restore::{addresses, begin_era, forgotten_era, learn};

@@ -7,7 +7,7 @@ use protocol::namespace::{
 use protocol::{Generation, Sabotage, Timestamp, sabotaged};
 
 use super::schema::{Detail, Directory, Node};
-use super::{Edit, Stop, holds, make, require};
+use super::{Edit, Stop, holds, make, permits, require};
 use crate::cluster;
 
 pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
@@ -17,6 +17,9 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
         edit.caller.may_change(&node.attributes, &call.changes, call.open_for_writing)?;
     let atime = resolve(atime, edit.now)?;
     let mtime = resolve(mtime.or(size.map(|_| SetTime::Now)), edit.now)?;
+    if size.is_some() {
+        permits::check_truncate(edit.tables, call.id, call.lease)?;
+    }
     let cut = size.map(|size| truncate(edit, &node, size)).transpose()?;
 
     let attributes = &mut node.attributes;

@@ -3,14 +3,17 @@
 //! A hold always belongs to a lease that exists, and names a file that has not been buried. It is in both
 //! `HOLDS` and `HOLDERS`.
 
+use std::ops::RangeInclusive;
+
 use protocol::namespace::{
-    Access, BeginLease, Changes, Close, Hold, HoldId, Inode, LeaseId, Open, Refusal, Retake, SetAttributes,
+    Access, BeginLease, Changes, Close, Hold, HoldId, LeaseId, Open, Opened, Refusal, Retake, SetAttributes,
 };
 use protocol::{FileId, Timestamp};
 use vault::Tables;
 
 use super::schema::{HOLDERS, HOLDS, INODES, LEASES, Node};
-use super::{Edit, Stop, attributes, remove, require};
+use super::{Edit, Stop, attributes, permits, remove, require};
+use crate::cluster;
 
 pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
     let lease = super::ids::take_lease(edit.tables)?;
@@ -25,7 +28,7 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
         let hold = Hold { lease, id };
         let is_file = edit.tables.get(INODES, &file.0)?.is_some_and(|node| node.layout().is_ok());
         if is_file && is_unused(edit.tables, hold)? {
-            take(edit.tables, hold, file);
+            take(edit.tables, hold, file, false);
         }
     }
     Ok(())
@@ -41,21 +44,28 @@ pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
     Ok(())
 }
 
-pub fn open(edit: &mut Edit, call: Open) -> Result<Inode, Stop> {
-    let Open { id, access, truncate, hold } = call;
+pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
+    let Open { id, access, truncate, hold, intent } = call;
     check(edit.tables, hold)?;
     let node = Node::load(edit.tables, id)?;
     node.layout()?;
     edit.caller.may_access(&node.attributes, if truncate { access | Access::WRITE } else { access })?;
-    take(edit.tables, hold, id);
-    if !truncate {
-        return node.report(edit.tables);
-    }
-    let changes = Changes { size: Some(0), ..Changes::default() };
-    attributes::set(
-        edit,
-        SetAttributes { id, changes, written: Timestamp::default(), open_for_writing: true },
-    )
+    let usage = permits::usage_of(intent, &node);
+    let inode = if truncate {
+        let (changes, written) = (Changes { size: Some(0), ..Changes::default() }, Timestamp::default());
+        attributes::set(
+            edit,
+            SetAttributes { id, changes, written, open_for_writing: true, lease: Some(hold.lease) },
+        )?
+    } else {
+        node.report(edit.tables)?
+    };
+    take(edit.tables, hold, id, usage.write_only);
+    // A permit's holder must not be surprised by a cut. A client that truncates waits for all cuts up to its own.
+    let is_cut_pending =
+        usage.wanted.is_some() && !truncate && cluster::pending_cut(edit.tables, id)?.is_some();
+    let grant = permits::grant(edit.tables, id, hold, usage.wanted.filter(|_| !is_cut_pending))?;
+    Ok(Opened { inode, existed: true, grant })
 }
 
 pub fn close(edit: &mut Edit, call: Close) -> Result<(), Stop> {
@@ -98,17 +108,44 @@ pub fn leases(tables: &Tables) -> Result<Vec<LeaseId>, vault::Error> {
 pub fn all(tables: &Tables) -> Result<Vec<(FileId, LeaseId)>, vault::Error> {
     tables
         .range(HOLDERS, ..)
-        .map(|row| row.map(|((file, lease, _), ())| (FileId(file), LeaseId(lease))))
+        .map(|row| row.map(|((file, _, lease, _), ())| (FileId(file), LeaseId(lease))))
         .collect()
 }
 
 pub fn is_held(tables: &Tables, file: FileId) -> Result<bool, vault::Error> {
-    let mut holders = tables.range(HOLDERS, (file.0, 0, 0)..=(file.0, u64::MAX, u64::MAX));
+    let mut holders = tables.range(HOLDERS, (file.0, false, 0, 0)..=(file.0, true, u64::MAX, u64::MAX));
     Ok(holders.next().transpose()?.is_some())
 }
 
 pub fn is_held_by(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, vault::Error> {
-    let mut holders = tables.range(HOLDERS, (file.0, lease.0, 0)..=(file.0, lease.0, u64::MAX));
+    Ok(has_hold(tables, file, false, lease.0..=lease.0)? || has_hold(tables, file, true, lease.0..=lease.0)?)
+}
+
+pub fn is_held_by_another(tables: &Tables, file: FileId, lease: LeaseId) -> Result<bool, vault::Error> {
+    let below = lease.0.checked_sub(1).map(|last| 0..=last);
+    let above = lease.0.checked_add(1).map(|first| first..=u64::MAX);
+    for others in below.into_iter().chain(above) {
+        if has_hold(tables, file, false, others.clone())? || has_hold(tables, file, true, others)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether any hold on the file is not write-only.
+pub fn has_reader(tables: &Tables, file: FileId) -> Result<bool, vault::Error> {
+    has_hold(tables, file, false, 0..=u64::MAX)
+}
+
+fn has_hold(
+    tables: &Tables,
+    file: FileId,
+    write_only: bool,
+    leases: RangeInclusive<u64>,
+) -> Result<bool, vault::Error> {
+    let (first, last) = leases.into_inner();
+    let mut holders =
+        tables.range(HOLDERS, (file.0, write_only, first, 0)..=(file.0, write_only, last, u64::MAX));
     Ok(holders.next().transpose()?.is_some())
 }
 
@@ -116,14 +153,33 @@ fn is_unused(tables: &Tables, hold: Hold) -> Result<bool, vault::Error> {
     Ok(tables.get(HOLDS, &(hold.lease.0, hold.id.0))?.is_none())
 }
 
-pub fn take(tables: &mut Tables, hold: Hold, file: FileId) {
+pub fn take(tables: &mut Tables, hold: Hold, file: FileId, write_only: bool) {
     tables.put(HOLDS, &(hold.lease.0, hold.id.0), &Some(file));
-    tables.put(HOLDERS, &(file.0, hold.lease.0, hold.id.0), &());
+    tables.put(HOLDERS, &(file.0, write_only, hold.lease.0, hold.id.0), &());
+}
+
+/// Changes whether a hold is write-only.
+pub fn redeclare(
+    tables: &mut Tables,
+    hold: Hold,
+    file: FileId,
+    write_only: bool,
+) -> Result<(), vault::Error> {
+    delete_holder(tables, hold, file)?;
+    take(tables, hold, file, write_only);
+    Ok(())
+}
+
+fn delete_holder(tables: &mut Tables, hold: Hold, file: FileId) -> Result<(), vault::Error> {
+    let write_only = tables.get(HOLDERS, &(file.0, false, hold.lease.0, hold.id.0))?.is_none();
+    tables.delete(HOLDERS, &(file.0, write_only, hold.lease.0, hold.id.0));
+    Ok(())
 }
 
 fn release(tables: &mut Tables, hold: Hold, file: Option<FileId>) -> Result<(), Stop> {
     tables.delete(HOLDS, &(hold.lease.0, hold.id.0));
     let Some(file) = file else { return Ok(()) };
-    tables.delete(HOLDERS, &(file.0, hold.lease.0, hold.id.0));
+    delete_holder(tables, hold, file)?;
+    permits::end(tables, file, hold)?;
     remove::bury_if_dead(tables, file)
 }

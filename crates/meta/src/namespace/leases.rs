@@ -3,7 +3,7 @@
 //! Time is counted in ticks, each at least a second long and each ending with proof that this node still leads.
 //! So a leader that was paused or cut off blames no client for it, and one proof serves all renewals.
 //!
-//! A silent lease lapses in three steps, in this order: every file that it may have locked is fenced and has its
+//! A silent lease lapses in three steps, in this order: every file that it may have locked or buffered is fenced and has its
 //! records settled, the lease's end is committed, and its locks go to others. A leader that dies between them has
 //! granted nothing, so its successor may take the client back, or start again.
 //!
@@ -29,7 +29,7 @@ use vault::Tables;
 
 use super::locks::{Decision, FileLocks};
 use super::schema::{Detail, INODES};
-use super::{Change, Command, holds};
+use super::{Change, Command, holds, permits};
 use crate::{Deposed, Leader, cluster};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -243,17 +243,18 @@ impl Memory {
         silent.map(|(&lease, _)| lease).filter(|lease| !self.lapsing.contains(lease)).collect()
     }
 
-    /// Grants a lease nothing more. Returns the groups of the files that it may have locked.
+    /// Grants a lease nothing more. Returns the groups of the files that it may have locked or buffered.
     fn begin_lapse(&mut self, tables: &Tables, lease: LeaseId) -> Result<ToFence, vault::Error> {
         self.lapsing.insert(lease);
-        let mut groups = Vec::new();
-        for (file, locks) in &mut self.files {
+        let mut files = BTreeSet::from_iter(permits::files_of(tables, lease)?);
+        for (&file, locks) in &mut self.files {
             locks.stop_granting(lease);
-            if locks.may_be_held_by(lease)
-                && let Some(Detail::File { layout, .. }) =
-                    tables.get(INODES, &file.0)?.map(|node| node.detail)
-            {
-                groups.extend(layout.groups.into_iter().map(|group| (*file, group)));
+            files.extend(locks.may_be_held_by(lease).then_some(file));
+        }
+        let mut groups = Vec::new();
+        for file in files {
+            if let Some(Detail::File { layout, .. }) = tables.get(INODES, &file.0)?.map(|node| node.detail) {
+                groups.extend(layout.groups.into_iter().map(|group| (file, group)));
             }
         }
         Ok(groups)

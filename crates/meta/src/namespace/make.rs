@@ -8,7 +8,7 @@ use protocol::namespace::{
 use vault::Tables;
 
 use super::schema::{Detail, Directory, INODES, Node};
-use super::{Edit, Stop, entries, holds, require};
+use super::{Edit, Stop, entries, holds, permits, require};
 use crate::cluster;
 
 /// Directories have no bytes, but some programs distrust a size of zero.
@@ -43,19 +43,23 @@ pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
 /// A file that has just been made is not truncated, so the first of many ranks costs no cut. Its maker may open it
 /// whatever its mode.
 pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
-    let Create { place, permissions, options, hold } = call;
+    let Create { place, permissions, options, hold, intent } = call;
     holds::check(edit.tables, hold)?;
     match edit.search(&place)? {
         None => {
             require(edit.may_grow, Refusal::NoSpace)?;
             let inode =
                 make(edit, Make { place, permissions, blueprint: Blueprint::File(options.striping) })?;
-            holds::take(edit.tables, hold, inode.attributes.id);
-            Ok(Opened { inode, existed: false })
+            let id = inode.attributes.id;
+            let usage = permits::usage_of(intent, &Node::load(edit.tables, id)?);
+            holds::take(edit.tables, hold, id, usage.write_only);
+            Ok(Opened { inode, existed: false, grant: permits::grant(edit.tables, id, hold, usage.wanted)? })
         }
         Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => {
-            let open = Open { id: child.id, access: options.access, truncate: options.truncate, hold };
-            Ok(Opened { inode: holds::open(edit, open)?, existed: true })
+            holds::open(
+                edit,
+                Open { id: child.id, access: options.access, truncate: options.truncate, hold, intent },
+            )
         }
         Some(_) => Err(Refusal::Exists.into()),
     }
@@ -89,8 +93,9 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32,
     let inherited = parent.directory()?.striping;
     match blueprint {
         Blueprint::File(striping) => {
-            let layout = choose_layout(edit.tables, striping.or(inherited))?;
-            Ok((Kind::File, 0, Detail::File { layout, mtime_order: edit.now }))
+            let striping = striping.or(inherited);
+            let (layout, buffered) = (choose_layout(edit.tables, striping)?, striping.buffered == Some(true));
+            Ok((Kind::File, 0, Detail::File { layout, mtime_order: edit.now, buffered }))
         }
         Blueprint::Directory => {
             let parent = parent.attributes.id;

@@ -14,6 +14,8 @@ mod leases;
 mod limbo;
 mod locks;
 mod make;
+mod permits;
+mod recalls;
 mod remove;
 mod rename;
 mod salvage;
@@ -25,8 +27,8 @@ mod xattr;
 
 use bytes::Bytes;
 use protocol::namespace::{
-    Answer, BeginLease, Close, Create, Credentials, EndLease, Link, Make, Open, Refusal, RemoveDirectory,
-    RemoveXattr, Rename, Retake, SetAttributes, SetStriping, SetUnderLock, SetXattr, Unlink,
+    Answer, BeginLease, Close, Create, Credentials, EndLease, Exchange, Link, Make, Open, Refusal,
+    RemoveDirectory, RemoveXattr, Rename, Retake, SetAttributes, SetStriping, SetUnderLock, SetXattr, Unlink,
 };
 use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::{Deserialize, Serialize};
@@ -70,6 +72,7 @@ enum Change {
     LinkOrphan(protocol::namespace::LinkOrphan),
     UnlinkDeleted(protocol::namespace::UnlinkDeleted),
     SetUnderLock(SetUnderLock),
+    Exchange(Exchange),
 }
 
 impl Change {
@@ -131,6 +134,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::RemoveXattr(call) => encode(xattr::remove(edit, call)),
         Change::Open(call) => encode(holds::open(edit, call)),
         Change::Close(call) => encode(holds::close(edit, call)),
+        Change::Exchange(call) => encode(permits::exchange(edit, call)),
         Change::BeginLease(call) => encode(holds::begin_lease(edit, call)),
         Change::Retake(call) => encode(holds::retake(edit, call)),
         Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),

@@ -1,7 +1,9 @@
 //! The namespace's tables, and the rows of inodes and directory entries.
 
 use layout::Layout;
-use protocol::namespace::{Attributes, Body, Contents, Cookie, Entry, Inode, Kind, Refusal, Striping};
+use protocol::namespace::{
+    Attributes, Body, Contents, Cookie, Entry, Inode, Kind, Permit, PermitId, Refusal, Striping,
+};
 use protocol::{FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 use vault::{Table, Tables};
@@ -22,10 +24,12 @@ pub const XATTRS: Table<(u64, Vec<u8>), Vec<u8>> = Table::new(52);
 pub const LEASES: Table<u64, ()> = Table::new(53);
 /// By lease and hold: the file, or `None` for a close that came before its open.
 pub const HOLDS: Table<(u64, u64), Option<FileId>> = Table::new(54);
-/// By file, lease and hold.
-pub const HOLDERS: Table<(u64, u64, u64), ()> = Table::new(55);
+/// By file, whether the hold is write-only, lease and hold.
+pub const HOLDERS: Table<(u64, bool, u64, u64), ()> = Table::new(55);
 /// By inode.
 pub const LIMBO: Table<u64, ()> = Table::new(56);
+/// By file, lease and hold.
+pub const PERMITS: Table<(u64, u64, u64), (PermitId, Permit)> = Table::new(57);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
@@ -53,7 +57,7 @@ pub struct Node {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Detail {
-    File { layout: Layout, mtime_order: Timestamp },
+    File { layout: Layout, mtime_order: Timestamp, buffered: bool },
     Directory(Directory),
     Symlink(Vec<u8>),
     Special,
@@ -104,9 +108,9 @@ impl Node {
     /// The inode as a client sees it.
     pub fn report(self, tables: &Tables) -> Result<Inode, Stop> {
         let body = match self.detail {
-            Detail::File { layout, mtime_order } => {
+            Detail::File { layout, mtime_order, buffered } => {
                 let generation = cluster::generation(tables, self.attributes.id)?;
-                Body::File(Contents { layout, generation, mtime_order })
+                Body::File(Contents { layout, generation, mtime_order, buffered })
             }
             Detail::Directory(directory) => Body::Directory(directory.striping),
             Detail::Symlink(_) | Detail::Special => Body::Other,

@@ -11,13 +11,16 @@ use bytes::Bytes;
 use client::PerUser;
 use host::Task;
 use protocol::meta::RequestId;
-use protocol::namespace::{Answer, Capacity, Credentials, Fence, MAX_REQUESTS_PER_USER, Refusal, Request};
-use protocol::{Sabotage, Timestamp, sabotaged, wire};
+use protocol::namespace::{
+    Answer, Capacity, Credentials, Exchange, Fence, HoldId, MAX_REQUESTS_PER_USER, Refusal, Request,
+};
+use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::Serialize;
 use tokio::sync::oneshot;
 use vault::Tables;
 
 use super::leases::Leases;
+use super::recalls::Recalls;
 use super::schema::COUNTS;
 use super::{Change, Command, Stop, answer, find, limbo, xattr};
 use crate::{Deposed, Leader, cluster};
@@ -27,6 +30,7 @@ pub struct Service {
     leader: Leader,
     cluster: Arc<cluster::Service>,
     leases: Arc<Leases>,
+    recalls: Arc<Recalls>,
     in_progress: PerUser,
     _timekeeper: Task<Result<(), Deposed>>,
 }
@@ -38,17 +42,18 @@ impl Command {
     }
 }
 
-async fn keep_time(leader: Leader, leases: Arc<Leases>) -> Result<(), Deposed> {
-    futures::try_join!(leases.keep_time(), limbo::keep(&leader)).map(drop)
+async fn keep_time(leader: Leader, leases: Arc<Leases>, recalls: Arc<Recalls>) -> Result<(), Deposed> {
+    futures::try_join!(leases.keep_time(), limbo::keep(&leader), recalls.keep_tidy()).map(drop)
 }
 
 impl Service {
     /// Takes over, once everything that earlier leaders committed has been applied.
     pub fn start(leader: Leader, cluster: Arc<cluster::Service>) -> Result<Arc<Self>, Deposed> {
         let leases = Arc::new(Leases::new(leader.clone(), cluster.clone())?);
-        let _timekeeper = leader.host().spawn(keep_time(leader.clone(), leases.clone()));
+        let recalls = Arc::new(Recalls::new(leader.clone())?);
+        let _timekeeper = leader.host().spawn(keep_time(leader.clone(), leases.clone(), recalls.clone()));
         let in_progress = PerUser::new(MAX_REQUESTS_PER_USER);
-        Ok(Arc::new(Self { leader, cluster, leases, in_progress, _timekeeper }))
+        Ok(Arc::new(Self { leader, cluster, leases, recalls, in_progress, _timekeeper }))
     }
 
     /// Makes the root directory, unless there is one.
@@ -91,6 +96,9 @@ impl Service {
                 let groups = Vec::from_iter(groups.into_iter().map(|group| (file, group)));
                 return Ok(wire::encode(&self.cluster.fence(&groups).await?));
             }
+            Request::AwaitRecall(call) => return Ok(wire::encode(&self.recalls.finish(call.0).await?)),
+            Request::AwaitNotices(call) => return Ok(wire::encode(&self.recalls.await_notices(call).await?)),
+            Request::Exchange(call) => return self.exchange(id, caller, call).await,
             Request::SetUnderLock(call) => Change::SetUnderLock(call),
             Request::PlanOrphan(call) => {
                 return self.ask(|tables| super::salvage::plan(tables, &caller, &call)).await;
@@ -108,20 +116,49 @@ impl Service {
             Request::SetXattr(call) => Change::SetXattr(call),
             Request::RemoveXattr(call) => Change::RemoveXattr(call),
             Request::Open(call) => Change::Open(call),
-            Request::Close(call) => Change::Close(call),
-            Request::BeginLease(call) => Change::BeginLease(call),
+            Request::Close(call) => {
+                return self
+                    .commit(id, caller, Change::Close(call))
+                    .await
+                    .inspect(|_| self.recalls.wake_waiters());
+            }
+            Request::BeginLease(call) => {
+                return self.retake(id, caller, &call.holds, Change::BeginLease(call.clone())).await;
+            }
             Request::Retake(call) => {
                 // The client cannot renew the lease before its last page.
                 if !self.leases.prolong(call.lease).await? {
                     return Ok(wire::encode(&Answer::<()>::Err(Refusal::Lapsed)));
                 }
-                Change::Retake(call)
+                return self.retake(id, caller, &call.holds, Change::Retake(call.clone())).await;
             }
         };
         match change.truncates() {
             true => self.commit_truncate(id, caller, change).await,
             false => self.commit(id, caller, change).await,
         }
+    }
+
+    /// The reply waits for the file's cuts, because the holder of an exclusive permit believes that it knows the size.
+    async fn exchange(&self, id: RequestId, caller: Credentials, call: Exchange) -> Result<Bytes, Deposed> {
+        let file = call.file;
+        let outcome = self.commit(id, caller, Change::Exchange(call)).await?;
+        self.recalls.wake_waiters();
+        self.cluster.await_cuts(file).await?;
+        Ok(outcome)
+    }
+
+    /// Commits the holds of a client whose lease had lapsed, and recalls the permits that were granted in its absence.
+    async fn retake(
+        &self,
+        id: RequestId,
+        caller: Credentials,
+        holds: &[(HoldId, FileId)],
+        change: Change,
+    ) -> Result<Bytes, Deposed> {
+        let outcome = self.commit(id, caller, change).await?;
+        self.recalls.start(holds.iter().map(|&(_, file)| file))?;
+        Ok(outcome)
     }
 
     async fn ask<T: Serialize + Send>(

@@ -95,6 +95,7 @@ impl Tree {
             changes,
             written: Timestamp(written),
             open_for_writing: false,
+            lease: None,
         }))
     }
 
@@ -102,8 +103,9 @@ impl Tree {
         self.change(Change::BeginLease(BeginLease { holds: Vec::new() })).unwrap()
     }
 
-    fn open(&mut self, id: FileId, lease: LeaseId, hold: u64) -> Answer<Inode> {
+    fn open(&mut self, id: FileId, lease: LeaseId, hold: u64) -> Answer<Opened> {
         self.change(Change::Open(Open {
+            intent: Default::default(),
             id,
             access: Access::READ,
             truncate: false,
@@ -222,10 +224,40 @@ async fn every_change_is_judged_by_its_callers_credentials() {
     let (permissions, options) = Default::default();
     let cases = [
         (Change::Make(Make { place: at(ROOT, "a"), permissions, blueprint: Blueprint::Directory }), Denied),
-        (Change::Create(Create { place: at(ROOT, "a"), permissions, options, hold }), Denied),
-        (Change::Create(Create { place: at(sticky, "theirs"), permissions, options, hold }), Denied),
-        (Change::Open(Open { id, access: Access::WRITE, truncate: false, hold }), Denied),
-        (Change::Open(Open { id, access: Access::READ, truncate: true, hold }), Denied),
+        (
+            Change::Create(Create {
+                place: at(ROOT, "a"),
+                permissions,
+                options,
+                hold,
+                intent: Default::default(),
+            }),
+            Denied,
+        ),
+        (
+            Change::Create(Create {
+                place: at(sticky, "theirs"),
+                permissions,
+                options,
+                hold,
+                intent: Default::default(),
+            }),
+            Denied,
+        ),
+        (
+            Change::Open(Open {
+                id,
+                access: Access::WRITE,
+                truncate: false,
+                hold,
+                intent: Default::default(),
+            }),
+            Denied,
+        ),
+        (
+            Change::Open(Open { id, access: Access::READ, truncate: true, hold, intent: Default::default() }),
+            Denied,
+        ),
         (Change::Link(Link { id: own, place: at(ROOT, "a") }), Denied),
         (Change::Link(Link { id, place: at(sticky, "a") }), NotPermitted),
         (Change::Unlink(Unlink(at(ROOT, "file"))), Denied),
@@ -288,7 +320,10 @@ async fn a_directory_hands_down_its_group_and_striping() {
     let directory = tree.directory(ROOT, "shared");
     tree.set(directory, Changes { mode: Some(0o2775), gid: Some(50), ..Changes::default() }, 0).unwrap();
     let unit = |unit| {
-        Change::SetStriping(SetStriping { directory, striping: Striping { unit: Some(unit), count: None } })
+        Change::SetStriping(SetStriping {
+            directory,
+            striping: Striping { unit: Some(unit), count: None, buffered: None },
+        })
     };
     assert!(matches!(tree.change::<()>(unit(0)), Err(Refusal::BadStriping(_))));
     tree.change::<()>(unit(65536)).unwrap();
@@ -306,7 +341,13 @@ async fn only_a_file_that_existed_is_truncated_by_its_create() {
     let create = |hold, exclusive| {
         let options = OpenOptions { exclusive, truncate: true, ..OpenOptions::default() };
         let hold = Hold { lease, id: HoldId(hold) };
-        Change::Create(Create { place: at(ROOT, "a"), permissions: Permissions::default(), options, hold })
+        Change::Create(Create {
+            place: at(ROOT, "a"),
+            permissions: Permissions::default(),
+            options,
+            hold,
+            intent: Default::default(),
+        })
     };
     let generation = |opened: Answer<Opened>| {
         opened.map(|opened| match opened.inode.body {
@@ -344,7 +385,7 @@ async fn an_unlinked_file_lives_until_every_hold_is_closed_or_lapses() {
     tree.change::<()>(Change::EndLease(EndLease(second))).unwrap();
     assert_eq!(tree.links(id), Err(Refusal::NotFound));
     let other = tree.file(ROOT, "c");
-    assert_eq!(tree.open(other, second, 2), Err(Refusal::Lapsed));
+    assert_eq!(tree.open(other, second, 2).map(drop), Err(Refusal::Lapsed));
 }
 
 #[tokio::test]
@@ -397,7 +438,8 @@ async fn a_truncate_under_a_lock_is_refused_once_it_is_cancelled_or_its_lease_ha
     let (id, lease) = (tree.file(ROOT, "file"), tree.lease());
     let truncate = |tree: &mut Tree, hold| {
         let changes = Changes { size: Some(0), ..Changes::default() };
-        let change = SetAttributes { id, changes, written: Timestamp::default(), open_for_writing: true };
+        let change =
+            SetAttributes { id, changes, written: Timestamp::default(), open_for_writing: true, lease: None };
         let call = SetUnderLock { hold: Hold { lease, id: HoldId(hold) }, change };
         tree.change::<Inode>(Change::SetUnderLock(call)).map(drop)
     };

@@ -9,5 +9,6 @@ mod failover;
 mod format;
 mod locks;
 mod opens;
+mod permits;
 mod site;
 mod truncates;

@@ -105,10 +105,12 @@ impl Site {
 
     /// A client with a lease, on a machine of this name.
     pub async fn client(&self, name: &str) -> Client {
+        self.client_with(name, client::Options::default()).await
+    }
+
+    pub async fn client_with(&self, name: &str, options: client::Options) -> Client {
         let host = self.world.node(name).boot();
-        Client::connect(&host, &addresses("m0"), key(), client::Options::default())
-            .await
-            .expect("it connects")
+        Client::connect(&host, &addresses("m0"), key(), options).await.expect("it connects")
     }
 
     pub async fn format(&mut self, known: &str, servers: u32) -> Result<Formatted, MetaError> {

@@ -118,7 +118,10 @@ fn thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file() {
         let client = site.client("a").await;
         let wide = (0..4200).map(async |name| create(&client, &name.to_string()).await);
         let wide = futures::future::join_all(wide).await;
-        client.set_default_striping(ROOT, Striping { unit: None, count: Some(1) }).await.unwrap();
+        client
+            .set_default_striping(ROOT, Striping { unit: None, count: Some(1), buffered: None })
+            .await
+            .unwrap();
         let narrow = create(&client, "narrow").await;
 
         let (voters, needed) = (voters(client.meta()).await, members(&client, &narrow).await.concat());
@@ -131,6 +134,7 @@ fn thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file() {
                 changes: emptying(),
                 written: Timestamp::default(),
                 open_for_writing: true,
+                lease: None,
             };
             client.meta().call(change)
         };

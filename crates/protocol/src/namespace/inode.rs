@@ -125,12 +125,18 @@ pub struct Striping {
     pub unit: Option<u32>,
     /// The least number of servers to spread over.
     pub count: Option<u32>,
+    /// Whether every mount buffers writes to the file.
+    pub buffered: Option<bool>,
 }
 
 impl Striping {
     /// Fills in what this leaves open.
     pub fn or(self, inherited: Self) -> Self {
-        Self { unit: self.unit.or(inherited.unit), count: self.count.or(inherited.count) }
+        Self {
+            unit: self.unit.or(inherited.unit),
+            count: self.count.or(inherited.count),
+            buffered: self.buffered.or(inherited.buffered),
+        }
     }
 }
 
@@ -163,6 +169,8 @@ pub struct Contents {
     pub generation: Generation,
     /// The inode's mtime stands until there is a write stamped later than this.
     pub mtime_order: Timestamp,
+    /// Whether every mount buffers writes to it.
+    pub buffered: bool,
 }
 
 impl Contents {

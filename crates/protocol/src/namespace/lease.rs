@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Claim};
+use super::{Access, Claim, Intent};
 use crate::FileId;
 
 /// A lease lasts at least this long from the sending of a renewal that succeeds, whoever leads.
@@ -88,6 +88,8 @@ pub struct Open {
     pub truncate: bool,
     /// What keeps it open.
     pub hold: Hold,
+    /// Whether it may be buffered.
+    pub intent: Intent,
 }
 
 /// Lets go of holds, even ones whose open is still on its way.

@@ -7,6 +7,7 @@ mod inode;
 mod lease;
 mod lock;
 mod permission;
+mod permit;
 mod refusal;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ pub use lock::{
     Claim, Declare, Fence, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict, Wish,
 };
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
+pub use permit::{AwaitNotices, AwaitRecall, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage};
 pub use refusal::{Answer, Refusal};
 
 use crate::{FileId, Generation, Timestamp};
@@ -63,7 +65,7 @@ crate::calls! {
         SetXattr => Answer<()>,
         RemoveXattr => Answer<()>,
         SetStriping => Answer<()>,
-        Open => Answer<Inode>,
+        Open => Answer<Opened>,
         Close => Answer<()>,
         BeginLease => Answer<LeaseId>,
         EndLease => Answer<()>,
@@ -77,6 +79,9 @@ crate::calls! {
         LinkOrphan => Answer<String>,
         UnlinkDeleted => Answer<()>,
         Fence => (),
+        Exchange => Answer<Grant>,
+        AwaitRecall => (),
+        AwaitNotices => Notices,
     }
 }
 
@@ -218,6 +223,8 @@ pub struct Create {
     pub options: OpenOptions,
     /// What keeps it open.
     pub hold: Hold,
+    /// Whether it may be buffered.
+    pub intent: Intent,
 }
 
 /// The flags of an open that may create.
@@ -233,13 +240,15 @@ pub struct OpenOptions {
     pub striping: Striping,
 }
 
-/// The reply to [`Create`].
+/// The reply to [`Create`] and to [`Open`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Opened {
     /// The file.
     pub inode: Inode,
     /// Whether it was there already.
     pub existed: bool,
+    /// Whether the client may buffer, or must wait for others who did.
+    pub grant: Grant,
 }
 
 /// Gives an inode one more name.
@@ -292,6 +301,8 @@ pub struct SetAttributes {
     pub written: Timestamp,
     /// Whether the caller has the file open for writing, and so may truncate it whatever its mode is now.
     pub open_for_writing: bool,
+    /// The client, whose own permit to buffer does not stand in the way of its truncate.
+    pub lease: Option<LeaseId>,
 }
 
 /// The same, from a client that holds a lock on the file. It is refused once the lock may have gone to another.

@@ -49,6 +49,11 @@ impl Access {
     pub const EXECUTE: Self = Self(1);
     /// To read and to write.
     pub const READ_WRITE: Self = Self(6);
+
+    /// Whether it has all of `rights`.
+    pub fn includes(self, rights: Self) -> bool {
+        self | rights == self
+    }
 }
 
 impl Default for Access {

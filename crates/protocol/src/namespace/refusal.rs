@@ -53,6 +53,8 @@ pub enum Refusal {
     NotPermitted,
     #[error("directories cannot be nested more than {} deep", super::MAX_DEPTH)]
     TooDeep,
+    #[error("another client may have buffered writes to the file")]
+    Buffered(crate::FileId),
 }
 
 impl Refusal {
@@ -73,7 +75,7 @@ impl Refusal {
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,
             Self::TooManyXattrs | Self::NoSpace => libc::ENOSPC,
-            Self::WouldBlock => libc::EAGAIN,
+            Self::WouldBlock | Self::Buffered(_) => libc::EAGAIN,
             Self::TooManyLocks => libc::ENOLCK,
             Self::Lapsed => libc::EIO,
         }

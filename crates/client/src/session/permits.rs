@@ -1,0 +1,332 @@
+//! This client's permits to buffer writes: see [`protocol::namespace::Permit`].
+//!
+//! The service knows one hold for all of a file's descriptors here. When their use of the file changes, or the service
+//! recalls or offers a permit, one task for that file drains the buffer and sends an [`Exchange`]. The task runs to its
+//! end even if the caller gives up, so a file never has two exchanges under way.
+//!
+//! Unbuffered files take no part in any of this.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+
+use protocol::namespace::{
+    Access, AwaitNotices, AwaitRecall, Exchange, Grant, Hold, HoldId, Intent, Notices, Permit, PermitId,
+    Refusal, Usage,
+};
+use protocol::{FileId, Sabotage, sabotaged};
+use tokio::time::{sleep, timeout};
+
+use super::keeper::PAUSE;
+use super::{Buffer, Buffering, Descriptor, Handle, OpenFile, Session, State};
+use crate::{Error, Result};
+
+/// What the client knows about its permit on one buffered file.
+#[derive(Default)]
+pub(super) struct FilePermit {
+    /// The descriptors that must see what other clients have written.
+    readers: BTreeSet<Descriptor>,
+    writers: BTreeSet<Descriptor>,
+    held: Option<(PermitId, Permit)>,
+    /// Whether other clients may be buffering, because the service has been told that the hold is write-only.
+    others_may_buffer: bool,
+    /// Whether the service has answered a request for a permit, and has made no offer since.
+    has_asked: bool,
+    /// Whether a process has been given a capability. Its reads and writes would go past the buffer.
+    has_guests: bool,
+    is_exchanging: bool,
+}
+
+/// What the client knows about all its permits.
+#[derive(Default)]
+pub(super) struct Permits {
+    /// Whether to listen for notices. A client that never opens a buffered file sends no such request.
+    is_listening: bool,
+    /// The recalls in the last notices. One of them may name a permit whose grant has yet to arrive.
+    recalled: BTreeSet<PermitId>,
+    /// The files on which a permit was denied, newest first.
+    denied: Vec<FileId>,
+}
+
+/// What the service has answered to an open of a buffered file.
+#[derive(Clone, Copy)]
+pub(crate) struct Granted {
+    pub usage: Usage,
+    pub grant: Grant,
+}
+
+impl FilePermit {
+    fn wants_permit(&self) -> bool {
+        !self.writers.is_empty() && !self.has_guests
+    }
+
+    /// The holder of an exclusive permit need not announce a reader, because it exchanges that permit before any other
+    /// client gets one.
+    fn may_read(&self) -> bool {
+        !self.others_may_buffer
+            || matches!(self.held, Some((_, Permit::Exclusive)))
+            || sabotaged(Sabotage::ReopenSilently)
+    }
+
+    fn needs_exchange(&self, recalled: &BTreeSet<PermitId>) -> bool {
+        let has_reader = !self.readers.is_empty();
+        let must_announce_reader = has_reader && !self.may_read();
+        match self.held {
+            Some((id, _)) => must_announce_reader || recalled.contains(&id),
+            None => {
+                let has_become_write_only = !has_reader && !self.others_may_buffer;
+                must_announce_reader || self.wants_permit() && (!self.has_asked || has_become_write_only)
+            }
+        }
+    }
+
+    /// Whether an open may return.
+    fn is_ready_for(&self, descriptor: Descriptor) -> bool {
+        (self.may_read() || !self.readers.contains(&descriptor))
+            && (self.has_asked || !self.wants_permit() || !self.writers.contains(&descriptor))
+    }
+
+    pub fn close(&mut self, descriptor: Descriptor) {
+        self.readers.remove(&descriptor);
+        self.writers.remove(&descriptor);
+    }
+
+    /// Whether a process may go straight to the servers. If so, the file is not buffered here until it has been closed.
+    pub fn admit_guest(&mut self) -> bool {
+        let expects_permit = !self.writers.is_empty() && self.readers.is_empty();
+        self.has_guests |= self.held.is_none() && !self.is_exchanging && !expects_permit;
+        self.has_guests
+    }
+}
+
+impl State {
+    fn permit_of(&mut self, file: FileId) -> Option<&mut FilePermit> {
+        self.files.get_mut(&file)?.permit.as_mut()
+    }
+
+    /// `None` if the file has been closed since, even if it is open again.
+    fn permit_under(&mut self, file: FileId, hold: HoldId) -> Option<&mut FilePermit> {
+        self.files.get_mut(&file).filter(|open| open.hold == hold)?.permit.as_mut()
+    }
+
+    fn notice_request(&mut self) -> Option<AwaitNotices> {
+        let lease = self.lease.filter(|_| self.permits.is_listening)?;
+        let mut wanted = mem::take(&mut self.permits.denied);
+        wanted.retain(|&file| {
+            let Some(permit) = self.permit_of(file).filter(|permit| permit.held.is_none()) else {
+                return false;
+            };
+            // The next writer asks again, because nobody will be listening for an offer.
+            permit.has_asked &= permit.wants_permit();
+            permit.wants_permit()
+        });
+        self.permits.denied.clone_from(&wanted);
+        Some(AwaitNotices { lease, heard: self.permits.recalled.iter().copied().collect(), wanted })
+    }
+}
+
+impl Session {
+    /// What an open for `access` tells the service.
+    pub fn intent(&self, access: Access, buffered_mount: bool) -> Intent {
+        let wanted = access.includes(Access::WRITE).then(|| PermitId(self.state.lock().next()));
+        Intent { usage: Usage { write_only: access == Access::WRITE, wanted }, buffered_mount }
+    }
+
+    /// Waits until the permits that this client's hold conflicts with have ended.
+    pub async fn await_recall(&self, file: FileId) -> Result<()> {
+        if !sabotaged(Sabotage::OpenWithoutRecall) {
+            self.meta.call(AwaitRecall(file)).await?;
+        }
+        Ok(())
+    }
+
+    /// Acts on the answer to the open that has just added `file` to the state.
+    pub(super) fn begin_permit(self: &Arc<Self>, state: &mut State, file: FileId, granted: Granted) {
+        let Granted { usage, grant } = granted;
+        let Some(open) = state.files.get_mut(&file) else { return };
+        open.permit = Some(FilePermit { others_may_buffer: usage.write_only, ..FilePermit::default() });
+        // An open that had to wait has been given nothing, so it asks again at once.
+        if grant != Grant::AfterRecall {
+            self.accept(state, file, usage, grant);
+        }
+        self.review_permit(state, file);
+    }
+
+    /// Starts the file's exchanges, if one is due. Call it after anything that could make one due.
+    pub(super) fn review_permit(self: &Arc<Self>, state: &mut State, file: FileId) {
+        let Some(OpenFile { permit: Some(permit), hold, buffer, .. }) = state.files.get_mut(&file) else {
+            return;
+        };
+        if permit.needs_exchange(&state.permits.recalled) && !mem::replace(&mut permit.is_exchanging, true) {
+            self.host.detach(self.clone().run_exchanges(file, *hold, buffer.clone()));
+        }
+    }
+
+    /// The lease is gone, and its permits with it. The next lease takes each hold as a reader's.
+    pub(super) fn lose_permits(state: &mut State) {
+        state.permits.recalled.clear();
+        for permit in state.files.values_mut().filter_map(|open| open.permit.as_mut()) {
+            (permit.held, permit.has_asked) = (None, false);
+        }
+    }
+
+    /// Listens for recalls and offers, for the life of the client.
+    pub(super) async fn follow_notices(self: &Arc<Self>) {
+        let mut last_lease = None;
+        loop {
+            let outdated = self.notices_due.notified();
+            let request = self.until(State::notice_request).await;
+            let lease = request.lease;
+            if last_lease.replace(lease) != Some(lease) {
+                let state = &mut *self.state.lock();
+                for file in Vec::from_iter(state.files.keys().copied()) {
+                    self.review_permit(state, file);
+                }
+            }
+            let notices = tokio::select! {
+                biased;
+                () = self.until(|state| (state.lease != Some(lease)).then_some(())) => continue,
+                notices = self.patient.call(request) => notices,
+                () = outdated => continue,
+            };
+            match notices {
+                Ok(notices) => self.act_on(notices),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot listen for recalls of permits to buffer");
+                    sleep(PAUSE).await;
+                }
+            }
+        }
+    }
+
+    fn act_on(self: &Arc<Self>, Notices { recalls, offers }: Notices) {
+        let state = &mut *self.state.lock();
+        state.permits.recalled = recalls.iter().map(|&(_, id)| id).collect();
+        for (file, _) in recalls {
+            self.review_permit(state, file);
+        }
+        if !state.permits.recalled.is_empty() && !state.closed.is_empty() {
+            // The permit may belong to a hold whose close is being held back.
+            self.closes_urgent.notify_one();
+        }
+        state.permits.denied.retain(|file| !offers.contains(file));
+        for file in offers {
+            tracing::debug!(rare = "permit offered after a denial", %file);
+            state.permit_of(file).into_iter().for_each(|permit| permit.has_asked = false);
+            self.review_permit(state, file);
+        }
+    }
+
+    /// Takes note of a grant or a denial.
+    fn accept(self: &Arc<Self>, state: &mut State, file: FileId, usage: Usage, grant: Grant) {
+        let Some(id) = usage.wanted else { return };
+        let Some(OpenFile { permit: Some(permit), buffer, .. }) = state.files.get_mut(&file) else {
+            return;
+        };
+        permit.has_asked = true;
+        if let Grant::Permit(granted) = grant {
+            permit.held = Some((id, granted));
+            buffer.set_buffering(match granted {
+                Permit::WriteOnly => Buffering::WriteOnly,
+                Permit::Exclusive => Buffering::Exclusive,
+            });
+        } else {
+            state.permits.denied.retain(|&other| other != file);
+            state.permits.denied.insert(0, file);
+            state.permits.denied.truncate(AwaitNotices::MAX_WANTED);
+            self.notices_due.notify_waiters();
+        }
+        if !mem::replace(&mut state.permits.is_listening, true) {
+            self.lease_news.notify_waiters();
+        }
+    }
+
+    async fn run_exchanges(self: Arc<Self>, file: FileId, hold: HoldId, buffer: Arc<Buffer>) {
+        loop {
+            {
+                let state = &mut *self.state.lock();
+                let open = state.files.get_mut(&file).filter(|open| open.hold == hold);
+                let Some(permit) = open.and_then(|open| open.permit.as_mut()) else { return };
+                permit.is_exchanging = permit.needs_exchange(&state.permits.recalled);
+                if !permit.is_exchanging {
+                    return;
+                }
+            }
+            buffer.set_buffering(Buffering::None);
+            buffer.drain().await;
+            // The service has the permit until an exchange succeeds or the lease ends.
+            while let Err(error) = self.exchange(file, hold).await {
+                tracing::warn!(%error, %file, "cannot exchange a permit to buffer");
+                sleep(PAUSE).await;
+            }
+            self.lease_news.notify_waiters();
+        }
+    }
+
+    async fn exchange(self: &Arc<Self>, file: FileId, hold: HoldId) -> Result<()> {
+        let lease = self.until(|state| state.lease).await;
+        let (usage, others_may_buffer) = {
+            let state = &mut *self.state.lock();
+            let id = PermitId(state.next());
+            let Some(permit) = state.permit_under(file, hold) else { return Ok(()) };
+            let usage =
+                Usage { write_only: permit.readers.is_empty(), wanted: permit.wants_permit().then_some(id) };
+            permit.held = None;
+            permit.has_asked &= usage.wanted.is_some();
+            permit.others_may_buffer |= usage.write_only;
+            (usage, permit.others_may_buffer)
+        };
+        let grant = match self.patient.call(Exchange { file, hold: Hold { lease, id: hold }, usage }).await? {
+            Ok(grant) => grant,
+            Err(Refusal::Lapsed) => {
+                self.note_lapse(lease);
+                return Ok(());
+            }
+            // The file has been closed here, or was deleted while this client had no lease.
+            Err(_) => Grant::Nothing,
+        };
+        if grant == Grant::AfterRecall && others_may_buffer && !usage.write_only {
+            self.patient.call(AwaitRecall(file)).await?;
+        }
+        let state = &mut *self.state.lock();
+        if state.lease == Some(lease)
+            && let Some(permit) = state.permit_under(file, hold)
+        {
+            permit.others_may_buffer = usage.write_only;
+            self.accept(state, file, usage, grant);
+        }
+        Ok(())
+    }
+}
+
+impl Handle {
+    /// Makes this descriptor count as write-only, although it can read. Its reads may then miss bytes that other clients
+    /// have not synced.
+    pub async fn declare_disjoint(&self) -> Result<()> {
+        self.redeclare(|permit, descriptor| {
+            permit.has_asked &= !permit.readers.remove(&descriptor) || permit.held.is_some();
+        })
+        .await
+    }
+
+    /// Adds to what this descriptor is used for. For reading, that waits for the buffers of other clients.
+    pub(crate) async fn declare_access(&self, access: Access) -> Result<()> {
+        self.redeclare(|permit, descriptor| {
+            permit.readers.extend((access != Access::WRITE).then_some(descriptor));
+            permit.writers.extend(access.includes(Access::WRITE).then_some(descriptor));
+        })
+        .await
+    }
+
+    async fn redeclare(&self, change: impl FnOnce(&mut FilePermit, Descriptor)) -> Result<()> {
+        let (session, file, descriptor) = (&self.0.watch.session, self.id(), self.0.watch.descriptor);
+        {
+            let state = &mut *session.state.lock();
+            let Some(permit) = state.permit_of(file) else { return Ok(()) };
+            change(permit, descriptor);
+            session.review_permit(state, file);
+        }
+        let ready = session.until(|state| state.permit_of(file)?.is_ready_for(descriptor).then_some(()));
+        timeout(session.deadline, ready).await.map_err(|_| Error::from(session.meta.unreachable()))
+    }
+}

@@ -1,0 +1,129 @@
+//! The committed half of permits to buffer writes: who has one, and who may get one.
+//!
+//! A hold is taken at once, even if it conflicts with permits. Its client then waits while the leader recalls them
+//! (see [`super::recalls`]). No permit is granted on a file in conflict, so the recall always comes to an end.
+//!
+//! An exclusive permit is granted only to a file's sole client, and a second client's hold conflicts with it. So
+//! whenever a file has an exclusive permit, all its permits belong to one lease. That lets each question here read
+//! only a few rows, however many clients have the file open.
+
+use protocol::namespace::{Exchange, Grant, Hold, HoldId, Intent, LeaseId, Permit, PermitId, Refusal, Usage};
+use protocol::{FileId, Sabotage, sabotaged};
+use vault::{Error, Tables};
+
+use super::schema::{Detail, HOLDS, Node, PERMITS};
+use super::{Edit, Stop, holds, require};
+
+/// A permit on some file.
+pub struct Issued {
+    pub hold: Hold,
+    pub id: PermitId,
+    permit: Permit,
+}
+
+/// What counts of an open's intent. A client that buffers nothing keeps every promise, so its holds end all permits.
+pub fn usage_of(intent: Intent, file: &Node) -> Usage {
+    let is_buffered = intent.buffered_mount || matches!(file.detail, Detail::File { buffered: true, .. });
+    if is_buffered { intent.usage } else { Usage::default() }
+}
+
+/// Answers a hold that has just been taken or redeclared.
+pub fn grant(
+    tables: &mut Tables,
+    file: FileId,
+    hold: Hold,
+    wanted: Option<PermitId>,
+) -> Result<Grant, Error> {
+    if is_in_conflict(tables, file)? {
+        return Ok(Grant::AfterRecall);
+    }
+    let Some(id) = wanted else { return Ok(Grant::Nothing) };
+    let Some(permit) = available(tables, file, hold.lease)? else { return Ok(Grant::Nothing) };
+    tables.put(PERMITS, &key(file, hold), &(id, permit));
+    Ok(Grant::Permit(permit))
+}
+
+pub fn exchange(edit: &mut Edit, Exchange { file, hold, usage }: Exchange) -> Result<Grant, Stop> {
+    require(holds::exists(edit.tables, hold.lease)?, Refusal::Lapsed)?;
+    require(edit.tables.get(HOLDS, &(hold.lease.0, hold.id.0))? == Some(Some(file)), Refusal::NotFound)?;
+    end(edit.tables, file, hold)?;
+    holds::redeclare(edit.tables, hold, file, usage.write_only)?;
+    Ok(grant(edit.tables, file, hold, usage.wanted)?)
+}
+
+/// Ends a hold's permit, if it has one.
+pub fn end(tables: &mut Tables, file: FileId, hold: Hold) -> Result<(), Error> {
+    if id_of(tables, file, hold)?.is_some() {
+        tables.delete(PERMITS, &key(file, hold));
+    }
+    Ok(())
+}
+
+pub fn id_of(tables: &Tables, file: FileId, hold: Hold) -> Result<Option<PermitId>, Error> {
+    Ok(tables.get(PERMITS, &key(file, hold))?.map(|(id, _)| id))
+}
+
+/// The permit that a client which has the file open would get.
+pub fn available(tables: &Tables, file: FileId, lease: LeaseId) -> Result<Option<Permit>, Error> {
+    if !holds::is_held_by_another(tables, file, lease)? {
+        return Ok(Some(Permit::Exclusive));
+    }
+    let has_reader = holds::has_reader(tables, file)? && !sabotaged(Sabotage::BufferBesideReader);
+    Ok((!has_reader && !is_in_conflict(tables, file)?).then_some(Permit::WriteOnly))
+}
+
+/// Whether the file's holds no longer allow its permits. That is true of all of them or of none.
+pub fn is_in_conflict(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    let mut permits = on(tables, file);
+    let Some(first) = permits.next().transpose()? else { return Ok(false) };
+    let lease = first.hold.lease;
+    if !holds::is_held_by_another(tables, file, lease)? {
+        return Ok(false);
+    }
+    for issued in [Ok(first)].into_iter().chain(permits) {
+        match issued? {
+            Issued { hold, .. } if hold.lease != lease => break,
+            Issued { permit: Permit::Exclusive, .. } => return Ok(true),
+            Issued { permit: Permit::WriteOnly, .. } => {}
+        }
+    }
+    Ok(holds::has_reader(tables, file)? && !sabotaged(Sabotage::BufferBesideReader))
+}
+
+/// Refuses a truncate while another client may have buffered writes, because they would land after the cut.
+pub fn check_truncate(tables: &Tables, file: FileId, caller: Option<LeaseId>) -> Result<(), Stop> {
+    for issued in on(tables, file).filter(|_| !sabotaged(Sabotage::TruncateUnderBuffers)) {
+        require(Some(issued?.hold.lease) == caller, Refusal::Buffered(file))?;
+    }
+    Ok(())
+}
+
+/// The permits on a file, by lease.
+pub fn on<'a>(tables: &'a Tables, file: FileId) -> impl Iterator<Item = Result<Issued, Error>> + 'a {
+    tables.range(PERMITS, (file.0, 0, 0)..=(file.0, u64::MAX, u64::MAX)).map(|row| {
+        let ((_, lease, hold), (id, permit)) = row?;
+        Ok(Issued { hold: Hold { lease: LeaseId(lease), id: HoldId(hold) }, id, permit })
+    })
+}
+
+/// The file of each permit.
+pub fn files(tables: &Tables) -> Result<Vec<FileId>, Error> {
+    tables.range(PERMITS, ..).map(|row| Ok(FileId(row?.0.0))).collect()
+}
+
+/// The files on which a lease has a permit.
+pub fn files_of(tables: &Tables, lease: LeaseId) -> Result<Vec<FileId>, Error> {
+    let mut files = Vec::new();
+    for row in tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)) {
+        if let ((_, id), Some(file)) = row?
+            && id_of(tables, file, Hold { lease, id: HoldId(id) })?.is_some()
+        {
+            files.push(file);
+        }
+    }
+    Ok(files)
+}
+
+fn key(file: FileId, hold: Hold) -> (u64, u64, u64) {
+    (file.0, hold.lease.0, hold.id.0)
+}

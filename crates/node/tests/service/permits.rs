@@ -1,0 +1,201 @@
+//! Who may buffer writes, between clients on different machines.
+
+use std::time::Duration;
+
+use client::namespace::{Access, LEASE_TIME, OpenOptions, ROOT, Striping};
+use client::{Buffering, Client, Handle};
+use futures::future::{join_all, try_join_all};
+use protocol::FileId;
+use protocol::meta::Counters;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::site::{Site, await_leader, scenario, seconds};
+
+/// Clients of a cluster whose root directory is buffered.
+async fn clients<const N: usize>(site: &mut Site) -> [Client; N] {
+    let link = site.cluster(5).await;
+    await_leader(&link, "m0").await;
+    let names = Vec::from_iter((0..N).map(|number| format!("c{number}")));
+    let clients = join_all(names.iter().map(|name| site.client(name))).await;
+    let striping = Striping { buffered: Some(true), ..Striping::default() };
+    clients[0].set_default_striping(ROOT, striping).await.unwrap();
+    clients.try_into().ok().unwrap()
+}
+
+async fn open(client: &Client, access: Access) -> Handle {
+    client.create_path("f", OpenOptions { access, ..OpenOptions::default() }).await.unwrap()
+}
+
+async fn await_buffering(handle: &Handle, buffering: Buffering) {
+    let reached = async {
+        while handle.buffering() != buffering {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(seconds(60), reached).await.unwrap_or_else(|_| panic!("it never became {buffering:?}"));
+}
+
+#[track_caller]
+fn buffer(handle: &Handle, offset: u64, bytes: &[u8]) {
+    assert!(handle.try_buffer(Some(offset), bytes).unwrap(), "the write was not buffered");
+}
+
+async fn requests(client: &Client, kinds: &[&str]) -> u64 {
+    let counters = client.meta().call(Counters).await.unwrap();
+    counters
+        .iter()
+        .filter(|(name, _)| kinds.iter().any(|kind| name.ends_with(kind)))
+        .map(|(_, count)| count)
+        .sum()
+}
+
+#[test]
+fn a_reader_on_another_node_sees_buffered_bytes_and_stops_the_buffering_until_it_closes() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let writer = open(&a, Access::READ_WRITE).await;
+        assert_eq!(writer.buffering(), Buffering::Exclusive);
+        buffer(&writer, 0, b"first");
+        let reader = open(&b, Access::READ).await;
+        assert_eq!(reader.read(0, 100).await.unwrap(), "first");
+        assert_eq!(writer.buffering(), Buffering::None);
+        drop(reader);
+        await_buffering(&writer, Buffering::Exclusive).await;
+    });
+}
+
+#[test]
+fn write_only_nodes_all_buffer_until_one_of_them_opens_the_file_to_read_or_appends() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let first = open(&a, Access::WRITE).await;
+        buffer(&first, 0, b"aaaa");
+        let second = open(&b, Access::WRITE).await;
+        assert_eq!(second.measure().await.unwrap().size, 4, "the second node's open waits for the buffer");
+        await_buffering(&first, Buffering::WriteOnly).await;
+        buffer(&second, 4, b"bb");
+
+        let reader = a.open_for(first.id(), Access::READ).await.unwrap();
+        assert_eq!(reader.read(0, 100).await.unwrap(), "aaaabb");
+        assert_eq!([first.buffering(), second.buffering()], [Buffering::None; 2]);
+        drop(reader);
+        await_buffering(&first, Buffering::WriteOnly).await;
+        await_buffering(&second, Buffering::WriteOnly).await;
+
+        buffer(&second, 6, b"cc");
+        assert_eq!(first.append(b"!").await.unwrap(), 8);
+    });
+}
+
+#[test]
+fn descriptors_that_are_declared_disjoint_count_as_write_only() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let handles = [open(&a, Access::READ_WRITE).await, open(&b, Access::READ_WRITE).await];
+        handles[0].declare_disjoint().await.unwrap();
+        sleep(seconds(3)).await;
+        assert_eq!(handles.each_ref().map(Handle::buffering), [Buffering::None; 2]);
+        handles[1].declare_disjoint().await.unwrap();
+        join_all(handles.iter().map(|handle| await_buffering(handle, Buffering::WriteOnly))).await;
+    });
+}
+
+#[test]
+fn a_truncate_comes_after_the_buffered_writes_of_other_nodes() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let writer = open(&a, Access::WRITE).await;
+        buffer(&writer, 0, b"by name");
+        b.truncate(writer.id(), 2).await.unwrap();
+        writer.sync().await.unwrap();
+        assert_eq!(b.stat(writer.id()).await.unwrap().size, 2);
+
+        await_buffering(&writer, Buffering::Exclusive).await;
+        buffer(&writer, 0, b"by an open");
+        let _other = b.open_truncated_for(writer.id(), Access::WRITE).await.unwrap();
+        writer.sync().await.unwrap();
+        assert_eq!(b.stat(writer.id()).await.unwrap().size, 0);
+        await_buffering(&writer, Buffering::WriteOnly).await;
+    });
+}
+
+#[test]
+fn a_permit_survives_a_change_of_leader_and_the_new_leader_recalls_it() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let writer = open(&a, Access::WRITE).await;
+        site.power_off("m0");
+        sleep(LEASE_TIME * 2).await;
+        buffer(&writer, 0, b"kept");
+        assert_eq!(open(&b, Access::READ).await.read(0, 100).await.unwrap(), "kept");
+    });
+}
+
+#[test]
+fn a_dead_holder_delays_only_the_opens_of_its_own_file() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let writer = open(&a, Access::WRITE).await;
+        buffer(&writer, 0, b"lost");
+        site.power_off("c0");
+        let began = Instant::now();
+        let stuck = join_all((0..100).map(|_| b.open(writer.id())));
+        let other = async {
+            sleep(seconds(1)).await;
+            b.create_path("other", OpenOptions::default()).await.unwrap();
+            assert!(began.elapsed() < seconds(2));
+        };
+        let (handles, ()) = futures::join!(stuck, other);
+        assert!(began.elapsed() > LEASE_TIME / 2);
+        await_buffering(handles[0].as_ref().unwrap(), Buffering::Exclusive).await;
+    });
+}
+
+#[test]
+fn unbuffered_files_cost_no_request_for_permits_and_a_node_that_does_not_buffer_ends_them() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (plain, other) = (site.client("plain").await, site.client("other").await);
+        let writer = open(&plain, Access::WRITE).await;
+        let handles =
+            [open(&other, Access::WRITE).await, plain.open_for(writer.id(), Access::READ).await.unwrap()];
+        other.truncate(writer.id(), 1).await.unwrap();
+        assert_eq!(writer.buffering(), Buffering::None);
+        assert_eq!(requests(&plain, &["Exchange", "AwaitRecall", "AwaitNotices"]).await, 0);
+        drop(handles);
+
+        let mount =
+            site.client_with("buffered", client::Options { buffered: true, ..Default::default() }).await;
+        let buffered = open(&mount, Access::WRITE).await;
+        sleep(seconds(3)).await;
+        assert_eq!(buffered.buffering(), Buffering::None);
+        drop(writer);
+        await_buffering(&buffered, Buffering::Exclusive).await;
+    });
+}
+
+#[test]
+fn a_crowd_that_opens_one_file_write_only_costs_a_few_requests_for_each_node() {
+    const NODES: usize = 256;
+    scenario(async |site| {
+        let clients: [Client; NODES] = clients(site).await;
+        // The close of this descriptor, which could read, is still on its way when the crowd arrives.
+        let id: FileId = open(&clients[0], Access::READ_WRITE).await.id();
+        for truncate in [false, true] {
+            let kinds = ["Open", "Exchange", "AwaitRecall", "AwaitNotices"];
+            let (before, began) = (requests(&clients[0], &kinds).await, Instant::now());
+            let open = async |client: &Client| match truncate {
+                true => client.open_truncated_for(id, Access::WRITE).await,
+                false => client.open_for(id, Access::WRITE).await,
+            };
+            let handles = try_join_all(clients.iter().chain(&clients).map(open)).await.unwrap();
+            join_all(handles.iter().map(|handle| await_buffering(handle, Buffering::WriteOnly))).await;
+            let (sent, took) = (requests(&clients[0], &kinds).await - before, began.elapsed());
+            println!("truncate {truncate}: {sent} requests, {took:?}");
+            assert!(
+                (NODES..20 * NODES).contains(&(sent as usize)) && took < seconds(3),
+                "{sent} in {took:?}"
+            );
+        }
+    });
+}

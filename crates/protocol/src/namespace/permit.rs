@@ -1,0 +1,95 @@
+//! Permits, which say when a client may buffer its writes to a file.
+//!
+//! A client may buffer only while no other client has the file open, or while every open of it is write-only. A
+//! permit belongs to a [`Hold`]. It is committed like the hold, so it survives a change of leader, and ends with it.
+//!
+//! A client gives a permit back with [`Exchange`], and buffers nothing from before it sends that request until it has
+//! the reply. So once a permit has left the service's tables, every write that was buffered under it has an outcome.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Hold, LeaseId};
+use crate::FileId;
+
+/// Why a client may buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Permit {
+    /// Other clients may have the file open, but only to write.
+    WriteOnly,
+    /// No other client has the file open.
+    Exclusive,
+}
+
+/// Names one permit among those of a lease. The client chooses it, so that it recognises a recall that overtakes the grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PermitId(pub u64);
+
+/// How a client uses a file. The default asks for no permit, and ends every other client's.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// Whether the client can do without the bytes that other clients have buffered.
+    pub write_only: bool,
+    /// The name for the permit, if the client wants one.
+    pub wanted: Option<PermitId>,
+}
+
+/// What an open says about buffering.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Intent {
+    /// It counts only if the file or the mount is buffered. Otherwise the default counts.
+    pub usage: Usage,
+    /// Whether the client buffers all files.
+    pub buffered_mount: bool,
+}
+
+/// What an open or an [`Exchange`] has been given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    /// No permit.
+    #[default]
+    Nothing,
+    /// This permit.
+    Permit(Permit),
+    /// No permit, and earlier permits must end before the file is used: see [`AwaitRecall`].
+    AfterRecall,
+}
+
+/// Gives back a hold's permit, if it has one, and declares how the hold is used from now on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    /// The file.
+    pub file: FileId,
+    /// The client's hold on it.
+    pub hold: Hold,
+    /// The new usage.
+    pub usage: Usage,
+}
+
+/// Recalls the permits on a file that its holds no longer allow, and waits until they have ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitRecall(pub FileId);
+
+/// Waits until the client has a permit to give back, or could have one that it was denied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitNotices {
+    /// The client.
+    pub lease: LeaseId,
+    /// The recalls in the last reply, which are no reason to reply again.
+    pub heard: Vec<PermitId>,
+    /// Files on which it wants a permit. Those beyond [`Self::MAX_WANTED`] are ignored.
+    pub wanted: Vec<FileId>,
+}
+
+impl AwaitNotices {
+    /// The most files that the leader watches for one client.
+    pub const MAX_WANTED: usize = 64;
+}
+
+/// The reply to [`AwaitNotices`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Notices {
+    /// Every permit that the client has been asked for and still has.
+    pub recalls: Vec<(FileId, PermitId)>,
+    /// The wanted files on which an [`Exchange`] would now get a permit.
+    pub offers: Vec<FileId>,
+}
