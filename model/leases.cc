@@ -39,11 +39,11 @@ struct Rules {
   int releaseById = 1;    // A release ends only the leases of the holder id that it names.
 } rules;
 
-constexpr int TERM = 2, SPARE = 4;
+constexpr int TERM = 1, SPARE = 4;
 
 // Times are the ticks that remain, so that there are few states.
 struct Server {
-  uint8_t has, acked, oldDiskHas, leftOldEpoch, lease[2], takesNothing, saysNothing;
+  uint8_t has, acked, oldDiskHas, leftOldEpoch, votedInOldEpoch, lease[2], takesNothing, saysNothing;
 };
 struct State {
   Server servers[SPARE + 1];
@@ -58,15 +58,28 @@ int serverTerm() { return TERM + rules.margin; }
 bool isMember(int server, int epoch) { return server == SPARE ? epoch == 1 : server < n() && (server > 0 || epoch == 0); }
 
 // Anyone may count the holders of a record. A truncate is complete once k + 1 members have acknowledged it.
+bool votes(const Server& it) { return rules.truncate ? it.acked : it.has && !it.saysNothing; }
+
+// Only answers from one epoch count together.
 void noteCompletion(State& s) {
   for (int epoch : {0, 1}) {
     int count = 0;
     for (int i = 0; i <= SPARE; i++) {
       const Server& server = s.servers[i];
-      count += isMember(i, epoch) && (rules.truncate ? server.acked : server.has && !server.saysNothing);
+      bool isInEpoch = i == SPARE || server.leftOldEpoch == epoch;
+      count += isMember(i, epoch) && (isInEpoch ? votes(server) : epoch == 0 && server.votedInOldEpoch);
     }
     s.complete |= count > rules.k;
   }
+}
+
+// As in model.cc, a replacement's "I lack it" counts only once it has heard the same, in the new epoch, from its
+// predecessor or from m members.
+bool spareIsWitness(const State& s) {
+  auto lacked = [&](int i) { return s.servers[i].leftOldEpoch && !s.servers[i].votedInOldEpoch; };
+  int lackers = 0;
+  for (int i = 1; i < n(); i++) lackers += lacked(i);
+  return !s.complete && (lacked(0) || lackers >= rules.m);
 }
 
 void tick(State& s, bool readerToo) {
@@ -81,8 +94,11 @@ template <class Step> void serverSteps(const State& now, int i, Step step) {
   if (!isLeased && !server.takesNothing && (i != SPARE || now.unfenced))
     step([&](State& s) { s.servers[i].has = 1, s.servers[i].acked = rules.truncate; });
   if (rules.truncate) step([&](State& s) { s.servers[i].has = 1; });
-  if (!rules.truncate && server.has && !now.complete)
-    step([&](State& s) { s.servers[i].has = 0, s.servers[i].oldDiskHas = rules.restarts && !s.restarted; });
+  // A settler drops only a record that earlier epochs can no longer complete.
+  if (!rules.truncate && server.has && !now.complete) step([&](State& s) {
+    s.servers[i].has = s.servers[i].votedInOldEpoch = 0;
+    s.servers[i].oldDiskHas = rules.restarts && !s.restarted;
+  });
   if (rules.restarts && !now.restarted)
     for (bool onOldDisk : {false, true}) step([&](State& s) {
       Server& it = s.servers[i];
@@ -93,7 +109,10 @@ template <class Step> void serverSteps(const State& now, int i, Step step) {
       s.restarted = 1;
       for (Server& other : s.servers) other.oldDiskHas = 0;
     });
-  if (now.replaced && i != SPARE) step([&](State& s) { s.servers[i].leftOldEpoch = 1; });
+  if (now.replaced && i != SPARE && !server.leftOldEpoch) step([&](State& s) {
+    Server& it = s.servers[i];
+    it.leftOldEpoch = 1, it.votedInOldEpoch = votes(it), it.acked = 0;
+  });
 
   // A release may arrive at any later time, and more than once.
   for (int id = 0; id < now.holder; id++) step([&](State& s) {
@@ -102,11 +121,11 @@ template <class Step> void serverSteps(const State& now, int i, Step step) {
   });
 
   bool isInEpoch = isMember(i, now.epoch) && (i == SPARE || server.leftOldEpoch == now.epoch);
-  if (now.asking && isInEpoch && !server.saysNothing && !(now.heard >> i & 1))
+  bool showsTruncate = rules.truncate && server.has;  // The reader then has no old bytes to keep.
+  if (now.asking && isInEpoch && !server.saysNothing && !showsTruncate && !(now.heard >> i & 1))
     for (int grants = rules.allGrant; grants <= 1; grants++) step([&](State& s) {
       s.heard |= 1 << i;
-      // A replacement inherits every complete record before it counts as a witness.
-      if (!server.has && !(i == SPARE && s.complete)) s.lackers |= 1 << i;
+      if (!server.has && (i != SPARE || spareIsWitness(s))) s.lackers |= 1 << i;
       if (grants) s.servers[i].lease[s.holder] = serverTerm();
     });
 }
@@ -115,7 +134,7 @@ template <class Step> void readerSteps(const State& now, Step step) {
   if (!now.asking && !now.cached && now.holder < rules.streams)
     for (int epoch = 0; epoch <= now.replaced; epoch++)
       step([&](State& s) { s.asking = 1, s.epoch = epoch, s.term = TERM; });
-  bool isAbsent = rules.truncate ? now.lackers == now.heard : std::popcount(now.lackers) >= rules.m;
+  bool isAbsent = std::popcount(now.lackers) >= rules.m;
   if (now.asking && std::popcount(now.heard) >= readQuorum() && isAbsent) step([&](State& s) {
     s.cached = 1, s.asking = s.heard = s.lackers = s.epoch = 0;
     if (!rules.fromQuestion) s.term = TERM;

@@ -38,6 +38,9 @@ pub struct Mount {
     /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
     #[arg(long)]
     no_capabilities: bool,
+    /// Fetch nothing ahead of sequential reads. For virtual machines that may be paused with their clocks stopped
+    #[arg(long)]
+    no_read_ahead: bool,
     #[command(flatten)]
     web: Web,
     #[command(flatten)]
@@ -66,6 +69,7 @@ impl Mount {
     async fn await_cluster(&self, entrance: &Entrance) -> Result<Client> {
         let mut options = client::Options { buffered: self.buffered, ..Default::default() };
         options.deadline = self.deadline.unwrap_or(options.deadline);
+        options.read_ahead_after = options.read_ahead_after.filter(|_| !self.no_read_ahead);
         let mut last_reason = None;
         loop {
             match connect(entrance, options.clone()).await {

@@ -39,6 +39,7 @@ impl Servers {
                 range: range.clone(),
                 columns: Seats::default(),
                 floor: Some(floor),
+                lease: None,
             };
             let asked = group.code.seats().map(|seat| self.ask(group, seat, lookup.clone(), Bytes::new()));
             let answers = try_join_all(asked).await.map_err(|_| Stop::Again)?;
@@ -52,8 +53,15 @@ impl Servers {
         let roster = self.roster(piece.group)?;
         self.lay_floor(&roster.group, file, piece, floor).await?;
         let mut bytes = vec![0; piece.range.len()];
-        let reading =
-            Reading { servers: self, roster: &roster, file, piece, floor: Some(floor), patience: u32::MAX };
+        let reading = Reading {
+            servers: self,
+            roster: &roster,
+            file,
+            piece,
+            floor: Some(floor),
+            lease: None,
+            patience: u32::MAX,
+        };
         let coverage = reading.read(&mut bytes).await?;
         if coverage.oldest_generation != Some(floor.generation) {
             // The cut that began the floor's generation has not reached the members that answered.

@@ -1,4 +1,4 @@
-//! An open file: cuts calls into records, and knows where the file ends. It holds no data.
+//! An open file: cuts calls into records, and knows where the file ends. Only its read-ahead holds data.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, pending, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
+use protocol::read_lease::HolderId;
 use protocol::size::{Outline, Reach};
 use protocol::users::ROOT;
 use protocol::{Fact, FileId, Generation, Sabotage, Timestamp, WriterId, sabotaged};
@@ -16,6 +17,7 @@ use tokio::sync::OnceCell;
 
 use crate::peer::READER;
 use crate::read::{self, Coverage};
+use crate::read_ahead::{ReadAhead, Reader};
 use crate::round::Attempts;
 use crate::session::Change;
 use crate::survey::Surveys;
@@ -48,6 +50,8 @@ impl From<Outline> for Measure {
 pub struct File {
     shared: Arc<Shared>,
     guard: Option<Arc<dyn Guard>>,
+    /// Only a descriptor reads ahead. A guest has none.
+    reader: Option<Arc<Reader>>,
     /// The uid whose share of the servers its calls count against.
     user: u32,
 }
@@ -74,6 +78,7 @@ struct Shared {
     reach: Mutex<Reach>,
     /// For each route, so that a read never waits for a proxy.
     surveys: [Surveys; 2],
+    read_ahead: Arc<ReadAhead>,
 }
 
 /// How a survey reaches the groups.
@@ -101,8 +106,9 @@ impl File {
             spill_seen: AtomicBool::new(false),
             reach: Mutex::default(),
             surveys: Default::default(),
+            read_ahead: Arc::default(),
         };
-        Self { shared: Arc::new(shared), guard: None, user: ROOT }
+        Self { shared: Arc::new(shared), guard: None, reader: None, user: ROOT }
     }
 
     /// The same file, with its calls counted against this user's share of the servers.
@@ -112,7 +118,30 @@ impl File {
 
     /// The same file, for a descriptor whose I/O must stop when its locks are lost.
     pub(crate) fn guarded(&self, guard: Arc<dyn Guard>) -> Self {
-        Self { shared: self.shared.clone(), guard: Some(guard), user: self.user }
+        let reader = Some(Arc::new(self.shared.read_ahead.new_reader()));
+        Self { shared: self.shared.clone(), guard: Some(guard), reader, user: self.user }
+    }
+
+    /// The same file and user, for background work that must not keep the descriptor open.
+    pub(crate) fn without_descriptor(&self) -> Self {
+        Self { shared: self.shared.clone(), guard: None, reader: None, user: self.user }
+    }
+
+    pub(crate) fn read_ahead(&self) -> &ReadAhead {
+        &self.shared.read_ahead
+    }
+
+    pub(crate) fn servers(&self) -> &Servers {
+        &self.shared.servers
+    }
+
+    pub(crate) fn user(&self) -> u32 {
+        self.user
+    }
+
+    /// The latest size seen, which may be out of date.
+    pub(crate) fn known_size(&self) -> u64 {
+        self.shared.reach.lock().end
     }
 
     /// Takes note of a truncate or a new mtime, which spares the next write its second round.
@@ -202,21 +231,42 @@ impl File {
 
     /// Reads up to `len` bytes. Fewer come only at the end of the file.
     pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        if let Some(bytes) = self.read_prefetched(offset, len).await? {
+            return Ok(bytes);
+        }
         let mut bytes = vec![0; len];
-        let read = self.read_into(offset, &mut bytes).await?;
+        let read = self.read_from_servers(offset, &mut bytes).await?;
         bytes.truncate(read);
         Ok(bytes.into())
     }
 
     /// Fills `out`, unless the file ends first. Returns how much was read.
     pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
+        match self.read_prefetched(offset, out.len()).await? {
+            Some(bytes) => out.copy_from_slice(&bytes),
+            None => return self.read_from_servers(offset, out).await,
+        }
+        Ok(out.len())
+    }
+
+    /// Exactly `len` bytes, if read-ahead has them.
+    async fn read_prefetched(&self, offset: u64, len: usize) -> Result<Option<Bytes>> {
+        let Some(reader) = &self.reader else { return Ok(None) };
+        let bytes = reader.read(self, offset, len).await;
+        if let (Some(_), Some(guard)) = (&bytes, &self.guard) {
+            guard.admit_read().await?;
+        }
+        Ok(bytes)
+    }
+
+    async fn read_from_servers(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
         let mut end = offset.saturating_add(out.len() as u64).min(MAX_FILE_SIZE).max(offset);
         let mut known = *self.shared.reach.lock();
         let mut attempts = Attempts::default();
         loop {
             let len = (end - offset) as usize;
             let survey = self.survey(Route::Direct).shared();
-            let reading = self.read_pieces(offset, &mut out[..len]);
+            let reading = self.read_pieces(offset, &mut out[..len], None);
             // A read that runs past the end of a small file will need its size, so it asks for both at once.
             let overruns = (1..end).contains(&known.end) && !self.shared.spill_seen.load(SeqCst);
             let coverage = if overruns { alongside(reading, survey.clone()).await? } else { reading.await? };
@@ -272,7 +322,8 @@ impl File {
     }
 
     async fn store(&self, draft: Draft, change: Option<&Change>) -> Result<()> {
-        let Shared { servers, layout, writer, .. } = &*self.shared;
+        let Shared { servers, layout, writer, read_ahead, .. } = &*self.shared;
+        let _no_read_ahead = read_ahead.begin_write();
         let write = async {
             if !self.is_spill_noted() && draft.group != layout.first_group() {
                 self.note_spill().await?;
@@ -282,12 +333,19 @@ impl File {
         servers.in_time(write).await.map_err(|error| draft.explain(error))
     }
 
-    async fn read_pieces(&self, offset: u64, mut out: &mut [u8]) -> Result<Coverage> {
+    pub(crate) async fn read_pieces(
+        &self,
+        offset: u64,
+        mut out: &mut [u8],
+        lease: Option<HolderId>,
+    ) -> Result<Coverage> {
         let Shared { servers, id, layout, .. } = &*self.shared;
         let mut reads = Vec::new();
         for piece in layout.pieces(offset..offset + out.len() as u64) {
             let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
-            reads.push(READER.scope(self.user, async move { read::read(servers, *id, &piece, out).await }));
+            reads.push(
+                READER.scope(self.user, async move { read::read(servers, *id, &piece, lease, out).await }),
+            );
         }
         let mut reads = stream::iter(reads).buffer_unordered(PIPELINE);
         let mut all = Coverage::default();

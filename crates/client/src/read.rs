@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use layout::{Piece, Stripe};
 use protocol::quorum::{Doubt, read_quorum};
+use protocol::read_lease::HolderId;
 use protocol::resolve::{Plan, Source, resolve};
 use protocol::size::Reach;
 use protocol::store::{Found, Lookup};
@@ -77,11 +78,12 @@ pub(crate) async fn read(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
+    lease: Option<HolderId>,
     out: &mut [u8],
 ) -> Result<Coverage, Error> {
     let (mut coverage, mut start) = (Coverage::default(), piece.range.start);
     while start < piece.range.end {
-        start = servers.in_time(read_page(servers, file, piece, start, out, &mut coverage)).await?;
+        start = servers.in_time(read_page(servers, file, piece, lease, start, out, &mut coverage)).await?;
     }
     Ok(coverage)
 }
@@ -91,6 +93,7 @@ async fn read_page(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
+    lease: Option<HolderId>,
     start: u32,
     out: &mut [u8],
     coverage: &mut Coverage,
@@ -98,8 +101,15 @@ async fn read_page(
     let mut attempts = Attempts::default();
     loop {
         let roster = servers.roster(piece.group)?;
-        let reading =
-            Reading { servers, roster: &roster, file, piece, floor: None, patience: attempts.patience() };
+        let reading = Reading {
+            servers,
+            roster: &roster,
+            file,
+            piece,
+            floor: None,
+            lease,
+            patience: attempts.patience(),
+        };
         match reading.read_page(start, out, coverage).await {
             Ok(end) => return Ok(end),
             Err(stop) => attempts.after(stop, servers, &roster).await?,
@@ -115,6 +125,8 @@ pub(crate) struct Reading<'a> {
     pub(crate) piece: &'a Piece,
     /// A compaction reads only what lies below its floor.
     pub(crate) floor: Option<Version>,
+    /// Read-ahead gets a lease with every answer, or fails with [`Error::Denied`].
+    pub(crate) lease: Option<HolderId>,
     /// See [`Attempts::patience`].
     pub(crate) patience: u32,
 }
@@ -149,8 +161,15 @@ impl Reading<'_> {
         let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
         let ask = |round: &mut Round<Lookup>, seat, columns| {
             let (at, chunk) = (self.roster.group.at(), self.piece.chunk.start);
-            let lookup =
-                Lookup { at, file: self.file, chunk, range: range.clone(), columns, floor: self.floor };
+            let lookup = Lookup {
+                at,
+                file: self.file,
+                chunk,
+                range: range.clone(),
+                columns,
+                floor: self.floor,
+                lease: self.lease,
+            };
             round.ask(seat, lookup, Bytes::new());
         };
         asked.iter().for_each(|(&seat, &columns)| ask(&mut round, seat, columns));

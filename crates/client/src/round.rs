@@ -206,7 +206,7 @@ impl Servers {
             }
             Miss::Refused(Refusal::Overtaken) => Err(Stop::Again),
             Miss::Refused(Refusal::Deleted) => Err(Error::Stale.into()),
-            Miss::Refused(Refusal::Denied) => Err(Error::Denied.into()),
+            Miss::Refused(Refusal::Denied | Refusal::NoLease) => Err(Error::Denied.into()),
             _ => Ok(()),
         }
     }

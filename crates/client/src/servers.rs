@@ -19,6 +19,7 @@ use transport::{Credential, Link, Service};
 
 use crate::gauge::{Proof, Reading};
 use crate::peer::{Miss, Peer};
+use crate::read_ahead::Memory;
 use crate::{Error, MetaLink, Result, Wallet};
 
 /// Ask others once a read has taken this many times the usual.
@@ -44,6 +45,8 @@ pub struct Options {
     pub proxy_above: usize,
     /// Whether to buffer writes to all files, and not only to those that were made in a buffered directory.
     pub buffered: bool,
+    /// Read-ahead begins once a descriptor has read this many bytes in sequence. `None` switches it off.
+    pub read_ahead_after: Option<u64>,
 }
 
 impl Default for Options {
@@ -54,6 +57,7 @@ impl Default for Options {
             priority: Priority::Client,
             proxy_above: 64,
             buffered: false,
+            read_ahead_after: Some(64 << 10),
         }
     }
 }
@@ -77,6 +81,7 @@ struct Shared {
     /// A moving mean, in microseconds.
     usual_read: AtomicU64,
     skipped: AtomicU64,
+    read_ahead_memory: Arc<Memory>,
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
 }
@@ -121,6 +126,7 @@ impl Servers {
             fetching: Default::default(),
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
+            read_ahead_memory: Arc::default(),
             unfinished: watch::Sender::new(()),
         }))
     }
@@ -245,6 +251,10 @@ impl Servers {
 
     pub(crate) fn host(&self) -> &Host {
         &self.0.host
+    }
+
+    pub(crate) fn read_ahead_memory(&self) -> &Arc<Memory> {
+        &self.0.read_ahead_memory
     }
 
     pub(crate) fn roster(&self, group: GroupId) -> Result<Arc<Roster>> {

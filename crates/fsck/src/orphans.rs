@@ -90,6 +90,7 @@ async fn locate(
         range: 0..MAX_CHUNK,
         columns: Seats::default(),
         floor: None,
+        lease: None,
     };
     for member in &group.members {
         let Some((found, _)) = members.ask(&group, &member.address, lookup.clone()).await else { continue };

@@ -96,6 +96,7 @@ async fn look_up(
         range: range.clone(),
         columns: protocol::Seats::default(),
         floor: None,
+        lease: None,
     };
     let ask = |seat| {
         let reply = members.ask(group, &group.member(seat).address, lookup.clone());

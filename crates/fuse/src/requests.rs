@@ -241,7 +241,7 @@ impl Filesystem for Door {
         let length = length as usize;
         // Only reads for the page cache have no owner.
         if owner.is_some() {
-            return self.answer(request, reply, async move |volume, _| volume.read(file, offset, length).await);
+            return self.answer_here(request, reply, async move |volume, _| volume.read(file, offset, length).await);
         }
         self.answer(request, reply, async move |volume, caller| {
             volume.read_pages(&caller, (node, file), offset..offset + length as u64).await

@@ -1,7 +1,7 @@
 //! The machine that a node runs on: its tasks, wall clock, randomness, network and disk.
 //!
 //! This is the seam for simulation. Node code reaches the outside world only through a [`Host`], and
-//! tells time only through `tokio::time`, so the simulator can run the same code from a seed.
+//! otherwise tells time only through `tokio::time`, so the simulator can run the same code from a seed.
 
 mod disk;
 mod real;
@@ -46,6 +46,10 @@ pub trait Machine: Send + Sync + 'static {
     }
     /// The time of day, which may be wrong and may jump.
     fn wall_clock(&self) -> SystemTime;
+    /// See [`Host::uptime`].
+    fn uptime(&self) -> Duration {
+        real::uptime()
+    }
     /// A number that nobody else can predict.
     fn random(&self) -> u64;
     /// Opens a connection to `HOST:PORT`.
@@ -141,6 +145,12 @@ impl Host {
     pub fn wall_nanos(&self) -> u64 {
         let since = self.0.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         since.as_nanos() as u64
+    }
+
+    /// The time since the machine started. Unlike `tokio::time`, it goes on while the machine is suspended, so it is
+    /// the clock by which the holder of a lease must count.
+    pub fn uptime(&self) -> Duration {
+        self.0.uptime()
     }
 
     /// A number that nobody else can predict.

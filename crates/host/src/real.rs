@@ -48,6 +48,11 @@ impl Computer {
     }
 }
 
+pub(crate) fn uptime() -> std::time::Duration {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    std::time::Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+}
+
 impl Machine for Computer {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.runtime.spawn(task);

@@ -10,6 +10,7 @@ pub mod history;
 pub mod meta;
 pub mod namespace;
 pub mod quorum;
+pub mod read_lease;
 pub mod resolve;
 pub mod size;
 pub mod status;

@@ -36,6 +36,24 @@ rules! {
     TrustAnyRecord,
     /// A reader takes a hole for zeros below a size that it got after the lookup.
     SizeAfterLookup,
+    /// A member stores a record under a read lease.
+    WriteUnderLease,
+    /// A member acknowledges a truncate under a read lease.
+    TruncateUnderLease,
+    /// A member that denies a read lease answers the lookup all the same.
+    AnswerWithoutLease,
+    /// A member goes on granting read leases while a writer waits.
+    LeaseDespiteWriter,
+    /// A member keeps a read lease no longer than its reader does.
+    NoLeaseMargin,
+    /// A server that starts does not wait for the read leases of its earlier run to end.
+    ForgetLeasesAtStart,
+    /// A replacement does not wait for its predecessor's read leases to end.
+    ForgetLeasesAtFence,
+    /// A reader uses bytes whose lease has run out.
+    ReadAfterLease,
+    /// A reader gives its leases back, and keeps their bytes.
+    ReleaseBeforeDropping,
     /// A server that restarts counts itself caught up at once.
     TrustOldDisk,
     /// A replacement counts as blank at once, though its former may yet answer.

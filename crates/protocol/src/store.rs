@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::GraveCursor;
 use crate::guest::Receipt;
 use crate::quorum::Standing;
+use crate::read_lease::HolderId;
 use crate::size::Outline;
 use crate::users::Limit;
 use crate::{
@@ -23,6 +24,7 @@ crate::calls! {
         Write => Ack,
         Marks => (),
         Lookup => Found,
+        Release => (),
         Fetch => (),
         Measure => Vec<Answer<Extent>>,
         Announce => Vec<Answer<Standing>>,
@@ -86,6 +88,12 @@ pub enum Refusal {
     /// The user must wait, and try again. Other users are not affected.
     #[error("{0}")]
     OverLimit(Limit),
+    /// A reader has a lease on those bytes, which ends within [`crate::read_lease::SERVER_TERM`]. Try again.
+    #[error("a reader has a lease on those bytes")]
+    Leased,
+    /// The lookup asked for a read lease, and the member grants none. Read without one.
+    #[error("it grants no read lease")]
+    NoLease,
     /// The fragment that was sent fails its checksum.
     #[error("the fragment arrived damaged")]
     Damaged,
@@ -168,7 +176,13 @@ pub struct Lookup {
     /// For a compaction: set this floor first, and report only what lies below it. A member with a mark
     /// above it says [`Refusal::Overtaken`].
     pub floor: Option<Version>,
+    /// For read-ahead: grant this holder a lease on the range, or else say [`Refusal::NoLease`].
+    pub lease: Option<HolderId>,
 }
+
+/// Ends all the read leases of one holder, which has dropped their bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release(pub HolderId);
 
 /// One member's view of a range. The bulk has the blocks that `sent` lists, in that order.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -160,6 +160,7 @@ impl<'a> Member<'a> {
                 range: range.clone(),
                 columns: protocol::Seats::default(),
                 floor: None,
+                lease: None,
             };
             let (found, _) = self.call(lookup).await?;
             if range == piece.range && found.end >= range.end {

@@ -26,6 +26,7 @@ mod late_calls;
 mod leaders;
 mod permissions;
 mod plan;
+mod read_leases;
 #[cfg(test)]
 mod regressions;
 mod restores;

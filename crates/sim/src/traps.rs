@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::Workload;
-use crate::{Failure, Plan, Report, disks, late_calls, permissions, simulate, voters};
+use crate::{Failure, Plan, Report, disks, late_calls, permissions, read_leases, simulate, voters};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -48,6 +48,21 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_lapse)
         }
         Sabotage::GrowWithoutRoom => stage(seed, Tracing::Off, disks::six_servers, disks::fill_the_voters),
+        Sabotage::WriteUnderLease
+        | Sabotage::AnswerWithoutLease
+        | Sabotage::NoLeaseMargin
+        | Sabotage::ReadAfterLease => stage(seed, Tracing::Off, read_leases::plan, read_leases::write),
+        Sabotage::TruncateUnderLease => stage(seed, Tracing::Off, read_leases::plan, read_leases::truncate),
+        Sabotage::ReleaseBeforeDropping => {
+            stage(seed, Tracing::Off, read_leases::plan, read_leases::own_write)
+        }
+        Sabotage::ForgetLeasesAtStart => stage(seed, Tracing::Off, read_leases::plan, read_leases::restart),
+        Sabotage::ForgetLeasesAtFence => {
+            stage(seed, Tracing::Off, read_leases::plan, read_leases::replacement)
+        }
+        Sabotage::LeaseDespiteWriter => {
+            stage(seed, Tracing::Off, read_leases::plan, read_leases::one_reader_after_another)
+        }
         _ => simulate(seed, Tracing::Off, Plan::draw),
     }
 }

@@ -34,6 +34,8 @@ pub(crate) enum Deed {
     Write,
     Read,
     ReadAll,
+    /// Short reads in sequence, with pauses, which invite read-ahead.
+    Scan,
     Stat,
     /// Many short writes, end to end, which invite compaction.
     Scribble,
@@ -50,7 +52,8 @@ pub(crate) enum Deed {
 impl Deed {
     pub(crate) const USUAL: [(u32, Self); 4] =
         [(20, Self::Write), (12, Self::Read), (8, Self::ReadAll), (4, Self::Stat)];
-    pub(crate) const OCCASIONAL: [(u32, Self); 8] = [
+    pub(crate) const OCCASIONAL: [(u32, Self); 9] = [
+        (6, Self::Scan),
         (3, Self::LockedWrite),
         (1, Self::Scribble),
         (2, Self::Truncate),
@@ -127,6 +130,7 @@ impl Workload {
         let (host, number) = (machine.boot(), self.enrol(machine.name()));
         let skew = self.0.plan.clock_skew;
         machine.set_clock_error(self.0.dice.range(-skew..=skew));
+        machine.set_clock_rate(self.0.dice.range(92..=108));
         let connecting = connect(cluster, &host);
         let bells: Vec<_> = (0..self.0.plan.workers).map(|_| self.0.storm.subscribe()).collect();
         let workload = self.clone();
@@ -232,7 +236,13 @@ impl Workload {
 /// Tries until it succeeds, as a mount does.
 fn connect(cluster: &Cluster, host: &host::Host) -> impl Future<Output = Client> + Send + use<> {
     let Plan { deadline, trailing_budget, proxy_above, .. } = cluster.plan;
-    let options = client::Options { deadline, trailing_budget, proxy_above, ..Default::default() };
+    let options = client::Options {
+        deadline,
+        trailing_budget,
+        proxy_above,
+        read_ahead_after: Some(0),
+        ..Default::default()
+    };
     let (host, contacts, key) = (host.clone(), cluster.contacts(), cluster.key.clone());
     async move {
         loop {
@@ -284,6 +294,14 @@ impl Worker {
             Deed::Write => self.write(offset, len).await,
             Deed::Read => self.read(offset, len).await,
             Deed::ReadAll => self.read(0, self.workload.0.plan.span).await,
+            Deed::Scan => {
+                let (step, start) = (len.div_ceil(20), dice.pick(&[0, offset]));
+                for nth in 0..dice.range(4..20) {
+                    self.read(start + nth * step, step).await?;
+                    sleep(dice.millis(0..=if dice.chance(0.1) { 700 } else { 30 })).await;
+                }
+                Some(())
+            }
             Deed::Stat => self.stat().await.map(drop),
             Deed::Scribble => {
                 let step = len.div_ceil(40).min(dice.spread(1..=200));

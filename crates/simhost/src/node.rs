@@ -60,6 +60,8 @@ struct Hardware {
 struct State {
     process: Option<Arc<Process>>,
     clock_error_ms: i64,
+    /// How fast its uptime runs, in percent of the true rate.
+    uptime_percent: u32,
     disk_latency: Latency,
     /// How many more changes the disk takes before the process is stopped.
     fuse: Option<(u32, Stop)>,
@@ -82,8 +84,13 @@ impl Node {
     pub const DEFAULT_CAPACITY: u64 = 1 << 40;
 
     pub(crate) fn new(name: &str, dice: Dice, network: Arc<Network>, referee: Arc<Referee>) -> Self {
-        let state =
-            Mutex::new(State { process: None, clock_error_ms: 0, disk_latency: Latency::QUICK, fuse: None });
+        let state = Mutex::new(State {
+            process: None,
+            clock_error_ms: 0,
+            uptime_percent: 100,
+            disk_latency: Latency::QUICK,
+            fuse: None,
+        });
         let (station, drive) = (network.attach(name), Mutex::new(Drive::new(dice.fork())));
         Self(Arc::new(Hardware {
             name: name.into(),
@@ -303,6 +310,16 @@ impl Node {
 
     pub(crate) fn disk_delay(&self) -> Duration {
         self.0.state.lock().disk_latency.draw(&self.0.dice)
+    }
+
+    /// Sets how fast [`Host::uptime`] runs, in percent of the true rate. Call it just before a process starts,
+    /// because the uptime jumps.
+    pub fn set_clock_rate(&self, percent: u32) {
+        self.0.state.lock().uptime_percent = percent;
+    }
+
+    pub(crate) fn uptime(&self) -> Duration {
+        self.0.referee.start.elapsed() * self.0.state.lock().uptime_percent / 100
     }
 
     pub(crate) fn wall_clock(&self) -> SystemTime {

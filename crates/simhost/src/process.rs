@@ -117,6 +117,10 @@ impl Machine for Process {
         self.node.wall_clock()
     }
 
+    fn uptime(&self) -> Duration {
+        self.node.uptime()
+    }
+
     fn random(&self) -> u64 {
         self.node.dice().word()
     }

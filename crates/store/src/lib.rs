@@ -3,7 +3,8 @@
 //! It has a seat in each of several groups, and keeps a `book` for each: the records and facts that it
 //! knows. `serve` answers requests from those books, and `seats` says which epoch each is in. Requests
 //! from users' processes pass through `guests` first. `shares` divides the server's time among users, and
-//! `unfinished` bounds the records that each may leave unmarked. Everything else is one of the `chores`, by which the
+//! `unfinished` bounds the records that each may leave unmarked. `read_leases` holds writes back while a client has read
+//! ahead. Everything else is one of the `chores`, by which the
 //! members of a group keep one another whole.
 //!
 //! A request checks the epoch and changes the book under one lock, and is answered only when all that it
@@ -16,6 +17,7 @@ mod fragments;
 mod guests;
 mod meter;
 mod pace;
+mod read_leases;
 mod seats;
 mod serve;
 mod server;

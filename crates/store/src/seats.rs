@@ -48,6 +48,8 @@ pub(crate) struct Member {
     pub(crate) standing: Standing,
     /// A replacement acknowledges no write while the server that it replaced could still serve a read.
     pub(crate) fenced: bool,
+    /// When the read leases that its predecessor granted have ended: one term after its fence lifted.
+    pub(crate) earlier_leases_end: Option<Instant>,
     /// See [`Trust::heir`].
     pub(crate) heir: bool,
     /// How many of its formers, the latest first, this run has no more to learn from.
@@ -226,7 +228,12 @@ impl Member {
     /// Whether it takes unmarked records, from a writer or a settler. With a fenced member among its holders, a
     /// record could be read here and then missed in an earlier epoch.
     pub(crate) fn takes_records(&self) -> bool {
-        !self.fenced && self.standing.takes_records(self.group.code)
+        self.takes_changes() && self.standing.takes_records(self.group.code)
+    }
+
+    /// Whether no reader can rely on its predecessor any longer, to answer a lookup or to keep a lease.
+    pub(crate) fn takes_changes(&self) -> bool {
+        !self.fenced && self.earlier_leases_end.is_none_or(|end| Instant::now() >= end)
     }
 
     /// The standing that its answers carry.
@@ -398,6 +405,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         group,
         standing,
         fenced: trust.fenced,
+        earlier_leases_end: None,
         heir: trust.heir,
         formers_read: 0,
         waiting_since: Instant::now(),

@@ -10,10 +10,10 @@ use protocol::guest::{Need, Receipt, Visit};
 use protocol::quorum::Standing;
 use protocol::store::{
     Ack, Announce, Answer, CheckSettled, Chunks, Envelope, Extent, Fetch, Found, Learn, ListChunks, Lookup,
-    MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Request, Settlement, Write,
+    MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release, Request, Settlement, Write,
 };
 use protocol::users::Limit;
-use protocol::{At, FileId, Header, Mark, wire};
+use protocol::{At, Fact, FileId, Header, Mark, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -151,6 +151,11 @@ impl Server {
             Request::Lookup(call) => {
                 async move { reply_with_bulk(self.look_up(&caller, &share, call).await) }.boxed()
             }
+            // At once, so that a write behind it does not find the leases.
+            Request::Release(Release(holder)) => {
+                self.leases.lock().release(holder);
+                ready(reply(Ok(()))).boxed()
+            }
             Request::Fetch(call) => {
                 async move { reply_with_bulk(self.fetch(&caller, &share, call).await) }.boxed()
             }
@@ -193,6 +198,9 @@ impl Server {
         let stored = self.on_file(at, write.header.file, |member, book| {
             if !member.takes_records() {
                 return Ok(Err(Refusal::NotReady));
+            }
+            if let Err(refusal) = self.leases.lock().admit_record(&write.header) {
+                return Ok(Err(refusal));
             }
             let refuse = |limit, file| {
                 share.count_refusal(limit, Some(file));
@@ -245,6 +253,11 @@ impl Server {
             share.note_active();
         }
         let seen = self.on_file(lookup.at, lookup.file, |member, book| {
+            if let Some(holder) = lookup.lease
+                && let Err(refusal) = self.leases.lock().grant(holder, share.user, &lookup)
+            {
+                return Ok(Err(refusal));
+            }
             Ok(book.look_up(&lookup, member.word())?.map(|found| (member.tenure, found)))
         });
         let (tenure, (mut found, wanted)) = self.answer(seen).await?;
@@ -321,8 +334,13 @@ impl Server {
         self.vault.room().await;
         let note = |(at, file, fact)| {
             self.in_epoch(at, |member, book| {
-                if member.fenced {
+                if !member.takes_changes() {
                     return Ok(Err(Refusal::NotReady));
+                }
+                if let Fact::Cut(cut) = &fact
+                    && let Err(refusal) = self.leases.lock().admit_cut(file, cut)
+                {
+                    return Ok(Err(refusal));
                 }
                 book.hear(&protocol::store::News::Fact(file, fact), false).map(|()| Ok(member.word()))
             })

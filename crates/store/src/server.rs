@@ -14,6 +14,7 @@ use crate::arrivals::Arrivals;
 use crate::book::{Book, Result};
 use crate::meter::Clients;
 use crate::pace::Pace;
+use crate::read_leases::ReadLeases;
 use crate::seats::{Member, Seats};
 use crate::shares::Shares;
 
@@ -32,6 +33,8 @@ pub(crate) struct Server {
     pub(crate) vault: Vault,
     /// Locked after the vault.
     pub(crate) arrivals: Mutex<Arrivals>,
+    /// Locked after the vault.
+    pub(crate) leases: Mutex<ReadLeases>,
     /// The other servers, for background traffic.
     pub(crate) peers: Servers,
     pub(crate) proxy: Proxy,
@@ -63,6 +66,7 @@ impl Server {
             seats: Mutex::new(seats),
             vault,
             arrivals: Mutex::default(),
+            leases: Mutex::new(ReadLeases::new()),
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),

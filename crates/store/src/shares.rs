@@ -64,7 +64,7 @@ struct Activity([Option<(u32, Instant)>; 2]);
 
 /// One user's share.
 pub(crate) struct Share {
-    user: u32,
+    pub(crate) user: u32,
     activity: Arc<Mutex<Activity>>,
     /// The user's requests wait for their turn here, in order of arrival.
     queue: tokio::sync::Mutex<()>,

@@ -56,6 +56,9 @@ impl Client {
 
     /// Like [`Client::open_for`], but empties the file, which the caller must also be allowed to write.
     pub async fn open_truncated_for(&self, id: FileId, access: Access) -> Result<Handle> {
+        if let Some(file) = self.session().file(id) {
+            file.read_ahead().stop();
+        }
         if self.session().is_locked(id) {
             // A truncate under a lock must be a request of its own, which the lock's release can cancel.
             let handle = self.open_for(id, access).await?;

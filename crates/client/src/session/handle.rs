@@ -70,6 +70,7 @@ impl Handle {
             client.patron().filter(|_| watch.allows_guests(right) && watch.buffer.is_empty())?;
         if right == Right::Write {
             watch.buffer.stop_tracking_size();
+            file.read_ahead().stop();
         }
         let (generation, after) = file.learnt();
         let expires = Timestamp(client.host().wall_nanos().saturating_add(LIFETIME.as_nanos() as u64));

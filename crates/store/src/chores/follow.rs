@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use protocol::Seat;
 use protocol::cluster::GraveCursor;
 use protocol::quorum::{Standing, Tally, fence_quorum};
+use protocol::read_lease::SERVER_TERM;
 use protocol::store::{Answer, Cursor, Follow, Learn, News, Page, Refusal, Start};
+use protocol::{Sabotage, Seat, sabotaged};
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Post, succeed};
 use crate::book::{self, Book, Result, Trust};
@@ -140,6 +141,8 @@ impl Member {
         if self.fenced && self.term.unfenced.len() >= fence_quorum(self.group.code) {
             tracing::debug!(rare = "fence lifted", group = %self.group.id);
             self.fenced = false;
+            self.earlier_leases_end =
+                (!sabotaged(Sabotage::ForgetLeasesAtFence)).then(|| Instant::now() + SERVER_TERM);
             book.set_trust(self.trust());
         }
     }

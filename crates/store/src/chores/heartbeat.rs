@@ -35,6 +35,10 @@ async fn register(server: &Arc<Server>) -> Result<()> {
     let mut seen = config.meta.stamp();
     loop {
         let shards = server.seats.lock().shards();
+        if !shards.is_empty() {
+            // Waiting before the registration spares the groups a member that is listed as up and answers nothing.
+            outlast_read_leases(server).await;
+        }
         let (address, domain) = (config.address.clone(), config.domain.clone());
         let register = Register {
             server: config.server,
@@ -50,6 +54,10 @@ async fn register(server: &Arc<Server>) -> Result<()> {
         match config.meta.with_deadline(None).call(register).await {
             Ok(Ok(Some(registered))) => {
                 keep_stamp(server, registered.stamp)?;
+                if !registered.groups.is_empty() {
+                    // A server that has lost its shards may have granted leases too.
+                    outlast_read_leases(server).await;
+                }
                 return server.vault.durable(server.take_seats(registered.groups)?).await;
             }
             Ok(Ok(None)) => {
@@ -63,6 +71,11 @@ async fn register(server: &Arc<Server>) -> Result<()> {
         }
         sleep(RETRY).await;
     }
+}
+
+async fn outlast_read_leases(server: &Server) {
+    let leases_ended = server.leases.lock().outlast_earlier_run();
+    leases_ended.await;
 }
 
 /// Tells a service that has gone back all that this server remembers. Returns the stamp to register with, unless a

@@ -88,6 +88,9 @@ impl Server {
             if !member.takes_records() {
                 return Ok(Err(Refusal::NotReady));
             }
+            if let Err(refusal) = self.leases.lock().admit_record(&header) {
+                return Ok(Err(refusal));
+            }
             book.fill(&header, fragment).map(Ok)
         });
         self.answer(filled).await

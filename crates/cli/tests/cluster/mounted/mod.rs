@@ -8,6 +8,7 @@ mod hostile_callers;
 mod locks;
 mod permissions;
 mod posix;
+mod read_ahead;
 mod splices;
 mod syscalls;
 mod tools;

@@ -90,6 +90,7 @@ impl Guest {
             range: 0..100,
             columns: self.group.code.seats().collect(),
             floor: None,
+            lease: None,
         }
     }
 

@@ -245,7 +245,7 @@ async fn a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_
     owner.pile(Seat(0), std::iter::repeat_n(0, 1000)).await;
     // This reads the whole pile and returns none of it, so the server is the bottleneck.
     let (at, columns) = (owner.group.at(), Default::default());
-    let lookup = Lookup { at, file: owner.id(), chunk: 0, range: 20..21, columns, floor: None };
+    let lookup = Lookup { at, file: owner.id(), chunk: 0, range: 20..21, columns, floor: None, lease: None };
 
     let served = [Cell::new(0), Cell::new(0)];
     let flood = async |user: &User, link: &Link, count: &Cell<usize>| {

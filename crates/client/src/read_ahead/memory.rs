@@ -1,0 +1,79 @@
+//! Bounds the memory that a client's read-ahead takes, and shares it equally among the users who want some.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+/// The most bytes that a client holds ahead of its readers, including the fragments that are on their way.
+const BYTES_MAX: usize = 64 << 20;
+
+#[derive(Default)]
+pub(crate) struct Memory(Mutex<BTreeMap<u32, Usage>>);
+
+#[derive(Default)]
+struct Usage {
+    windows: usize,
+    bytes: usize,
+}
+
+/// Counts one window, or some bytes, against a user until it is dropped.
+pub(super) struct Charge {
+    memory: Arc<Memory>,
+    user: u32,
+    usage: Usage,
+}
+
+impl Memory {
+    pub(super) fn add_window(self: &Arc<Self>, user: u32) -> Charge {
+        self.0.lock().entry(user).or_default().windows += 1;
+        Charge { memory: self.clone(), user, usage: Usage { windows: 1, bytes: 0 } }
+    }
+}
+
+impl Charge {
+    /// An equal part of the user's share, for each of the user's windows.
+    pub(super) fn window_share(&self) -> usize {
+        let users = self.memory.0.lock();
+        BYTES_MAX / users.len() / users[&self.user].windows.max(1)
+    }
+
+    /// Charges the same user for some bytes. `None` if that would exceed the user's share, or the whole.
+    pub(super) fn try_add(&self, bytes: usize) -> Option<Self> {
+        let mut users = self.memory.0.lock();
+        let (all, share) = (users.values().map(|usage| usage.bytes).sum::<usize>(), BYTES_MAX / users.len());
+        let own =
+            users.get_mut(&self.user).filter(|own| own.bytes + bytes <= share && all + bytes <= BYTES_MAX)?;
+        own.bytes += bytes;
+        Some(Self { memory: self.memory.clone(), user: self.user, usage: Usage { windows: 0, bytes } })
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let mut users = self.memory.0.lock();
+        let own = users.get_mut(&self.user).expect("a user is listed while it has a charge");
+        own.windows -= self.usage.windows;
+        own.bytes -= self.usage.bytes;
+        if own.windows == 0 && own.bytes == 0 {
+            users.remove(&self.user);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_user_gets_half_as_soon_as_the_first_has_consumed_its_excess() {
+        let memory = Arc::new(Memory::default());
+        let first = memory.add_window(1);
+        let (_kept, excess) = (first.try_add(BYTES_MAX / 2).unwrap(), first.try_add(BYTES_MAX / 2).unwrap());
+        let second = memory.add_window(2);
+        assert!(second.try_add(1).is_none());
+        drop(excess);
+        assert!(first.try_add(1).is_none());
+        assert!(second.try_add(BYTES_MAX / 2).is_some());
+    }
+}

@@ -1,0 +1,186 @@
+//! The blocks that one run of sequential reads has fetched ahead, and the leases on them.
+//!
+//! The leases are released when the last [`Block`] and the [`Window`] have been dropped. So ownership ensures the rule
+//! that a client drops its bytes, fetched or on their way, before it gives their leases back.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{Shared, join_all};
+use host::Task;
+use parking_lot::Mutex;
+use protocol::read_lease::{HolderId, READER_TERM, SERVER_TERM};
+use protocol::store::Release;
+use protocol::{GroupId, Sabotage, sabotaged};
+use tokio::time::timeout;
+
+use super::memory::Charge;
+use crate::{Error, File, Servers};
+
+/// The largest block, unless the reader's calls are larger.
+const BLOCK_MAX: u64 = 1 << 20;
+
+pub(super) struct Window {
+    /// Consecutive, from the one that the reader is in.
+    blocks: VecDeque<Block>,
+    holder: Arc<Holder>,
+    charge: Charge,
+    /// The reader's position when [`Self::is_idle`] was last asked.
+    last_position: u64,
+    _idle_check: Task,
+}
+
+/// A range of the file, fetched or on its way.
+#[derive(Clone)]
+pub(super) struct Block {
+    range: Range<u64>,
+    /// When its lease ends, by [`host::Host::uptime`].
+    expires: Duration,
+    /// `None` if the fetch failed or found a hole. Dropping the last clone cancels the fetch.
+    bytes: Shared<Task<Option<Bytes>>>,
+    _charge: Arc<Charge>,
+    _holder: Arc<Holder>,
+}
+
+/// Releases the leases when it is dropped.
+struct Holder {
+    id: HolderId,
+    servers: Servers,
+    /// The groups that have been asked for a lease.
+    groups: Mutex<BTreeSet<GroupId>>,
+}
+
+impl Window {
+    pub(super) fn new(file: &File, idle_check: Task) -> Self {
+        let servers = file.servers().clone();
+        let charge = servers.read_ahead_memory().add_window(file.user());
+        let holder = Holder { id: HolderId(servers.host().random()), servers, groups: Mutex::default() };
+        Self {
+            blocks: VecDeque::new(),
+            holder: Arc::new(holder),
+            charge,
+            last_position: 0,
+            _idle_check: idle_check,
+        }
+    }
+
+    pub(super) fn contains(&self, offset: u64) -> bool {
+        let ends = self.blocks.front().zip(self.blocks.back());
+        ends.is_some_and(|(first, last)| (first.range.start..last.range.end).contains(&offset))
+    }
+
+    /// Whether the reader has neither moved since the last check, nor has a block to wait for.
+    pub(super) fn is_idle(&mut self, position: u64) -> bool {
+        let is_fetching = |block: &Block| block.bytes.clone().now_or_never().is_none();
+        std::mem::replace(&mut self.last_position, position) == position
+            && !self.blocks.front().is_some_and(is_fetching)
+    }
+
+    /// Fetches the bytes of a read that are not here yet, and about `ahead` more, but none beyond `size`.
+    ///
+    /// A block is a whole number of such reads long, so that most reads are a slice of one block and need no copy.
+    pub(super) fn extend(&mut self, file: &File, read: &Range<u64>, ahead: u64, size: u64) {
+        self.drop_before(read.start);
+        let (call, ahead) = (read.end - read.start, ahead.min(self.charge.window_share() as u64 / 3));
+        let length = (ahead.min(BLOCK_MAX) / call).max(1) * call;
+        let mut start = self.blocks.back().map_or(read.start, |last| last.range.end);
+        while start < size && start + length / 2 < read.end + ahead {
+            let Some(block) = self.fetch(file, start..size.min(start + length)) else { break };
+            start = block.range.end;
+            self.blocks.push_back(block);
+        }
+    }
+
+    /// The blocks that make up a read, if they are all here or on their way.
+    pub(super) fn blocks_for(&mut self, read: &Range<u64>) -> Option<Vec<Block>> {
+        let is_covered = self.contains(read.start) && self.contains(read.end - 1);
+        let blocks = self.blocks.iter().take_while(|block| block.range.start < read.end);
+        let blocks = is_covered.then(|| blocks.cloned().collect());
+        self.drop_before(read.end);
+        blocks
+    }
+
+    /// Whether any lease has run out. A read checks this once, as it begins, because it need only see the writes that
+    /// had completed by then. The first block's lease is the oldest.
+    pub(super) fn has_expired(&self, now: Duration) -> bool {
+        self.blocks.front().is_some_and(|block| now >= block.expires) && !sabotaged(Sabotage::ReadAfterLease)
+    }
+
+    /// For [`Sabotage::ReleaseBeforeDropping`] alone.
+    pub(super) fn release_early(&self) {
+        self.holder.release();
+    }
+
+    fn drop_before(&mut self, offset: u64) {
+        while self.blocks.front().is_some_and(|block| block.range.end <= offset) {
+            self.blocks.pop_front();
+        }
+    }
+
+    /// `None` if there is no memory for the block.
+    fn fetch(&self, file: &File, range: Range<u64>) -> Option<Block> {
+        let length = (range.end - range.start) as usize;
+        let (charge, fragments) = (self.charge.try_add(length)?, self.charge.try_add(length)?);
+        self.holder.groups.lock().extend(file.layout().pieces(range.clone()).map(|piece| piece.group));
+        let (host, holder, offset) = (self.holder.servers.host(), self.holder.id, range.start);
+        let expires = host.uptime() + READER_TERM;
+        let file = file.without_descriptor();
+        let fetch = host.spawn(async move {
+            let (_fragments, mut bytes) = (fragments, vec![0; length]);
+            match file.read_pieces(offset, &mut bytes, Some(holder)).await {
+                Ok(coverage) if coverage.holes.is_none() => return Some(bytes.into()),
+                // Another rank may be about to fill the hole, and should not have to wait.
+                Ok(_) => file.read_ahead().pause(SERVER_TERM),
+                Err(Error::Denied) => file.read_ahead().yield_to_writer(),
+                Err(error) => tracing::debug!(%error, file = %file.id(), "cannot read ahead"),
+            }
+            None
+        });
+        Some(Block {
+            range,
+            expires,
+            bytes: fetch.shared(),
+            _charge: Arc::new(charge),
+            _holder: self.holder.clone(),
+        })
+    }
+}
+
+/// The bytes of a read, from [`Window::blocks_for`]. `None` if any block could not be fetched.
+pub(super) async fn assemble(blocks: Vec<Block>, read: &Range<u64>) -> Option<Bytes> {
+    let mut parts = Vec::with_capacity(blocks.len());
+    for Block { range, bytes, .. } in &blocks {
+        let within = |offset: u64| (offset.clamp(range.start, range.end) - range.start) as usize;
+        parts.push(bytes.clone().await?.slice(within(read.start)..within(read.end)));
+    }
+    if parts.len() == 1 { parts.pop() } else { Some(parts.concat().into()) }
+}
+
+impl Holder {
+    /// The requests are queued at once, so they are ahead of any write that this client makes next. Nobody waits for
+    /// the replies, because a lease that is not released runs out.
+    fn release(&self) {
+        let mut calls = BTreeMap::new();
+        for roster in self.groups.lock().iter().filter_map(|&group| self.servers.roster(group).ok()) {
+            for seat in roster.group.code.seats() {
+                let call = || roster.peer(seat).call(Release(self.id), Bytes::new());
+                calls.entry(roster.group.member(seat).server).or_insert_with(call);
+            }
+        }
+        if !calls.is_empty() {
+            self.servers
+                .host()
+                .detach(async move { drop(timeout(SERVER_TERM, join_all(calls.into_values())).await) });
+        }
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        self.release();
+    }
+}

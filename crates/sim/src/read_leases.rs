@@ -1,0 +1,196 @@
+//! Staged troubles in which a file changes while a reader holds bytes that it has read ahead.
+//!
+//! The reader's machine is paused, so it cannot give its leases back, and its clock is 8% slow. It reads on as soon as
+//! the change has returned, and the checker judges what it gets.
+
+use std::time::Duration;
+
+use futures::future::join;
+use simhost::{Dice, Node};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+use crate::traps::{SECOND, estrange, servers};
+use crate::workload::{Worker, Workload};
+use crate::{Failure, Plan};
+
+const SIZE: u64 = 250;
+const CALL: u64 = 10;
+/// How many calls a reader makes before it is paused.
+const CALLS: u64 = 5;
+
+/// With three copies, one member that forgets a lease is enough for a write to complete.
+pub(crate) fn plan(dice: &Dice) -> Plan {
+    Plan::quiet(dice, "1+2", 5)
+}
+
+struct Reader {
+    worker: Worker,
+    machine: Node,
+}
+
+impl Reader {
+    async fn new(cluster: &Cluster, workload: &Workload, number: usize) -> Self {
+        let machine = cluster.world.node(&format!("reader{number}"));
+        machine.set_clock_rate(92);
+        Self { worker: workload.worker_on(cluster, &machine).await, machine }
+    }
+
+    async fn read_ahead(&mut self) {
+        self.worker.create("a", false).await.expect("all is well");
+        self.worker.stat().await.expect("all is well");
+        for call in 0..CALLS {
+            self.worker.read(call * CALL, CALL).await.expect("all is well");
+        }
+        sleep(SECOND / 20).await;
+    }
+
+    async fn read_on(&self) {
+        self.machine.resume();
+        self.worker.read(CALLS * CALL, CALL).await.expect("all is well");
+    }
+}
+
+async fn writer_of_a_new_file(cluster: &Cluster, workload: &Workload) -> Worker {
+    let mut writer = workload.worker(cluster).await;
+    writer.unlink("a").await;
+    writer.create("a", true).await.expect("all is well");
+    writer.write(0, SIZE).await.expect("all is well");
+    writer
+}
+
+async fn beside_a_paused_reader(reader: &mut Reader, change: impl Future<Output = Option<()>>) {
+    reader.read_ahead().await;
+    reader.machine.pause();
+    change.await.expect("it outwaits the lease");
+    reader.read_on().await;
+}
+
+/// The second reader comes when the file gets no leases any more.
+pub(crate) async fn write(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let writer = writer_of_a_new_file(cluster, workload).await;
+    for number in 0..2 {
+        let write = async {
+            sleep(cluster.world.dice().millis(0..=1900)).await;
+            writer.write(0, SIZE).await
+        };
+        beside_a_paused_reader(&mut Reader::new(cluster, workload, number).await, write).await;
+    }
+    Ok(())
+}
+
+pub(crate) async fn truncate(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let writer = writer_of_a_new_file(cluster, workload).await;
+    beside_a_paused_reader(&mut Reader::new(cluster, workload, 0).await, writer.truncate(1)).await;
+    Ok(())
+}
+
+/// The reader overwrites the bytes itself, which must not wait for its own leases.
+pub(crate) async fn own_write(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    writer_of_a_new_file(cluster, workload).await;
+    let mut reader = Reader::new(cluster, workload, 0).await;
+    reader.read_ahead().await;
+    write_within(&reader.worker, SECOND / 2).await?;
+    reader.read_on().await;
+    Ok(())
+}
+
+pub(crate) async fn restart(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    // By then the metadata node leads.
+    sleep(SECOND * 30).await;
+    let writer = writer_of_a_new_file(cluster, workload).await;
+    let restart_and_write = async {
+        cluster.world.dice().pick(&servers(cluster)).kill();
+        writer.write(0, SIZE).await
+    };
+    beside_a_paused_reader(&mut Reader::new(cluster, workload, 0).await, restart_and_write).await;
+    Ok(())
+}
+
+/// The service replaces a server that lives on, during one of many rounds.
+pub(crate) async fn replacement(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    sleep(SECOND * 30).await;
+    let mut reader = Reader::new(cluster, workload, 0).await;
+    estrange(cluster, &servers(cluster)).await;
+    for _ in 0..12 {
+        let writer = writer_of_a_new_file(cluster, workload).await;
+        beside_a_paused_reader(&mut reader, writer.write(0, SIZE)).await;
+    }
+    let daemons = Vec::from_iter(cluster.daemons().iter().map(|daemon| daemon.node.clone()));
+    crate::traps::set_paths(cluster, true, &servers(cluster)[..1], &daemons[..1]);
+    Ok(())
+}
+
+/// A new reader comes before each lease has run out.
+pub(crate) async fn one_reader_after_another(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let writer = writer_of_a_new_file(cluster, workload).await;
+    let mut readers = Vec::new();
+    let read = async {
+        for number in 0..8 {
+            let mut reader = Reader::new(cluster, workload, number).await;
+            reader.read_ahead().await;
+            reader.machine.pause();
+            readers.push(reader);
+            sleep(SECOND / 2).await;
+        }
+    };
+    let write = async {
+        sleep(SECOND).await;
+        write_within(&writer, SECOND * 3).await
+    };
+    let ((), written) = join(read, write).await;
+    for reader in readers {
+        reader.read_on().await;
+    }
+    written
+}
+
+async fn write_within(writer: &Worker, limit: Duration) -> Result<(), Failure> {
+    let began = Instant::now();
+    writer.write(0, SIZE).await.expect("all is well");
+    match began.elapsed() {
+        took if took > limit => Err(Failure::Stalled(format!("a write waited {took:?} for read leases"))),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use simhost::Tracing;
+
+    use super::*;
+    use crate::scenario::stage;
+
+    const REFUSED: &str = "change refused under a read lease";
+
+    /// Each seed must pass, and one at least must take the rare path.
+    fn passes(path: &str, trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>) {
+        let reports = [0, 1, 2].map(|seed| stage(seed, Tracing::Off, plan, &trouble));
+        for (seed, report) in reports.iter().enumerate() {
+            assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
+        }
+        assert!(reports.iter().any(|report| report.rare.contains_key(path)), "never reached: {path}");
+    }
+
+    #[test]
+    fn a_paused_reader_with_a_slow_clock_sees_a_write_and_a_truncate() {
+        passes(REFUSED, write);
+        passes(REFUSED, truncate);
+    }
+
+    #[test]
+    fn leases_outlast_a_restart_and_a_replacement() {
+        passes(REFUSED, restart);
+        passes(REFUSED, replacement);
+    }
+
+    #[test]
+    fn a_reader_sees_its_own_write_which_does_not_wait() {
+        passes("read from read-ahead", own_write);
+    }
+
+    #[test]
+    fn readers_cannot_starve_a_writer() {
+        passes("read lease denied", one_reader_after_another);
+    }
+}
