@@ -46,9 +46,18 @@ inference alone costs the write path nothing. Its price is that a file cannot be
 - A node recovered into an empty directory called itself unformatted until it had won its election. `recover` now leaves it a note of its cluster.
 - The search for a free id looped for ever when the fuzzer sent a tombstone for every id. It is now bounded.
 - The first test of stale members killed them one after the other. The second then knew of the first's replacement, and rightly taught it to the service.
+- An audit put back the recovered voter's disk, copied just after `recover`, while the other nodes were rebooting. It was a quorum by itself: after 10 s it
+  listed old names and acknowledged a `mkdir`. It had also won the same term under the same id as on its first start, and the real group later took it back
+  and handed it the lead. A lone voter now takes a new id at each start, is superseded by a voter list of its own recovery that has more than one voter,
+  and serves no names until a server has registered. We considered demanding a majority of the servers, but a disaster may not leave one.
+- Two runs of `recover` from one backup, with every node stopped, drew ids that differed only at random. When the second was the lower, the first
+  superseded it, and no leader was left. The id now starts from the clock, where that is above every known id. A wrong clock costs one more `recover`.
+- A backup can hold a truncate that is queued behind another. A truncate after the restore was merged with it, and so would have cut off what was
+  written since. This was found by reading. A queued cut of an earlier era is no longer merged.
 
 ## What is left
 
+- An old disk of the lone voter still serves if the only servers that it can reach have been down since before the recovery.
 - Between a restore by hand and the first word from a server that was up after the copy, the service does not know that it has gone back. If such servers
   are all down, it can serve for that long in the old era. File ids are safe even then, and so are the shards of the servers that are down.
 - Old voters that still form a quorum, and can reach no node that has heard of the recovery, cannot be told from a partition. They serve new mounts until they

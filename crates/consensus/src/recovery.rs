@@ -3,12 +3,17 @@
 //! The copy becomes the only voter of a new Raft group, under a new voter id, and that voter then enlists the rest.
 //! No message passes between the new group and the old, because each names the voter that it is for. Each vault is
 //! tagged with the recovery that founded its group, and [`crate::Replica::supersede`] stops those of earlier ones.
+//!
+//! The lone voter is a quorum by itself, so a copy of its disk would be one too, whenever it was put back. Two rules
+//! keep such a copy out of the group that has grown since. It is superseded as soon as its node hears that the group
+//! has other voters ([`Stage`]). And it takes a new id at each start, so until then the group's leader finds a stranger
+//! there, and not a follower with other entries under the same terms and indexes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::backup::Row;
 use protocol::history::RecoveryId;
-use protocol::meta::Voter;
+use protocol::meta::{Directory, Voter};
 use vault::{Error, Frozen, Tables, Vault};
 
 use crate::machine::Machine;
@@ -47,6 +52,30 @@ pub fn position(tables: &Tables) -> Result<Option<Position>, Error> {
 /// The recovery that founded the group of the voter in these tables.
 pub(crate) fn of(tables: &Tables) -> Result<RecoveryId, Error> {
     Ok(tables.get(RECOVERY, &())?.unwrap_or_default())
+}
+
+/// How far a Raft group has come. A voter whose tables are at an earlier stage than its group must not run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Stage {
+    pub recovery: RecoveryId,
+    /// Whether the group has more than the one voter that [`found`] made.
+    has_grown: bool,
+}
+
+impl Stage {
+    pub fn of_directory(directory: &Directory) -> Self {
+        Self { recovery: directory.recovery, has_grown: directory.voters.len() > 1 }
+    }
+
+    /// Only the lone voter itself counts as not grown. A learner that has yet to hear of the others just catches up.
+    pub fn of_voter(tables: &Tables) -> Result<Self, Error> {
+        Ok(Self { recovery: of(tables)?, has_grown: !is_alone(tables)? })
+    }
+}
+
+fn is_alone(tables: &Tables) -> Result<bool, Error> {
+    let Some(id) = tables.get(ID, &())? else { return Ok(false) };
+    Ok(of(tables)? != RecoveryId::default() && Summary::of(tables)?.membership.voter_ids().eq([id]))
 }
 
 /// About `bytes` of the replicated rows, after the one with this table and key. There are none at the end.
@@ -115,19 +144,28 @@ pub fn found(tables: &mut Tables, id: VoterId, recovery: RecoveryId, last: (u64,
     seat_alone(tables, Some(start), id, Voter::default());
 }
 
-/// Readies a vault for its voter to start, and returns the recovery that founded its group.
+/// Readies a vault for its voter to start.
 ///
-/// A vault with no voter yet is tagged with `latest`. The voter that [`found`] made learns here where its node is.
-pub(crate) fn prepare(tables: &mut Tables, latest: RecoveryId, node: &Voter) -> Result<RecoveryId, Error> {
-    let Some(id) = tables.get(ID, &())? else {
+/// A vault with no voter yet is tagged with `latest`. The voter that [`found`] made learns here where its node is, and
+/// takes `new_id` for as long as it is alone. Its learners are dropped, and are enlisted again.
+pub(crate) fn prepare(
+    tables: &mut Tables,
+    latest: RecoveryId,
+    node: &Voter,
+    new_id: impl FnOnce() -> VoterId,
+) -> Result<(), Error> {
+    if tables.get(ID, &())?.is_none() {
         tables.put(RECOVERY, &(), &latest);
-        return Ok(latest);
-    };
-    let membership = tables.get(MEMBERSHIP, &())?.unwrap_or_default();
-    if membership.nodes().eq([(&id, &Voter::default())]) {
-        seat_alone(tables, *membership.log_id(), id, node.clone());
+    } else if is_alone(tables)? {
+        let applied = *tables.get(MEMBERSHIP, &())?.unwrap_or_default().log_id();
+        // A change of members that is still to be applied names the old id.
+        if *Summary::of(tables)?.membership.log_id() == applied {
+            let id = new_id();
+            tables.put(ID, &(), &id);
+            seat_alone(tables, applied, id, node.clone());
+        }
     }
-    of(tables)
+    Ok(())
 }
 
 fn seat_alone(tables: &mut Tables, at: Option<LogId>, id: VoterId, node: Voter) {

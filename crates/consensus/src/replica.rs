@@ -10,13 +10,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use host::{Host, Task};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use protocol::history::RecoveryId;
-use protocol::meta::{Voter, VoterAddress};
+use protocol::meta::{Directory, Voter, VoterAddress};
 use protocol::wire;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +24,7 @@ use vault::{Tables, Vault};
 use crate::addresses::AddressBook;
 use crate::network::{Letter, Reply, Silence};
 use crate::pulse::Pulse;
+use crate::recovery::Stage;
 use crate::seat::{Failure, Seat};
 use crate::summary::Summary;
 use crate::{Config, Tenure, VoterId, may_be_seated, recovery};
@@ -53,8 +52,8 @@ struct Shared {
     addresses: AddressBook,
     /// Why the voter failed, until its vault is open again.
     fault: watch::Sender<Option<String>>,
-    /// The latest recovery that this node has heard of.
-    recovery: watch::Sender<RecoveryId>,
+    /// The latest recovery that this node has heard of, and whether its group has grown.
+    recovery: watch::Sender<Stage>,
     /// The vault, while it is open. Its voter may be superseded, and so not running.
     vault: Mutex<Option<Vault>>,
 }
@@ -135,9 +134,10 @@ impl Replica {
         self.shared.fault.subscribe()
     }
 
-    /// Stops the voter for good if its Raft group is older than this recovery. Its vault stays as it is, until a leader
-    /// asks for a new voter here.
-    pub fn supersede(&self, recovery: RecoveryId) {
+    /// Stops the voter for good if its Raft group is older than this directory's, or if it is an old copy of the lone
+    /// voter that founded that group. Its vault stays as it is, until a leader asks for a new voter here.
+    pub fn supersede(&self, directory: &Directory) {
+        let recovery = Stage::of_directory(directory);
         self.shared
             .recovery
             .send_if_modified(|latest| std::mem::replace(latest, recovery.max(*latest)) < recovery);
@@ -224,13 +224,23 @@ impl Shared {
         self.wish.subscribe().wait_for(|wish| wanted(*wish)).await.map_or(Wish::Stop, |wish| *wish)
     }
 
+    fn is_superseded(&self) -> bool {
+        let latest = *self.recovery.borrow();
+        self.peek(Stage::of_voter).is_some_and(|own| own < latest)
+    }
+
+    async fn superseded(&self) {
+        let mut recoveries = self.recovery.subscribe();
+        while !self.is_superseded() {
+            recoveries.changed().await.expect("the replica holds the sender");
+        }
+    }
+
     async fn occupied(&self) -> Arc<Seat> {
         let mut seats = self.seat.subscribe();
         loop {
             self.ask_for(Wish::Enlist);
-            let is_current =
-                |_: &Arc<Seat>| self.peek(recovery::of).is_none_or(|own| own >= *self.recovery.borrow());
-            if let Some(seat) = seats.borrow_and_update().clone().filter(is_current) {
+            if let Some(seat) = seats.borrow_and_update().clone().filter(|_| !self.is_superseded()) {
                 return seat;
             }
             drop(seats.changed().await);
@@ -303,11 +313,10 @@ impl Shared {
 
     /// Runs the vault's voter until it fails, or until a wish ends it.
     async fn occupy(&self, vault: &Vault) -> Result<Wish, Failure> {
-        let mut recoveries = self.recovery.subscribe();
-        let latest = *recoveries.borrow();
+        let latest = self.recovery.borrow().recovery;
         let node = Voter { address: self.config.address.clone(), server: self.config.server };
-        let own = recovery::prepare(&mut vault.lock(), latest, &node)?;
-        if own < latest {
+        recovery::prepare(&mut vault.lock(), latest, &node, || VoterId(self.host.random()))?;
+        if self.is_superseded() {
             tracing::warn!(
                 "`stripeline recover` has superseded this node's voter, which stays stopped; its files are kept"
             );
@@ -321,14 +330,14 @@ impl Shared {
         tracing::debug!(voter = %seat.id, "a voter starts");
         self.seat.send_replace(Some(seat.clone()));
         let outcome = tokio::select! {
-                    biased;
-                    error = vault.failed() => Err(error.into()),
-                    wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
-                    () = recoveries.wait_for(|&latest| latest > own).map(drop) => Ok(Wish::Resume),
-        error = scrub(vault) => Err(error.into()),
-                    never = self.pulse.watch(vault, &self.tenure) => match never {},
-                    failure = seat.run(&self.tenure) => Err(failure),
-                };
+            biased;
+            error = vault.failed() => Err(error.into()),
+            wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
+            () = self.superseded() => Ok(Wish::Resume),
+            error = scrub(vault) => Err(error.into()),
+            never = self.pulse.watch(vault, &self.tenure) => match never {},
+            failure = seat.run(&self.tenure) => Err(failure),
+        };
         // A request for a voter that this one has answered is no request to replace it.
         if *self.wish.borrow() == Wish::Enlist {
             self.ask_for(Wish::Resume);

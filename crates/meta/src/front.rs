@@ -139,7 +139,7 @@ impl Front {
     }
 
     async fn enlist(&self) -> Option<Reply> {
-        self.context.directory().inspect(|directory| self.replica.supersede(directory.recovery));
+        self.context.directory().inspect(|directory| self.replica.supersede(directory));
         Some((Verdict::Answered, wire::encode(&(&self.context.node, self.replica.enlist().await))))
     }
 

@@ -109,8 +109,12 @@ impl Office {
 
     /// A change that a lone voter acknowledges is on one disk. But with too few nodes left for a full set of voters, the
     /// files must still be within reach, and `status` then says that the service is degraded.
+    ///
+    /// It never serves before a storage server has registered, because it may be an old copy of a voter whose group has
+    /// grown since. Only the other nodes can tell it so.
     async fn await_fellow_voters(&self) {
-        while self.opened.elapsed() < LONE_VOTER_WAIT && self.leader.is_alone() {
+        let may_serve_alone = || self.opened.elapsed() >= LONE_VOTER_WAIT && self.cluster.has_a_server_up();
+        while self.leader.is_alone() && !may_serve_alone() {
             sleep(LONE_VOTER_WAIT / 100).await;
         }
     }

@@ -148,10 +148,7 @@ async fn run(front: Arc<Front>, seeds: Vec<String>, tuning: cluster::Tuning) -> 
 async fn follow_recoveries(front: &Front) -> Infallible {
     let mut directories = front.context.link.directory();
     loop {
-        directories
-            .borrow_and_update()
-            .as_ref()
-            .inspect(|directory| front.replica.supersede(directory.recovery));
+        directories.borrow_and_update().as_ref().inspect(|directory| front.replica.supersede(directory));
         directories.changed().await.expect("the link holds the sender");
     }
 }

@@ -9,6 +9,7 @@ use std::io::{self, BufReader, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use client::{Inspection, MetaLink};
 use consensus::VoterId;
@@ -50,7 +51,8 @@ pub enum Refusal {
     )]
     QuorumLives { alive: usize, all: usize },
     #[error(
-        "{0} has a better copy of the metadata; stop that node, and run `stripeline recover` on its directory"
+        "{0} has a better copy of the metadata; stop that node, and run `stripeline recover` on its directory, or \
+         repeat this command while it is stopped to use the older copy"
     )]
     BetterCopy(String),
     #[error(
@@ -145,7 +147,8 @@ impl Recovery {
             .iter()
             .map(|(it, _)| it.progress.recovery)
             .chain(others.directory.iter().map(|it| it.recovery));
-        let id = recoveries.fold(copy.progress.recovery, Ord::max).next(host.random() as u32);
+        let now = Duration::from_nanos(host.wall_nanos()).as_secs();
+        let id = recoveries.fold(copy.progress.recovery, Ord::max).next(now, host.random() as u32);
         let is_silent = |voter| {
             !others.is_running(voter)
                 && !known.iter().any(|it| matches!(it.1, Source::Voter(own) if own == voter))

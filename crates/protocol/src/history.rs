@@ -82,9 +82,15 @@ impl fmt::Display for Era {
 pub struct RecoveryId(pub u64);
 
 impl RecoveryId {
-    /// A greater id. The random half keeps apart two runs that did not know of each other.
-    pub fn next(self, random: u32) -> Self {
-        Self((self.0 | u64::from(u32::MAX)).saturating_add(1) | u64::from(random))
+    /// A greater id, whatever the clock says.
+    ///
+    /// A run may not know of an earlier one, for example if every node is stopped and the same backup is used again.
+    /// The upper half is therefore at least the time in seconds, so that the later run wins if the clocks are right.
+    /// The random half keeps the two apart if they are not.
+    pub fn next(self, unix_seconds: u64, random: u32) -> Self {
+        // A clock that is far ahead must leave room for later runs.
+        let by_clock = unix_seconds.min(u64::from(u32::MAX - (1 << 16))) << u32::BITS;
+        Self((self.0 | u64::from(u32::MAX)).saturating_add(1).max(by_clock) | u64::from(random))
     }
 }
 
@@ -130,6 +136,15 @@ impl Lineage {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_later_recovery_has_a_greater_id_if_it_knows_of_the_earlier_or_the_clocks_are_right() {
+        let first = RecoveryId::default().next(1_800_000_000, u32::MAX);
+        assert!(RecoveryId::default().next(1_800_000_001, 0) > first);
+        assert!(first.next(0, 0) > first);
+        let far_ahead = first.next(u64::MAX, u32::MAX);
+        assert!(far_ahead.next(0, 0) > far_ahead);
+    }
 
     #[test]
     fn a_change_made_in_ignorance_of_another_is_later_but_does_not_include_it() {

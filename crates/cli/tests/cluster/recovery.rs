@@ -255,6 +255,38 @@ fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
 }
 
 #[test]
+fn an_old_disk_of_the_recovered_voter_serves_nothing_and_is_set_aside() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    let (home, saved) = (cluster.home(META), cluster.home(META).with_extension("saved"));
+    let backup = back_up(&cluster);
+    cluster.kill_all(daemons(5)).unwrap();
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    copy(&home, &saved);
+    start_all(&cluster, daemons(5));
+    await_voters(&cluster);
+    write(&cluster, "kept", 0, &bytes(1, MIB));
+
+    cluster.kill_all(daemons(5)).unwrap();
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(&saved, &home).unwrap();
+    cluster.start(META).unwrap();
+    // What must not happen gives no condition to wait for. A lone voter waits 10 s for others.
+    let lookup = async {
+        let open = async { connect(&cluster, &Host::real()).await.open_path("kept").await.map(drop) };
+        tokio::time::timeout(std::time::Duration::from_secs(13), open).await
+    };
+    let answer = tokio::runtime::Runtime::new().unwrap().block_on(lookup);
+    assert!(answer.is_err(), "the old copy answered {answer:?}");
+
+    start_all(&cluster, (0..5).map(Node::Store));
+    await_status(&cluster, "the metadata node to lead", |it| {
+        it["leader"] == cluster.address(META) && it["voters"][5].is_string() && it["health"] == "ok"
+    });
+    assert!(cluster.log(META).contains("the superseded one's files are kept"));
+    assert_holds(&cluster, "kept", &bytes(1, MIB));
+}
+
+#[test]
 fn with_every_voter_gone_recover_finds_a_backup_that_nobody_asked_for() {
     let cluster = launch(plan(8, "4+2", "1h"));
     let (voters, others) = await_voters(&cluster);

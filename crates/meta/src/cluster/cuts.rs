@@ -39,7 +39,10 @@ pub fn truncate(tables: &mut Tables, file: FileId, layout: &Layout, size: u64) -
             PendingCut { groups: layout.groups.clone(), cut, next: None }
         }
         Some(pending) => {
-            let from = pending.next.map_or(size, |next| next.from.min(size));
+            // A queued cut of an earlier era came from a backup. It was either completed before the restore or never
+            // acknowledged. Merging it into a new generation would cut off everything written since.
+            let queued = pending.next.filter(|next| next.generation > base);
+            let from = queued.map_or(size, |next| next.from.min(size));
             PendingCut {
                 next: Some(Cut { generation: pending.cut.generation.max(base).next(), from, size }),
                 ..pending

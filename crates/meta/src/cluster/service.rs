@@ -123,6 +123,11 @@ impl Service {
         survey.roster.servers.values().map(candidate).collect()
     }
 
+    /// Whether any storage server is sending heartbeats to this leader.
+    pub fn has_a_server_up(&self) -> bool {
+        self.survey().is_ok_and(|survey| survey.roster.servers.keys().any(|&server| survey.is_up(server)))
+    }
+
     async fn keep_house(&self) -> Result<(), Deposed> {
         loop {
             let survey = self.survey()?;

@@ -55,6 +55,22 @@ async fn truncates_behind_a_cut_in_flight_merge_to_the_least_length_and_the_last
 }
 
 #[tokio::test]
+async fn a_truncate_after_a_restore_does_not_repeat_one_that_was_queued_in_the_backup() {
+    let cluster = Cluster::formatted(3).await;
+    let mut tables = cluster.vault.lock();
+    let layout = choose_layout(&tables, 1, None, None).unwrap().unwrap();
+    let [in_flight, _queued] = [0, 0].map(|size| truncate(&mut tables, FILE, &layout, size).unwrap());
+
+    let recovery = protocol::history::RecoveryId(1);
+    let (stamps, announced) = Default::default();
+    let restore = crate::history::Command::TakeOver { leadership: 7, recovery, stamps, announced };
+    crate::history::apply(&mut tables, restore).unwrap();
+    let generation = truncate(&mut tables, FILE, &layout, 900).unwrap();
+    cuts::complete(&mut tables, &[(FILE, in_flight)]).unwrap();
+    assert_eq!(tables.get(CUTS, &FILE.0).unwrap().unwrap().cut, Cut { generation, from: 900, size: 900 });
+}
+
+#[tokio::test]
 async fn a_server_that_follows_the_graves_learns_of_exactly_the_dead_ids_and_neighbours_merge() {
     let cluster = Cluster::formatted(3).await;
     let mut tables = cluster.vault.lock();
