@@ -64,3 +64,14 @@ inference alone costs the write path nothing. Its price is that a file cannot be
   hear of it.
 - An inferred layout may differ from the original where the file has holes. A program that still has the file open, and writes there after `fsck` has linked it,
   puts chunks where readers do not look. `fsck` then reports them as misplaced.
+
+## A newer file that is still open
+
+An inferred layout is right for the chunks that exist. A program that still had the file open went on by the original layout, so after `fsck`
+its next chunk could land in a group where nobody looked, and read as a hole. At first the runbook told the operator to close such files.
+
+| option | why not, or why |
+|---|---|
+| Store the layout with the file's first record | Exact, but every file pays for a list of all its groups. |
+| Fail the descriptor when the mount takes its next lease | A frozen mount writes before it renews, and `fsck` may have linked the file by then. |
+| **Check the layout at the first write in a new era** | No write can succeed without learning the new epoch, so none is missed. It costs one request for each open file and restore. |

@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, pending, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
+use protocol::history::Era;
 use protocol::read_lease::HolderId;
 use protocol::size::{Outline, Reach};
 use protocol::users::ROOT;
@@ -22,7 +23,7 @@ use crate::round::Attempts;
 use crate::session::Change;
 use crate::survey::Surveys;
 use crate::write::{Draft, Writer};
-use crate::{Error, Result, Servers};
+use crate::{Error, LayoutCheck, Result, Servers};
 
 /// How many chunks of one large call are under way at a time.
 const PIPELINE: usize = 8;
@@ -69,6 +70,7 @@ struct Shared {
     servers: Servers,
     id: FileId,
     layout: Layout,
+    layout_check: LayoutCheck,
     writer: Writer,
     /// Set once the first group knows that the file goes beyond it.
     spill_noted: OnceCell<()>,
@@ -94,6 +96,7 @@ impl File {
         servers: &Servers,
         id: FileId,
         layout: Layout,
+        layout_check: LayoutCheck,
         generation: Generation,
         after: Timestamp,
     ) -> Self {
@@ -101,6 +104,7 @@ impl File {
             servers: servers.clone(),
             id,
             layout,
+            layout_check,
             writer: Writer::new(id, WriterId(servers.host().random().into()), generation, after),
             spill_noted: OnceCell::new(),
             spill_seen: AtomicBool::new(false),
@@ -152,6 +156,11 @@ impl File {
     /// What it has learnt so far: see [`Self::learn`].
     pub(crate) fn learnt(&self) -> (Generation, Timestamp) {
         self.shared.writer.learnt()
+    }
+
+    /// The latest era in which its layout is known to be right. `None` from a restore until the next write.
+    pub fn era(&self) -> Option<Era> {
+        self.shared.layout_check.current_era()
     }
 
     /// The file's id.
@@ -322,13 +331,20 @@ impl File {
     }
 
     async fn store(&self, draft: Draft, change: Option<&Change>) -> Result<()> {
-        let Shared { servers, layout, writer, read_ahead, .. } = &*self.shared;
-        let _no_read_ahead = read_ahead.begin_write();
+        let Shared { servers, id, layout, layout_check, writer, read_ahead, .. } = &*self.shared;
+        let (draft, _no_read_ahead) = (&draft, read_ahead.begin_write());
         let write = async {
             if !self.is_spill_noted() && draft.group != layout.first_group() {
                 self.note_spill().await?;
             }
-            writer.write(servers, &draft, change).await
+            let admit = |epoch| async move {
+                layout_check.admit(*id, layout, epoch).await?;
+                match change {
+                    Some(change) => change.admit(draft.group).await,
+                    None => Ok(()),
+                }
+            };
+            writer.write(servers, draft, admit).await
         };
         servers.in_time(write).await.map_err(|error| draft.explain(error))
     }

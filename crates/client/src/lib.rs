@@ -14,6 +14,7 @@ mod error;
 mod file;
 mod gather;
 mod gauge;
+mod layout_check;
 mod meta_link;
 mod names;
 mod peer;
@@ -30,6 +31,7 @@ mod write;
 
 pub use error::{Error, Result};
 pub use file::{File, Measure};
+pub use layout_check::LayoutCheck;
 pub use meta_link::{Inspection, MetaError, MetaLink, Outage, VoterState};
 pub use names::{Client, Created, Stripes};
 pub use peer::Miss;

@@ -13,7 +13,8 @@ use protocol::quorum::{Standing, Tally};
 use protocol::store::{Ack, Refusal, Write};
 use protocol::users::Limit;
 use protocol::{
-    FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version, WriterId, sabotaged,
+    Epoch, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version, WriterId,
+    sabotaged,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,7 +22,6 @@ use crate::gauge::LEAST_COST;
 use crate::peer::{Miss, Trailing, Urgency};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
-use crate::session::Change;
 use crate::stragglers::Stragglers;
 use crate::{Error, Result, Servers};
 
@@ -89,11 +89,13 @@ impl Writer {
     }
 
     /// Returns once the record is complete, and above every record that was complete when it began.
-    pub(crate) async fn write(
+    ///
+    /// `admit` is asked before each attempt, once the attempt has chosen its epoch.
+    pub(crate) async fn write<Admission: Future<Output = Result<()>>>(
         &self,
         servers: &Servers,
         draft: &Draft,
-        change: Option<&Change>,
+        admit: impl Fn(Epoch) -> Admission,
     ) -> Result<()> {
         let mut attempts = Attempts::default();
         loop {
@@ -101,9 +103,7 @@ impl Writer {
             if roster.group.code != draft.stripe.code {
                 return Err(Error::UnknownGroup(draft.group));
             }
-            if let Some(change) = change {
-                change.admit(draft.group).await?;
-            }
+            admit(roster.group.epoch).await?;
             match self.write_in_epoch(servers, &roster, draft).await {
                 Ok(()) => return Ok(()),
                 Err(stop) => attempts.after(stop, servers, &roster).await?,

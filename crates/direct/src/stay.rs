@@ -7,7 +7,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use client::{File, Options, Servers};
+use client::{File, LayoutCheck, Options, Servers};
 use protocol::guest::Right;
 use protocol::{FileId, Group};
 use transport::Credential;
@@ -70,7 +70,7 @@ impl Stay {
     fn find_or_begin(&self, descriptor: &Descriptor, pass: &Pass) -> Option<Arc<Visit>> {
         let terms = &pass.capability.terms;
         let mut visits = lock(&self.visits);
-        if let Some(visit) = visits.get(&terms.file) {
+        if let Some(visit) = visits.get(&terms.file).filter(|visit| visit.file.era() == Some(pass.era)) {
             return Some(visit.clone());
         }
         if visits.len() >= MAX_FILES {
@@ -83,8 +83,15 @@ impl Stay {
             Vec::from_iter(layout.groups.iter().copied().filter(|&group| !self.servers.knows(group)));
         let visit = Arc::new(Visit {
             annex: self.annex,
-            file: File::new(&self.servers, terms.file, layout, terms.generation, pass.after)
-                .for_user(terms.user),
+            file: File::new(
+                &self.servers,
+                terms.file,
+                layout,
+                LayoutCheck::valid_in(pass.era),
+                terms.generation,
+                pass.after,
+            )
+            .for_user(terms.user),
             window: Window::new(),
             credential: self.credential.clone(),
             servers: self.servers.clone(),
@@ -92,7 +99,7 @@ impl Stay {
         visit.learn(descriptor.groups(&unknown)?);
         // Another thread may have put another file under the descriptor's number between the questions.
         let again = descriptor.pass(terms.right).filter(|again| visit.is_for(again));
-        again.map(|_| visits.entry(terms.file).or_insert(visit).clone())
+        again.map(|_| visits.entry(terms.file).insert_entry(visit).get().clone())
     }
 
     /// A write that has begun here must end here, so this is asked before the first.

@@ -228,6 +228,8 @@ pub struct Pass<C> {
     pub capability: Capability,
     /// Writes must be dated later than this.
     pub after: Timestamp,
+    /// The latest era in which the file's layout is known to be right.
+    pub era: crate::history::Era,
     /// The mount's deadline for a call.
     pub deadline: Duration,
 }

@@ -140,7 +140,7 @@ async fn a_server_tells_its_version_to_a_caller_of_another() {
     socket.write_all(b"STRPLINE\x63\0 and a hello of the future").await.unwrap();
     let mut answer = [0; 10];
     socket.read_exact(&mut answer).await.unwrap();
-    assert_eq!(&answer, b"STRPLINE\x06\0");
+    assert_eq!(answer[..], [&b"STRPLINE"[..], &stripeline_transport::WIRE_VERSION.to_le_bytes()].concat());
 }
 
 #[tokio::test]

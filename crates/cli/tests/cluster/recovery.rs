@@ -287,6 +287,40 @@ fn an_old_disk_of_the_recovered_voter_serves_nothing_and_is_set_aside() {
 }
 
 #[test]
+fn a_write_through_an_old_descriptor_is_refused_or_shows_in_lost_and_found() {
+    let cluster = launch(plan(6, "2+2", "1h"));
+    let (backup, runtime) = (back_up(&cluster), tokio::runtime::Runtime::new().unwrap());
+    let client = runtime.block_on(async { connect(&cluster, &Host::real()).await });
+    // One chunk cannot show that a file has only two groups, so `fsck` will often infer more.
+    let create = async |name: String| {
+        let striping = Striping { count: Some(2), ..Striping::default() };
+        let file =
+            client.create_path(&name, OpenOptions { striping, ..OpenOptions::default() }).await.unwrap();
+        file.write(0, b"head").await.unwrap();
+        file
+    };
+    let files = Vec::from_iter((0..40).map(|nth| runtime.block_on(create(nth.to_string()))));
+    cluster.kill_all(daemons(6)).unwrap();
+    cluster.wipe(META).unwrap();
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    start_all(&cluster, daemons(6));
+    await_groups(&cluster, 6);
+    json(&cluster, "fsck");
+
+    let mut refused = 0;
+    for file in files {
+        let acknowledged = match runtime.block_on(file.write(4 * MIB as u64, b"tail")) {
+            Err(Error::Stale) => false,
+            outcome => outcome.map(|()| true).unwrap(),
+        };
+        let found = read(&cluster, &format!("lost+found/{}", file.id())).unwrap();
+        assert!(found.starts_with(b"head") && found.ends_with(b"tail") == acknowledged, "file {}", file.id());
+        refused += usize::from(!acknowledged);
+    }
+    assert!(refused > 0, "every layout was inferred rightly");
+}
+
+#[test]
 fn with_every_voter_gone_recover_finds_a_backup_that_nobody_asked_for() {
     let cluster = launch(plan(8, "4+2", "1h"));
     let (voters, others) = await_voters(&cluster);

@@ -9,7 +9,7 @@ use protocol::namespace::{
 
 use super::Client;
 use crate::session::{Granted, Reservation};
-use crate::{Error, File, Handle, Result};
+use crate::{Error, File, Handle, LayoutCheck, Result};
 
 /// An open that the service has committed, and that no descriptor owns yet.
 pub(super) struct Committed<'a> {
@@ -109,7 +109,8 @@ impl Client {
         }
         layout.check().map_err(|_| Refusal::Invalid)?;
         self.servers().fetch_unknown(self.meta(), &layout.groups).await?;
-        Ok(File::new(self.servers(), id, layout.clone(), *generation, *mtime_order)
+        let check = LayoutCheck::new(self.meta());
+        Ok(File::new(self.servers(), id, layout.clone(), check, *generation, *mtime_order)
             .for_user(self.credentials().uid))
     }
 

@@ -80,7 +80,7 @@ impl Handle {
         let claim = credential.claim()?;
         let capability = Capability { signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)), terms };
         let deadline = client.servers().options().deadline;
-        Some(Pass { credential, capability, after, deadline })
+        Some(Pass { credential, capability, after, era: file.era()?, deadline })
     }
 
     /// Another descriptor on a file that the client has open already.
