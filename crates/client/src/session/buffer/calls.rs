@@ -22,6 +22,8 @@ use crate::{File, Measure, Result};
 
 /// A larger write is not buffered, because one write may overshoot the limit on memory by its own size.
 const BUFFERED_WRITE_MAX: usize = 16 << 20;
+/// A larger read gains little from fetching its whole window.
+const CACHED_READ_MAX: usize = 256 << 10;
 
 /// What became of a write that was offered to the buffer.
 enum Offer {
@@ -130,25 +132,71 @@ impl Handle {
             return self.file().read_into(offset, out).await;
         }
         let range = span(offset, out.len());
-        let snapshot = self.snapshot(range.clone());
-        let stored = match snapshot.stored_len {
-            0 => self.0.watch.admit_read().await.map(|()| 0)?,
-            len => self.file().read_into(offset, &mut out[..len]).await?,
-        };
+        let mut snapshot = self.snapshot(range.clone());
+        if let Some(window) = self.window_to_cache(&range, &snapshot) {
+            self.cache(window).await?;
+            snapshot = self.snapshot(range.clone());
+        }
+        let (stored, len) = self.read_under(&snapshot, offset, out).await?;
         if snapshot.stored_len > 0 && snapshot.is_outdated() {
             tracing::debug!(rare = "read raced a buffered write", file = %self.id());
             return self.read_around_buffer(range, out).await;
-        }
-        let len = stored.max(snapshot.len_min);
-        out[stored..len].fill(0);
-        for (start, bytes) in &snapshot.parts {
-            out[(start - offset) as usize..][..bytes.len()].copy_from_slice(bytes);
         }
         if stored < snapshot.stored_len && self.buffer().state.lock().can_know_size() {
             // The next read at the end of the file will need no round trip.
             self.measure().await?;
         }
         Ok(len)
+    }
+
+    /// Reads from the servers, and lays the snapshot over that. Returns the length before and after.
+    async fn read_under(
+        &self,
+        snapshot: &Snapshot<'_>,
+        offset: u64,
+        out: &mut [u8],
+    ) -> Result<(usize, usize)> {
+        let stored = match snapshot.stored_len {
+            0 => self.0.watch.admit_read().await.map(|()| 0)?,
+            len => self.file().read_into(offset, &mut out[..len]).await?,
+        };
+        let len = stored.max(snapshot.len_min);
+        out[stored..len].fill(0);
+        for (start, bytes) in &snapshot.parts {
+            out[(start - offset) as usize..][..bytes.len()].copy_from_slice(bytes);
+        }
+        Ok((stored, len))
+    }
+
+    /// The window in which a read ends, if the read is one of a series that [`super::cache`] can serve.
+    fn window_to_cache(&self, range: &Range<u64>, snapshot: &Snapshot) -> Option<Range<u64>> {
+        let Watch { session, buffer, user, .. } = &*self.0.watch;
+        let last = range.start + snapshot.stored_len.checked_sub(1)? as u64;
+        let state = &mut *buffer.state.lock();
+        let may_cache = last < MAX_FILE_SIZE
+            && snapshot.stored_len <= CACHED_READ_MAX
+            && state.has_sender
+            && state.can_know_size();
+        let is_wanted = may_cache && state.size.cache.note_miss(range, state.accepted);
+        (is_wanted && session.buffer_memory.has_room(*user)).then(|| window(self.layout(), last))
+    }
+
+    async fn cache(&self, window: Range<u64>) -> Result<()> {
+        let Watch { session, buffer, user, .. } = &*self.0.watch;
+        let mut bytes = vec![0; (window.end - window.start) as usize];
+        let charge = session.buffer_memory.charge(*user, bytes.len());
+        if !buffer.state.lock().size.is_exact {
+            self.measure().await?;
+        }
+        let epoch = buffer.state.lock().size.epoch;
+        let snapshot = self.snapshot(window.clone());
+        self.read_under(&snapshot, window.start, &mut bytes).await?;
+        let mut state = buffer.state.lock();
+        let is_current = state.calls[&snapshot.number].kind == CallKind::Read && state.size.epoch == epoch;
+        if is_current && state.size.is_exact && state.has_sender {
+            state.size.cache.insert(window.start, bytes, charge);
+        }
+        Ok(())
     }
 
     /// Runs a change to `range` after the buffered writes, and keeps later ones in that range out of the buffer.
@@ -230,7 +278,8 @@ impl Handle {
             spare.extend(changes.pop().and_then(|change| run.keep_older(change)));
             (next, has_work) = (end, has_work || run.is_complete);
         }
-        state.accepted += 1;
+        state.size.cache.apply(offset, bytes);
+        (state.accepted, state.last_write) = (state.accepted + 1, Some(stamp.time));
         state.written = Timestamp(session.host.wall_nanos().max(self.learnt().1.0.saturating_add(1)));
         state.outdate_reads(&range);
         let needs_sender = !mem::replace(&mut state.has_sender, true);
@@ -255,13 +304,10 @@ impl Handle {
         let has_lease = self.0.watch.session.standing_lease().is_some();
         let mut state = self.buffer().state.lock();
         let len_below = |end: u64| (end.clamp(range.start, range.end) - range.start) as usize;
-        let parts: Vec<_> = state
-            .runs
-            .parts(range.clone())
-            .into_iter()
-            .map(|(start, bytes)| (start, bytes.to_vec()))
-            .collect();
         let known_size = state.known_size().filter(|_| has_lease);
+        let cached = state.size.cache.parts(range.start..range.end.min(known_size.unwrap_or(0)));
+        let parts = cached.chain(state.runs.parts(range.clone()));
+        let parts: Vec<_> = parts.map(|(start, bytes)| (start, bytes.to_vec())).collect();
         let stored_len = len_below(if known_size.is_some() { state.size.at_least } else { range.end });
         let is_covered = has_lease && covers(&parts, range.start..range.start + stored_len as u64);
         let is_changing = !state.runs.is_empty() && state.is_bypassed(&range);

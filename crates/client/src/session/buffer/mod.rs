@@ -14,6 +14,7 @@
 //! Lock order: the session's state, then the buffer's. Dropping a [`Change`](super::Change) takes the session's lock,
 //! so none is dropped under either.
 
+mod cache;
 mod calls;
 mod memory;
 mod runs;
@@ -28,7 +29,9 @@ use parking_lot::Mutex;
 use protocol::Timestamp;
 use protocol::namespace::Refusal;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
+use cache::Cache;
 pub(super) use memory::Memory;
 use runs::{Runs, Waiting};
 
@@ -68,6 +71,8 @@ struct State {
     awaited: u64,
     /// The time of day at which the last was accepted.
     written: Timestamp,
+    /// The same by the monotonic clock.
+    last_write: Option<Instant>,
     has_sender: bool,
     /// Runs that will never be sent. The sender drops them, because it can do so with no lock held.
     discarded: Vec<Waiting>,
@@ -97,11 +102,14 @@ struct StoredSize {
     epoch: u64,
     /// Set for good once the size can change unseen: by a capability, or by a failed call that takes effect late.
     is_untrackable: bool,
+    /// It is here because it is true for exactly as long as the size is.
+    cache: Cache,
 }
 
 impl StoredSize {
     fn forget(&mut self) {
         (self.at_least, self.is_exact, self.epoch) = (0, false, self.epoch + 1);
+        self.cache = Cache::default();
     }
 
     fn stop_tracking(&mut self) {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::runs::{InFlight, Waiting};
-use super::{Buffer, Memory, State};
+use super::{Buffer, Cache, Memory, State};
 use crate::file::Guard;
 use crate::session::{Change, Session};
 use crate::{File, Result};
@@ -61,11 +61,16 @@ impl Sender {
         let _discarded;
         let mut state = self.buffer.state.lock();
         _discarded = mem::take(&mut state.discarded);
+        let now = Instant::now();
         if state.runs.is_empty() {
-            state.has_sender = false;
+            // The cache lasts only while the file is being written, so that idle files hold no memory.
+            let idle_at = state.last_write.map_or(now, |time| time + RUN_AGE_MAX);
+            if state.size.cache.is_in_use && now < idle_at {
+                return Step::WaitUntil(idle_at);
+            }
+            (state.has_sender, state.size.cache) = (false, Cache::default());
             return Step::End;
         }
-        let now = Instant::now();
         let Some(offset) = state.most_urgent(&self.session.buffer_memory, now) else {
             // A run that is old already waits for a record in flight, whose end wakes this task.
             let due = state.runs.waiting.values().map(|run| run.stamp.time + RUN_AGE_MAX);
