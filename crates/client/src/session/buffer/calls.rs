@@ -173,11 +173,9 @@ impl Handle {
         let Watch { session, buffer, user, .. } = &*self.0.watch;
         let last = range.start + snapshot.stored_len.checked_sub(1)? as u64;
         let state = &mut *buffer.state.lock();
-        let may_cache = last < MAX_FILE_SIZE
-            && snapshot.stored_len <= CACHED_READ_MAX
-            && state.has_sender
-            && state.can_know_size();
-        let is_wanted = may_cache && state.size.cache.note_miss(range, state.accepted);
+        let may_cache =
+            last < MAX_FILE_SIZE && snapshot.stored_len <= CACHED_READ_MAX && state.can_know_size();
+        let is_wanted = may_cache && state.size.cache.note_miss(range, state.accepted) && state.has_sender;
         (is_wanted && session.buffer_memory.has_room(*user)).then(|| window(self.layout(), last))
     }
 

@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::runs::{InFlight, Waiting};
 use super::{Buffer, Cache, Memory, State};
 use crate::file::Guard;
 use crate::session::{Change, Session};
-use crate::{File, Result};
+use crate::{Error, File, Result};
 
 /// How long a run may wait to grow. It leaves time to be on disk within a second.
 const RUN_AGE_MAX: Duration = Duration::from_millis(500);
@@ -88,12 +88,16 @@ impl Sender {
     /// Returns once the record has a task of its own, so that several are encoded at once.
     async fn send(&self, offset: u64, bytes: Bytes, user: u32, change: Change) {
         let code = self.file.layout().code;
-        let permits = self.session.buffer_memory.admit_record(user, bytes.len() * code.n() / code.k()).await;
+        let admission = self.session.buffer_memory.admit_record(user, bytes.len() * code.n() / code.k());
+        // Without a deadline here, on a dead cluster a file would wait one for each batch of other files' records.
+        let permits = timeout(self.session.deadline, admission).await;
         let file = self.file.guarded(Arc::new(Begun(Mutex::new(Some(change))))).for_user(user);
         let buffer = self.buffer.clone();
         self.session.host.detach(async move {
-            let outcome = file.write(offset, &bytes).await;
-            drop(permits);
+            let outcome = match permits {
+                Ok(_permits) => file.write(offset, &bytes).await,
+                Err(_) => Err(Error::Unavailable),
+            };
             if let Err(error) = &outcome {
                 tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
             }
