@@ -1,6 +1,7 @@
 //! What programs see through FUSE mounts of a running cluster.
 
 mod applications;
+mod buffers;
 mod coherence;
 mod growth;
 mod hoarders;

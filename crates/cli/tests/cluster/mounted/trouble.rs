@@ -17,22 +17,22 @@ fn servers(cluster: &Cluster) -> impl Iterator<Item = Node> {
     (0..cluster.plan().servers).map(Node::Store)
 }
 
-fn freeze(cluster: &Cluster) {
+pub(super) fn freeze(cluster: &Cluster) {
     servers(cluster).for_each(|server| cluster.pause(server).unwrap());
 }
 
-fn thaw(cluster: &Cluster) {
+pub(super) fn thaw(cluster: &Cluster) {
     servers(cluster).for_each(|server| cluster.resume(server));
 }
 
-fn can_be_killed_in(call: i64, mut process: Child) -> bool {
+pub(super) fn can_be_killed_in(call: i64, mut process: Child) -> bool {
     wait_until_in(call, process.id());
     process.kill().unwrap();
     let ended = harness::wait_until("a process to die", || Ok(process.try_wait().unwrap().is_some()));
     ended.is_ok() && process.wait().unwrap().signal() == Some(libc::SIGKILL)
 }
 
-fn peak_memory(pid: u32) -> u64 {
+pub(super) fn peak_memory(pid: u32) -> u64 {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     1024 * peak.trim_end_matches("kB").trim().parse::<u64>().unwrap()

@@ -1,0 +1,208 @@
+//! What one client sees of its own buffered writes, and when they reach the servers.
+
+use std::time::Duration;
+
+use client::namespace::{
+    Changes, Credentials, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT, RenameMode, SetTime,
+};
+use client::{Buffering, Client, Handle, Options};
+use futures::FutureExt;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::site::{Site, scenario, seconds};
+
+const SERVERS: &str = "s0 s1 s2 s3 s4";
+
+async fn buffering_client(site: &mut Site) -> Client {
+    site.cluster(5).await;
+    site.client_with("a", Options { buffered: true, deadline: seconds(20), ..Options::default() }).await
+}
+
+async fn create(client: &Client, name: &str) -> Handle {
+    let file = client.create_path(name, OpenOptions::default()).await.unwrap();
+    assert_eq!(file.buffering(), Buffering::Exclusive);
+    file
+}
+
+/// The size on the servers, without the buffer.
+async fn stored_size(file: &Handle) -> u64 {
+    file.file().measure().await.unwrap().size
+}
+
+fn overwrite(model: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    model.resize(model.len().max(offset + bytes.len()), 0);
+    model[offset..][..bytes.len()].copy_from_slice(bytes);
+}
+
+#[test]
+fn any_series_of_calls_sees_what_it_would_on_a_local_file() {
+    // Offsets lie on both sides of the edge of the first run's window.
+    const NEAR_EDGE: std::ops::Range<usize> = (1 << 20) - 30_000..(1 << 20) + 30_000;
+    scenario(async |site| {
+        let client = buffering_client(site).await;
+        let (file, dice, mut model) = (create(&client, "f").await, site.world.dice().fork(), Vec::new());
+        let mut next = 0;
+        for step in 0..600 {
+            let offset =
+                if dice.chance(0.7) && NEAR_EDGE.contains(&next) { next } else { dice.range(NEAR_EDGE) };
+            let bytes: Vec<u8> =
+                (0..dice.range(1..9000)).map(|place: usize| (place * 7 + step) as u8).collect();
+            next = offset + bytes.len();
+            let expected = &model[offset.min(model.len())..next.min(model.len())];
+            assert!(file.read(offset as u64, bytes.len()).await.unwrap() == expected, "step {step}");
+            match dice.range(0..40) {
+                0 => {
+                    client.truncate(file.id(), offset as u64).await.unwrap();
+                    model.resize(offset, 0);
+                }
+                1 => {
+                    file.extend(offset as u64).await.unwrap();
+                    model.resize(model.len().max(offset), 0);
+                }
+                2 => {
+                    file.write_through(offset as u64, &bytes).await.unwrap();
+                    overwrite(&mut model, offset, &bytes);
+                }
+                3 | 4 => {
+                    assert_eq!(file.append(&bytes).await.unwrap(), model.len() as u64);
+                    model.extend(bytes);
+                }
+                5 | 6 => assert_eq!(client.stat(file.id()).await.unwrap().size, model.len() as u64),
+                7..=9 => sleep(dice.millis(400..=600)).await,
+                10 | 11 => file.sync().await.unwrap(),
+                // This sends what is buffered, so that later calls meet records in flight.
+                12..=16 => drop(file.sync().now_or_never()),
+                _ => {
+                    file.write(offset as u64, &bytes).await.unwrap();
+                    overwrite(&mut model, offset, &bytes);
+                }
+            }
+        }
+        let other = site.client("b").await.open_path("f").await.unwrap();
+        assert!(other.read(0, model.len() + 1).await.unwrap() == model);
+    });
+}
+
+#[test]
+fn a_read_never_sees_half_of_a_concurrent_write() {
+    const LEN: usize = 6000;
+    scenario(async |site| {
+        let (client, dice) = (buffering_client(site).await, site.world.dice().fork());
+        let file = create(&client, "f").await;
+        file.write_through(0, &[0; LEN + 1]).await.unwrap();
+        let writer = async {
+            for value in 1..=200 {
+                match dice.chance(0.3) {
+                    true => file.write_through(0, &[value; LEN]).await.unwrap(),
+                    false => file.write(0, &[value; LEN]).await.unwrap(),
+                }
+                file.sync().await.unwrap();
+                // A read that begins now finds only this part in the buffer.
+                file.write(0, &[value; 100]).await.unwrap();
+                sleep(Duration::from_micros(dice.range(0..3000))).await;
+            }
+        };
+        let reader = async || {
+            loop {
+                let seen = file.read(0, LEN + 1).await.unwrap();
+                assert!(seen[..LEN].iter().all(|&byte| byte == seen[0]));
+                sleep(Duration::from_micros(dice.range(1..1000))).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = writer => {}
+            _ = join_all([reader(), reader()]) => {}
+        }
+    });
+}
+
+#[test]
+fn the_only_opener_appends_measures_and_rewrites_without_waiting() {
+    scenario(async |site| {
+        let client = buffering_client(site).await;
+        let file = create(&client, "f").await;
+        file.write_through(0, &vec![1; 100_000]).await.unwrap();
+        let mut waits = 0;
+        for offset in (0..100_000).step_by(1000) {
+            let began = site.world.elapsed();
+            assert!(file.read(offset, 1000).await.unwrap() == [1; 1000][..]);
+            file.write(offset, &[2; 1000]).await.unwrap();
+            waits += usize::from(site.world.elapsed() > began);
+        }
+        assert_eq!(waits, 2, "one read of a block, and one of its window");
+        assert_eq!(file.append(b"end").now_or_never().unwrap().unwrap(), 100_000);
+        assert_eq!(file.measure().now_or_never().unwrap().unwrap().size, 100_003);
+        assert_eq!(file.read(99_999, 100).now_or_never().unwrap().unwrap(), &b"\x02end"[..]);
+    });
+}
+
+#[test]
+fn writes_reach_the_servers_within_a_second_or_before_any_call_that_publishes_them() {
+    scenario(async |site| {
+        let client = buffering_client(site).await;
+        let file = create(&client, "f").await;
+        let (family, owner) = (LockFamily::Range, LockOwner(1));
+        let lock = |mode| Lock { family, owner, mode, range: Lock::EVERYTHING, pid: 0, uid: 0 };
+        let touch = Changes { mtime: Some(SetTime::Now), ..Changes::default() };
+        file.lock(lock(LockMode::Exclusive)).await.unwrap();
+        let calls = [
+            file.lock(lock(LockMode::Shared)).boxed_local(),
+            file.unlock(family, owner, Lock::EVERYTHING).boxed_local(),
+            sleep(seconds(1)).map(Ok).boxed_local(),
+            file.sync().boxed_local(),
+            async { file.write_through(0, b"y").await }.boxed_local(),
+            client.rename(ROOT, b"f", ROOT, b"g", RenameMode::Replace).boxed_local(),
+            client.link(file.id(), ROOT, b"h").map(|linked| linked.map(drop)).boxed_local(),
+            file.set_attributes(touch).map(|set| set.map(drop)).boxed_local(),
+            client.shutdown().map(Ok).boxed_local(),
+        ];
+        for (size, call) in (0..).zip(calls) {
+            file.write(size, b"x").await.unwrap();
+            assert_eq!(stored_size(&file).await, size, "write {size} is buffered");
+            call.await.unwrap();
+            assert_eq!(stored_size(&file).await, size + 1, "after call {size}");
+        }
+    });
+}
+
+#[test]
+fn a_loss_fails_every_open_descriptor_or_else_the_next_one() {
+    scenario(async |site| {
+        let client = buffering_client(site).await;
+        let (first, closed) = (create(&client, "open").await, create(&client, "closed").await);
+        let second = client.open_path("open").await.unwrap();
+        first.write(0, b"lost").await.unwrap();
+        closed.write(0, b"lost").await.unwrap();
+        drop(closed);
+        SERVERS.split(' ').for_each(|server| site.world.cut(&site.world.node("a"), &site.world.node(server)));
+        assert!(first.sync().await.is_err());
+        sleep(seconds(5)).await;
+        SERVERS
+            .split(' ')
+            .for_each(|server| site.world.mend(&site.world.node("a"), &site.world.node(server)));
+
+        for file in [&first, &second] {
+            assert!(file.write(0, b"more").await.is_err() && file.sync().await.is_err());
+        }
+        client.open_path("open").await.unwrap().sync().await.expect("the loss has been reported");
+        assert!(client.open_path("closed").await.unwrap().sync().await.is_err());
+        client.open_path("closed").await.unwrap().sync().await.expect("the loss has been reported");
+    });
+}
+
+#[test]
+fn a_user_who_has_filled_their_share_waits_and_others_do_not() {
+    scenario(async |site| {
+        let client = buffering_client(site).await;
+        let file = create(&client, "f").await;
+        client.set_attributes(file.id(), Changes { mode: Some(0o666), ..Changes::default() }).await.unwrap();
+        let user = client.as_user(Credentials { uid: 1000, ..Credentials::ROOT });
+        let others = user.open(file.id()).await.unwrap();
+        let block = vec![1; 1 << 20];
+        let accepted = (0..100).take_while(|mib| file.try_buffer(Some(mib << 20), &block).unwrap()).count();
+        assert!((16..=32).contains(&accepted), "{accepted} MiB");
+        assert!(others.try_buffer(Some(1 << 30), &block).unwrap());
+    });
+}
