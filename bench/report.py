@@ -29,6 +29,8 @@ OPENS = {
     "stat": "870 opens with O_CREAT, each followed by a stat",
     "read": "652 opens to read",
 }
+BUFFERED_WRITE_BARS = {"64 KiB calls": 0.8, "8 KiB calls": 0.6, "47,008-byte records": 0.45, "one rank, 1 MiB calls": 0.6}
+READ_BARS = {"64 KiB calls": 0.7, "8 KiB calls": 0.55, "one rank, 1 MiB calls": 0.6}
 PEERS = {"moosefs": "MooseFS, 2 copies", "gluster": "GlusterFS, 2 copies"}
 
 
@@ -101,6 +103,26 @@ def rows(results):
     idle = [line["server"] for line in results.lines if line.get("step") == "idle"]
     for index, which in enumerate(("median", "busiest")):
         yield Row(f"the {which} of 128 idle servers, of a core", [run[index] for run in idle], "{:.2f}%", at_most=1)
+    yield from call_size_rows(results)
+
+
+def call_size_rows(results):
+    runs, share, times = results.runs, "{:.1%}", "{:.2f}×"
+    reference = {phase: results.median("unbuffered", phase, shape="1 MiB calls") for phase in ("write", "read")}
+    for shape, bar in BUFFERED_WRITE_BARS.items():
+        rates = runs("buffered", "write", reference["write"], shape=shape)
+        yield Row(f"buffered, {shape}, of our 1 MiB rate", rates, times, bar)
+    for shape, bar in READ_BARS.items():
+        rates = runs("unbuffered", "read", reference["read"], shape=shape)
+        yield Row(f"restart, {shape}, of our 1 MiB rate", rates, times, bar)
+    shape = "capped, 8 KiB calls"
+    yield Row(f"buffered, {shape}, of raw", runs("buffered", "write", RAW, shape=shape), share, 0.68)
+    yield Row(f"restart, {shape}, of raw", runs("buffered", "read", RAW, shape=shape), share, 0.78)
+    shape = "one rank, 4 KiB calls"
+    gain = runs("buffered", "write", results.median("unbuffered", "write", shape=shape), shape=shape)
+    yield Row(f"buffered, {shape}, over unbuffered", gain, times, 10)
+    gain = runs("fortran", "write", results.median("fortran", "write", buffered=False), buffered=True)
+    yield Row("buffered, Fortran rows, over unbuffered", gain, times, 5)
 
 
 def table(results, baseline):
