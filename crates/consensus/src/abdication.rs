@@ -43,6 +43,8 @@ async fn follower<'a>(
     address: &'a str,
 ) -> Option<(Option<LogId>, VoterId, &'a str)> {
     let follows = |summary: &Summary| summary.vote == Some(vote);
-    let summary = network.peer(id, address).ask(Body::Summary, PATIENCE, follows).await.ok()?;
+    let summary = network.peer(id, address).ask(Body::Summary, PATIENCE, follows).await;
+    let summary =
+        summary.inspect_err(|error| tracing::debug!(voter = %id, %error, "cannot be the successor")).ok()?;
     Some((summary.last, id, address))
 }

@@ -118,7 +118,9 @@ impl Seat {
 
     /// Stops Raft.
     pub async fn shut_down(&self) {
-        drop(self.raft.shutdown().await);
+        if let Err(error) = self.raft.shutdown().await {
+            tracing::debug!(?error, "Raft did not stop cleanly");
+        }
     }
 
     /// Names a successor, if this voter led when it was shut down.

@@ -64,7 +64,11 @@ async fn link_whole(
 
     let unit = found.first().map(|(_, chunk)| chunk.unit);
     let usual = client.meta().call(PlanOrphan { id: file, unit }).await?;
-    let Some(layout) = usual.ok().and_then(|usual| infer(&usual, &found)) else {
+    let usual = match usual {
+        Ok(usual) => usual,
+        Err(refusal) => return Ok(Err(format!("the metadata service has no layout for it: {refusal}"))),
+    };
+    let Some(layout) = infer(&usual, &found) else {
         return Ok(Err("no layout fits its chunks".into()));
     };
     // The layout may differ from the original where the file has holes, so its groups may lack these facts.

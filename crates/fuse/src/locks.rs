@@ -46,7 +46,11 @@ impl Volume {
     pub(crate) async fn unlock_on_close(&self, file: FileHandle, owner: fuser::LockOwner) -> Result<()> {
         let handle = &self.files.get(file)?.handle;
         let unlock = handle.unlock(LockFamily::Range, LockOwner(owner.0), Lock::EVERYTHING);
-        Ok(tokio::time::timeout(CLOSE_WAIT_MAX, unlock).await.unwrap_or(Ok(()))?)
+        let Ok(unlocked) = tokio::time::timeout(CLOSE_WAIT_MAX, unlock).await else {
+            tracing::debug!(file = %handle.id(), "a close returns before its locks have been released");
+            return Ok(());
+        };
+        Ok(unlocked?)
     }
 
     pub(crate) async fn set_lock(&self, request: LockRequest, wait: bool) -> Result<()> {

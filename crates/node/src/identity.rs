@@ -141,10 +141,11 @@ pub(crate) fn note_recovery(disk: &dyn Disk, edition: Edition) -> io::Result<()>
 
 /// What [`note_recovery`] wrote. The voter says the same once it leads, so damage here is only logged.
 fn read_recovery(disk: &dyn Disk) -> Option<Edition> {
-    disk.list().ok()?.iter().find(|name| *name == RECOVERED)?;
+    let report = |error: &std::io::Error| tracing::warn!(%error, "cannot look into the file `{RECOVERED}`");
+    disk.list().inspect_err(report).ok()?.iter().find(|name| *name == RECOVERED)?;
     let mut bytes = [0; 64];
-    let length =
-        disk.open(RECOVERED, Access::Cached).and_then(|file| file.read_at(0, &mut bytes)).unwrap_or(0);
+    let read = disk.open(RECOVERED, Access::Cached).and_then(|file| file.read_at(0, &mut bytes));
+    let length = read.inspect_err(report).ok()?;
     let sound = bytes[..length].split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
     let edition = sound.and_then(|(body, _)| wire::decode(body).ok());
     if edition.is_none() {

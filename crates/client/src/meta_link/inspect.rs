@@ -104,11 +104,15 @@ impl MetaLink {
 /// The error says why, if the node will never answer.
 async fn ask(link: &Link, question: Question) -> Result<Bytes, Option<String>> {
     let call = link.call(Message::new(wire::encode(&Ask { knows: None, question })));
-    let reply = timeout(ANSWER_TIMEOUT, call).await.map_err(|_| None)?;
-    let reply = reply.map_err(|error| error.is_permanent().then(|| error.to_string()))?;
-    let answer =
-        wire::decode::<Answer>(&reply.head).ok().filter(|answer| answer.verdict == Verdict::Answered);
-    Ok(answer.ok_or(None)?.reply)
+    let silent = |reason: &dyn std::fmt::Debug| {
+        tracing::debug!(address = link.address(), ?reason, "a node gave no answer");
+        None
+    };
+    let reply = timeout(ANSWER_TIMEOUT, call).await.map_err(|elapsed| silent(&elapsed))?;
+    let reply =
+        reply.map_err(|error| if error.is_permanent() { Some(error.to_string()) } else { silent(&error) })?;
+    let answer: Answer = wire::decode(&reply.head).map_err(|error| silent(&error))?;
+    if answer.verdict == Verdict::Answered { Ok(answer.reply) } else { Err(silent(&answer.verdict)) }
 }
 
 impl Inspection {

@@ -99,7 +99,9 @@ impl Shelf {
             draft.sync()?;
             let is_restored =
                 |old: CopyInfo| (old.progress.recovery, old.progress.era) != (new.recovery, new.era);
-            if describe(disk).is_ok_and(|old| old.is_some_and(is_restored)) {
+            let old =
+                describe(disk).inspect_err(|error| tracing::warn!(%error, "replacing a damaged backup"));
+            if old.is_ok_and(|old| old.is_some_and(is_restored)) {
                 disk.rename(LATEST, BEFORE_RESTORE)?;
             }
             disk.rename(DRAFT, LATEST)?;
