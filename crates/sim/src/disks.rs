@@ -91,12 +91,13 @@ pub(crate) async fn fill_the_voters(cluster: &Cluster, workload: &Workload) -> R
 
 #[cfg(test)]
 mod tests {
+    use protocol::quorum::Standing;
     use protocol::status::{Health, ServerState};
-    use simhost::Latency;
+    use simhost::{Latency, Spoil};
 
     use super::*;
     use crate::regressions::{fill, passes};
-    use crate::traps::servers;
+    use crate::traps::{servers, set_paths};
 
     fn with_a_spare(dice: &Dice) -> Plan {
         Plan::quiet(dice, "2+2", 7)
@@ -105,6 +106,51 @@ mod tests {
     #[test]
     fn voters_that_attributes_have_filled_can_be_emptied() {
         passes(6, six_servers, fill_the_voters);
+    }
+
+    /// A member that had merely restarted would count as a witness, and could deny a write that it has acknowledged.
+    #[test]
+    fn a_server_that_has_lost_a_batch_is_blank_until_it_has_caught_up_even_if_it_restarts() {
+        let plan = |dice: &Dice| Plan { shrunken: false, grace: SECOND * 600, ..six_servers(dice) };
+        passes(4, plan, async |cluster, workload| {
+            let mut worker = workload.worker(cluster).await;
+            worker.create("a", false).await.expect("all is well");
+            sleep(SECOND * 30).await;
+            let file = worker.open.as_ref().expect("it was just opened").id();
+            let first_group = async |client: &client::Client| match client.get_stripes(file).await {
+                Ok(Stripes::File { layout, groups, .. }) => {
+                    groups.into_iter().find(|group| group.id == layout.first_group()).expect("it is listed")
+                }
+                _ => panic!("it is a file"),
+            };
+            let (group, seat) = (first_group(&worker.client).await, layout::Seat(0));
+            let victim = cluster.daemons().into_iter().find(|it| it.address() == group.member(seat).address);
+            let victim = victim.expect("every member runs");
+            for offset in 0..8 {
+                worker.write(offset, 1).await.expect("all is well");
+            }
+            victim.node.kill();
+            victim.rots.set(true);
+            let mut paths = victim.node.files().into_iter().map(|(path, _)| path);
+            let log = paths.rfind(|path| path.contains("/records/") && path.ends_with(".log"));
+            let log = log.expect("it has a log");
+            // Each of these blocks holds the first copy of one batch, and the second copy of the batch before.
+            for &block in victim.node.used_blocks(&log).iter().rev().skip(3).take(3) {
+                victim.node.spoil(&log, block, Spoil::Zeros);
+            }
+            let alone = [victim.node.clone()];
+            let peers = Vec::from_iter(servers(cluster).into_iter().filter(|node| *node != victim.node));
+            set_paths(cluster, false, &alone, &peers);
+            for _ in 0..2 {
+                sleep(SECOND * 20).await;
+                assert_eq!(cluster.world.count_rare("log salvaged"), 1);
+                let group = first_group(&workload.worker(cluster).await.client).await;
+                assert_eq!(inspection::standing(cluster, &group, seat, file).await, Ok(Standing::Blank));
+                victim.node.power_off();
+            }
+            set_paths(cluster, true, &alone, &peers);
+            Ok(())
+        });
     }
 
     #[test]

@@ -30,13 +30,15 @@ pub(crate) enum Target {
     Space,
     /// The machine of one client, or its paths to the daemons.
     Client(Arc<str>),
-    /// A staged scenario does its own harm, and judges its own errors.
+    /// A staged scenario does its own harm, and judges its own errors. That excuses no lack of space.
     Everything,
 }
 
 /// A call that returned an error.
 pub(crate) struct FailedCall<'a> {
     pub(crate) error: &'a Error,
+    /// Whether it takes up space. Reads, deletes and truncates must work on a full disk.
+    pub(crate) needs_space: bool,
     pub(crate) machine: &'a Arc<str>,
     pub(crate) began: Duration,
     /// The file of its descriptor, and when the open of that began.
@@ -95,7 +97,7 @@ impl Excuses {
                 && call.open.is_some_and(|(file, _)| self.has_stuck_change(file, call, history))
         };
         match call.error {
-            Error::Full | Error::Refused(Refusal::NoSpace) => met(&Target::Space),
+            Error::Full | Error::Refused(Refusal::NoSpace) => call.needs_space && met(&Target::Space),
             Error::Unavailable | Error::Meta(_) => was_delayed() || awaited_a_peer(),
             // It is also the error of a call under a lock that waited in vain for a renewal.
             Error::Refused(Refusal::Lapsed) => may_have_lapsed() || was_delayed(),
@@ -110,7 +112,8 @@ impl Excuses {
     /// For how long in all the faults that were felt after `since` have lasted. `None` if there was none.
     fn disturbed_for(&self, target: &Target, since: Duration) -> Option<Duration> {
         let (now, episodes) = (self.world.elapsed(), self.episodes.lock());
-        let aimed = episodes.iter().filter(|it| it.target == *target || it.target == Target::Everything);
+        let is_staged = |it: &Episode| it.target == Target::Everything && *target != Target::Space;
+        let aimed = episodes.iter().filter(|it| it.target == *target || is_staged(it));
         let spans = aimed.map(|episode| episode.began..episode.ended.unwrap_or(now));
         spans
             .filter(|span| span.end + AFTERMATH >= since)

@@ -126,6 +126,19 @@ pub(crate) async fn first_fragment(
     member.verify(&held[0]).await.expect("the fragment is sound")
 }
 
+/// The standing that a member gives in its answer to a lookup.
+#[cfg(test)]
+pub(crate) async fn standing(
+    cluster: &Cluster,
+    group: &Group,
+    seat: Seat,
+    file: FileId,
+) -> Result<protocol::quorum::Standing, String> {
+    let columns = protocol::Seats::default();
+    let lookup = Lookup { at: group.at(), file, chunk: 0, range: 0..1, columns, floor: None, lease: None };
+    Ok(Member::new(cluster, group, seat).call(lookup).await?.0.standing)
+}
+
 struct Member<'a> {
     group: &'a Group,
     seat: Seat,
@@ -235,6 +248,12 @@ fn check_none_covered(piece: &Piece, found: &Found) -> Result<(), String> {
 
 /// Once every file is deleted, waits until no storage server keeps anything of any.
 pub(crate) async fn await_emptiness(cluster: &Cluster) -> Result<(), Failure> {
+    // Damaged files are kept on purpose. But only rot may lead to that: a tear or one bad sector may not.
+    for daemon in cluster.daemons().iter().filter(|daemon| !daemon.rots.get()) {
+        if let Some((path, _)) = daemon.node.files().iter().find(|(path, _)| path.contains("damaged-")) {
+            return Err(Failure::Leaked(format!("{} set {path} aside with no rot", daemon.node.name())));
+        }
+    }
     for daemon in cluster.with_role(Role::Store) {
         let emptied = eventually(async || check_empty(cluster, &daemon).await).await;
         emptied.map_err(|why| Failure::Leaked(format!("{} keeps {why}", daemon.node.name())))?;

@@ -18,13 +18,12 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
         "needs a bad sector in the last batch of a log; staged in the tests of the vault",
     ),
     ("log salvaged", "needs damage in the part of a log that is replayed: about 1 seed in 300"),
-    ("new epoch to decide afresh", "needs a loss while a record is filled in: about 1 seed in 1,000"),
     ("outdated voter elected", "needs `stripeline recover`, which only the tests on real processes run"),
     ("records refused", "needs rot in both copies of something: about 1 seed in 500"),
     ("salvaged from damaged copies", "needs m + 1 damaged fragments of one record; staged in disks.rs"),
     ("service reminded", "drawn seeds restore no backup; staged in restores.rs"),
     ("service restored", "drawn seeds restore no backup; staged in restores.rs"),
-    ("shard disputed", "needs a restored service that has placed a group anew; no simulation stages it"),
+    ("shard disputed", "needs a restored service that has placed a group anew; see the tests of seats.rs"),
 ];
 
 #[derive(Default)]

@@ -423,13 +423,14 @@ impl Worker {
     async fn judged<T>(&self, what: &str, work: impl Future<Output = client::Result<T>>) -> Option<T> {
         let began = self.workload.0.world.elapsed();
         let result = work.await;
-        result.inspect_err(|error| self.judge(&mut self.workload.0.ledger.lock(), what, began, error)).ok()
+        let judge = |error: &Error| self.judge(&mut self.workload.0.ledger.lock(), what, true, began, error);
+        result.inspect_err(judge).ok()
     }
 
-    fn judge(&self, ledger: &mut Ledger, what: &str, began: Duration, error: &Error) {
+    fn judge(&self, ledger: &mut Ledger, what: &str, needs_space: bool, began: Duration, error: &Error) {
         let machine = &ledger.clients[self.number as usize];
         let open = self.file().map(|(_, file)| (file, self.opened));
-        let call = FailedCall { error, machine, began, open };
+        let call = FailedCall { error, needs_space, machine, began, open };
         if !self.workload.0.excuses.cover(&call, &self.workload.0.plan, &ledger.history) {
             ledger.complain(format!("{what} failed on {machine} without excuse: {error}"));
         }
@@ -460,7 +461,11 @@ impl Worker {
                 Call::Lookup { .. } | Call::Rename { .. } | Call::Unlink { .. },
             ) => Outcome::NotFound,
             (Err(error), _) => {
-                self.judge(&mut ledger, &call.to_string(), began, error);
+                let needs_space = matches!(
+                    call,
+                    Call::Write { .. } | Call::Allocate { .. } | Call::Create { .. } | Call::Rename { .. }
+                );
+                self.judge(&mut ledger, &call.to_string(), needs_space, began, error);
                 Outcome::Failed(error.to_string())
             }
         };

@@ -417,3 +417,43 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         term,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::history::{Era, Lineage};
+
+    use super::*;
+
+    /// Servers 1 to 3 have had their seats since the first epoch, unless `first` has taken that of server 1.
+    fn group(epoch: Epoch, changes: &[(Era, Epoch)], first: ServerId) -> Group {
+        let member = |server| protocol::Member {
+            server,
+            address: String::new(),
+            boot: Default::default(),
+            since: Epoch::FIRST,
+            joined: Epoch::FIRST,
+            formers: Vec::new(),
+        };
+        let mut lineage = Lineage::default();
+        changes.iter().for_each(|&(era, epoch)| lineage.record(era, epoch));
+        let (code, members) = ("1+2".parse().unwrap(), [first, ServerId(2), ServerId(3)].map(member).into());
+        Group { id: GroupId(1), epoch, code, members, settler: Seat(0), founded: Default::default(), lineage }
+    }
+
+    #[test]
+    fn a_shard_is_given_up_only_for_a_service_that_knew_of_its_epoch() {
+        let (id, own, restored) = (GroupId(1), ServerId(1), (Era(1), Era(1).first_epoch()));
+        let (backed_up, latest) = ((Era(0), Epoch(5)), (Era(0), Epoch(9)));
+        let mut seats = Seats {
+            phase: Phase::Registered,
+            groups: BTreeMap::new(),
+            remembered: [(id, Arc::new(group(latest.1, &[latest], own)))].into(),
+            disputed: BTreeSet::new(),
+            tenures: [(id, Tenure { group: id, since: Epoch::FIRST, seat: Seat(0) })].into(),
+            members: BTreeMap::new(),
+        };
+        assert!(!seats.accepts(&group(restored.1, &[backed_up, restored], ServerId(4)), own));
+        assert!(seats.accepts(&group(restored.1, &[backed_up, restored], own), own), "it keeps its seat");
+        assert!(seats.accepts(&group(restored.1, &[latest, restored], ServerId(4)), own));
+    }
+}

@@ -31,7 +31,7 @@ pub(crate) enum Protection {
 
 /// Pairs a reply with its request, on one link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct CallId(u64);
+pub(crate) struct CallId(pub(crate) u64);
 
 impl CallId {
     /// The id of no call: a busy server's sign of life.

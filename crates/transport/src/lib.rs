@@ -8,6 +8,8 @@ mod cipher;
 mod error;
 mod frame;
 mod handshake;
+#[cfg(test)]
+mod hostile_frames;
 mod inbox;
 mod key;
 mod link;

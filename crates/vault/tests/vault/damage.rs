@@ -86,9 +86,17 @@ async fn bytes_lost(vault: &Vault, expected: &Contents) -> usize {
         match vault.read_blob(blob, 0..blob.len()).await {
             Ok(found) => lost += differences(found, bytes),
             Err(_) => {
-                for at in (0..blob.len()).step_by(64) {
-                    let found = vault.read_blob(blob, at..at + 1).await;
-                    lost += found.map_or(1, |found| differences(found, &bytes[at..]));
+                // A block is unreadable as a whole, so only a piece that fails is read byte by byte.
+                for start in (0..blob.len()).step_by(64) {
+                    let piece = start..blob.len().min(start + 64);
+                    if let Ok(found) = vault.read_blob(blob, piece.clone()).await {
+                        lost += differences(found, &bytes[start..]);
+                        continue;
+                    }
+                    for at in piece {
+                        let found = vault.read_blob(blob, at..at + 1).await;
+                        lost += found.map_or(1, |found| differences(found, &bytes[at..]));
+                    }
                 }
             }
         }
@@ -164,7 +172,7 @@ fn a_flipped_bit_in_any_file_is_harmless() {
         sync_every_file(&node);
         let image = node.snapshot();
         for suffix in ["format", "index", "rows", ".log"] {
-            for _ in 0..200 {
+            for _ in 0..600 {
                 node.restore(image.clone());
                 node.rot(|path| path.ends_with(suffix)).unwrap();
                 let lost = bytes_lost(&open_and_scrub(&node).await.unwrap(), &expected).await;
@@ -211,7 +219,7 @@ fn rot_in_the_index_header_never_rolls_back_a_checkpoint() {
         let expected = populate(&node, 5).await;
         // Without the row log, only the other copy of the header can help.
         let (image, copies) = (node.snapshot(), [0, BLOCK as u64]);
-        for offset in (0..512).step_by(7) {
+        for offset in 0..512 {
             for copy in copies {
                 node.restore(image.clone());
                 disk(&node).remove("rows").unwrap();

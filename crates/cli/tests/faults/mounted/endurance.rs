@@ -128,9 +128,9 @@ fn scatter(path: &Path, records: u64) -> io::Result<()> {
     (0..records).try_for_each(|record| file.write_all_at(&[1; 64], record * 4096))
 }
 
-/// Each server has as many records as 96 GiB of checkpoints would give it.
+/// Each server has as many records as 128 GiB of checkpoints would give it: three in four of those written.
 #[test]
-#[ignore = "takes minutes, 6 GB of disk, and --release: a debug build of redb reads all of the index as it opens"]
+#[ignore = "takes minutes, 8 GB of disk, and --release: a debug build of redb reads all of the index as it opens"]
 fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Result<()> {
     const FILES: u64 = 64;
     let three_copies =
@@ -140,7 +140,7 @@ fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Res
     let paths: Vec<_> = (0..FILES).map(|file| mount.join(format!("scattered-{file}"))).collect();
     thread::scope(|scope| {
         let writers: Vec<_> =
-            paths.iter().map(|path| scope.spawn(|| scatter(path, (1 << 20) / FILES))).collect();
+            paths.iter().map(|path| scope.spawn(|| scatter(path, (1 << 20) * 4 / 3 / FILES))).collect();
         writers.into_iter().try_for_each(|writer| writer.join().expect("a writer panicked"))
     })?;
     memory_stayed_in_bounds(&trial)?;

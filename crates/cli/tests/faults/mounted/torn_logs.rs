@@ -18,18 +18,29 @@ const BLOCK: u64 = 4096;
 /// The last segment of a server's log that has anything in it.
 struct Tail {
     file: File,
+    /// Where the first copy of the last batch ends. Its second copy, its parity and an end marker may follow.
+    batch_end: u64,
     /// Only zeros follow this.
     end: u64,
 }
 
 impl Tail {
     fn of(trial: &Trial, node: Node) -> Result<Tail> {
-        let entries = fs::read_dir(trial.cluster.home(node).join("records"))?.flatten();
+        let dir = trial.cluster.home(node).join("records");
+        let entries = fs::read_dir(&dir)?.flatten();
         let is_segment = |path: &PathBuf| path.extension().is_some_and(|it| it == "log");
         let filled = entries.filter(|entry| entry.metadata().is_ok_and(|it| it.len() > 0));
         let path = filled.map(|entry| entry.path()).filter(is_segment).max().context("no log")?;
-        let end = fs::read(&path)?.iter().rposition(|&byte| byte != 0).map_or(0, |at| at as u64 + 1);
-        Ok(Tail { file: File::options().write(true).open(path)?, end })
+        let (log, format) = (fs::read(&path)?, fs::read(dir.join("format"))?);
+        let end_before =
+            |at: usize| log[..at].iter().rposition(|&byte| byte != 0).map_or(0, |at| at as u64 + 1);
+        // A header begins with the vault's identity, a segment and its batch's offset. The second copy begins a block.
+        let is_second_copy = |&at: &usize| {
+            log[at..].starts_with(&format[12..20]) && !log[at + 12..].starts_with(&(at as u64).to_be_bytes())
+        };
+        let copy = (0..log.len()).step_by(BLOCK as usize).rfind(is_second_copy).context("no batch")?;
+        let file = File::options().write(true).open(path)?;
+        Ok(Tail { file, batch_end: end_before(copy), end: end_before(log.len()) })
     }
 
     fn has_zeros_ahead(&self) -> bool {
@@ -41,9 +52,9 @@ impl Tail {
         Ok(self.file.write_all_at(&[0xA5; SECTOR as usize], self.end.next_multiple_of(BLOCK) + BLOCK)?)
     }
 
-    /// As if the end of the last batch had not.
+    /// As if the end of the last batch had not, nor anything after it that could repair it.
     fn tear(&self) -> Result<()> {
-        let start = self.end.saturating_sub(16);
+        let start = self.batch_end - 16;
         Ok(self.file.write_all_at(&vec![0; (self.end - start) as usize], start)?)
     }
 }
@@ -97,12 +108,8 @@ fn small_writes_survive_power_cuts_that_tear_every_log_as_root() -> Result<()> {
         trial.cluster.wait_healthy()?;
     }
     for node in servers {
-        ensure!(
-            !trial.cluster.log(node).contains("is corrupt")
-                && !trial.cluster.log(node).contains("both copies of the batch"),
-            "{node}: {}",
-            trial.cluster.log(node)
-        );
+        let log = trial.cluster.log(node);
+        ensure!(!log.contains("is corrupt") && !log.contains("both copies of the batch"), "{node}: {log}");
     }
     verify_without(&mut trial, [Node::Store(5), Node::Store(6)])
 }
