@@ -145,7 +145,7 @@ impl Reader {
         }
         let (now, size) = (Instant::now(), file.known_size());
         let State { runs, counter, writes, paused_until } = &mut *self.read_ahead.0.lock();
-        let runs = runs.entry(self.id).or_default();
+        let runs = runs.entry(self.id).or_insert_with(|| VecDeque::with_capacity(1));
         let continued = runs.iter().position(|run| run.is_continued_at(read.start));
         let continued = continued.and_then(|nth| runs.remove(nth)).filter(|run| {
             !run.window.as_ref().is_some_and(|window| window.has_expired(file.servers().host().uptime()))

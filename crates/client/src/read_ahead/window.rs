@@ -23,6 +23,9 @@ use crate::{Error, File, Servers};
 
 /// The largest block, unless the reader's calls are larger.
 const BLOCK_MAX: u64 = 1 << 20;
+/// A fetch is given up after this long, when its lease is long over. A read that waits for it then starts afresh, so
+/// this is the most that read-ahead adds to a call's deadline.
+const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Window {
     /// Consecutive, from the one that the reader is in.
@@ -131,7 +134,8 @@ impl Window {
         let file = file.without_descriptor();
         let fetch = host.spawn(async move {
             let (_fragments, mut bytes) = (fragments, vec![0; length]);
-            match file.read_pieces(offset, &mut bytes, Some(holder)).await {
+            let fetched = timeout(FETCH_TIME_MAX, file.read_pieces(offset, &mut bytes, Some(holder))).await;
+            match fetched.unwrap_or(Err(Error::Unavailable)) {
                 Ok(coverage) if coverage.holes.is_none() => return Some(bytes.into()),
                 // Another rank may be about to fill the hole, and should not have to wait.
                 Ok(_) => file.read_ahead().pause(SERVER_TERM),
