@@ -45,3 +45,20 @@ MiB/s as the median of three (and the range), and the bytes that the mounts rece
 
 In those runs every window was 1/32 of its run, so a lone reader took 512 MiB to reach the full window. A run that starts at the beginning of its file
 now gets a quarter, because such a reader usually goes on to the end, where nothing is wasted.
+
+A second set of three runs, with that change, on another such machine:
+
+| | `--no-read-ahead` | default |
+|---|--:|--:|
+| 48 ranks, 1 MiB calls, MiB/s | 2,248 (2,241 to 2,306) | 2,263 (2,208 to 2,440) |
+| 48 ranks, 8 KiB calls, MiB/s | | 1,550 (1,471 to 1,558) |
+| one rank, 1 MiB calls, MiB/s | 120 (107 to 137) | 1,264 (1,236 to 1,270) |
+| `md5sum` of 64 MiB, seconds | 1.87 (1.75 to 2.30) | 0.29 (0.27 to 0.31) |
+| `tar` of it into a pipe | 4.50 (4.40 to 4.65) | 0.55 (0.46 to 0.73) |
+| `dd bs=8k` of it | 4.65 (4.64 to 5.25) | 0.46 (0.41 to 0.57) |
+| random reads of 4 KiB, a second | 1,736 (1,402 to 1,743) | 1,641 (1,479 to 1,645) |
+
+Of 600 writes beside a reader that streamed through the same file on another mount, one took 105 ms and the others under 7 ms.
+
+The lone reader reached 0.56 of the rate of 48 ranks, short of the goal of 0.6. Each cold 1 MiB read takes 8 ms there, so the window of 16 MiB may be what
+limits it. The window's limit is now 24 MiB, which has not been measured.

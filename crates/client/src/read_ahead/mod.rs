@@ -38,7 +38,7 @@ const AHEAD_QUICKLY: u64 = 1 << 20;
 const AHEAD_DIVISOR: u64 = 32;
 /// The same for a run from the start of the file. It usually goes on to the end, where nothing lies ahead.
 const AHEAD_DIVISOR_FROM_START: u64 = 4;
-const AHEAD_MAX: u64 = 16 << 20;
+const AHEAD_MAX: u64 = 24 << 20;
 /// A window holds what its reader consumes in this time, at most.
 const AHEAD_TIME: Duration = Duration::from_millis(500);
 /// A window is dropped after one or two of these without a read.

@@ -88,7 +88,8 @@ impl Window {
     /// A block is a whole number of such reads long, so that most reads are a slice of one block and need no copy.
     pub(super) fn extend(&mut self, file: &File, read: &Range<u64>, ahead: u64, size: u64) {
         self.drop_before(read.start);
-        let (call, ahead) = (read.end - read.start, ahead.min(self.charge.window_share() as u64 / 3));
+        // A block on its way is charged twice, so the window must stay under half of its share.
+        let (call, ahead) = (read.end - read.start, ahead.min(self.charge.window_share() as u64 * 2 / 5));
         let length = (ahead.min(BLOCK_MAX) / call).max(1) * call;
         let mut start = self.blocks.back().map_or(read.start, |last| last.range.end);
         while start < size && start + length / 2 < read.end + ahead {
