@@ -3,6 +3,7 @@
 //! A round never gives up by itself. It ticks, so that its owner can ask others or ask again, and it ends
 //! when it hears of a later epoch. While it is stuck it looks for one.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use protocol::quorum::read_quorum;
 use protocol::store::{Decide, Learn, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Header, Seat, Seats};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::peer::{Miss, Reply, Urgency};
 use crate::servers::Roster;
@@ -71,7 +72,7 @@ pub(crate) struct Round<'a, C: Call> {
     ended: Seats,
     latest: Option<Duration>,
     pause: Duration,
-    tick: Instant,
+    tick: Pin<Box<Sleep>>,
 }
 
 impl<'a, C: Call<Request = Request>> Round<'a, C> {
@@ -94,7 +95,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             ended: Seats::default(),
             latest: None,
             pause,
-            tick: began + pause,
+            tick: Box::pin(sleep_until(began + pause)),
         }
     }
 
@@ -136,7 +137,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
                         Err(miss) => self.servers.heed(&miss)?,
                     }
                 }
-                () = sleep_until(self.tick) => return self.tick(),
+                () = &mut self.tick => return self.tick(),
             }
         }
     }
@@ -184,7 +185,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             self.servers.consult_directory(group.id);
         }
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
-        self.tick = Instant::now() + self.pause;
+        self.tick.as_mut().reset(Instant::now() + self.pause);
         Ok(Event::Tick)
     }
 

@@ -4,6 +4,7 @@
 //! otherwise tells time only through `tokio::time`, so the simulator can run the same code from a seed.
 
 mod disk;
+mod latch;
 mod real;
 mod ring;
 mod task;
@@ -19,7 +20,11 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
-pub use task::Task;
+pub use latch::Latch;
+pub use task::{Task, run_other_tasks};
+
+/// A job that takes more periods than this is waited for in the usual way, because its disk may hang.
+const COALESCED_PERIODS_MAX: usize = 16;
 
 /// What a real or a simulated machine provides. Node code uses [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -27,6 +32,10 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs a job that may block, away from the tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// Blocks the calling thread until `latch` is set or `limit` has passed. Returns whether to do so again.
+    fn block_on_latch(&self, _latch: &Latch, _limit: Duration) -> bool {
+        false
+    }
     /// The same machine, but running its blocking jobs on one thread of their own, if it has threads to give.
     fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {
         None
@@ -120,6 +129,28 @@ impl Host {
     pub async fn unblock<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, result) = tokio::sync::oneshot::channel();
         self.0.spawn_blocking(Box::new(move || drop(done.send(job()))));
+        task::outcome(result).await
+    }
+
+    /// Like [`Host::unblock`], but this thread sleeps through the job, and runs its other tasks only once every `period`
+    /// and at the job's end. A thread that is woken for each small message spends more on waking than on the message.
+    pub async fn unblock_coalescing<T: Send + 'static>(
+        &self,
+        period: Duration,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let ((done, result), ended) = (tokio::sync::oneshot::channel(), Arc::new(Latch::default()));
+        let latch = ended.clone();
+        self.0.spawn_blocking(Box::new(move || {
+            drop(done.send(job()));
+            latch.set();
+        }));
+        for _ in 0..COALESCED_PERIODS_MAX {
+            if !self.0.block_on_latch(&ended, period) {
+                break;
+            }
+            run_other_tasks().await;
+        }
         task::outcome(result).await
     }
 

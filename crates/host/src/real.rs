@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 
 use crate::ring::Ring;
 use crate::window::Windowed;
-use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
+use crate::{Access, BLOCK, Disk, DiskFile, Latch, Listener, Machine, Space, Stream};
 
 /// How long a connection is idle before the kernel asks whether its peer has vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
@@ -63,6 +63,10 @@ impl Machine for Computer {
             Some(thread) => drop(thread.send(job)),
             None => drop(self.runtime.spawn_blocking(job)),
         }
+    }
+
+    fn block_on_latch(&self, latch: &Latch, limit: Duration) -> bool {
+        !latch.wait(limit)
     }
 
     fn with_own_thread(&self) -> Option<Arc<dyn Machine>> {

@@ -65,6 +65,7 @@ pub(crate) struct Member {
     /// Records that readers wait for. They outlast the epoch, since it takes a later one to settle them.
     pub(crate) demanded: Vec<Header>,
     pub(crate) unfinished: Unfinished,
+    pub(crate) live_files: Option<book::LiveFiles>,
     pub(crate) term: Term,
 }
 
@@ -409,6 +410,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         heir: trust.heir,
         formers_read: 0,
         waiting_since: Instant::now(),
+        live_files: None,
         started,
         undecided: 0,
         stranded: false,

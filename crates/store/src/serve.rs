@@ -383,7 +383,7 @@ impl Server {
         act: impl FnOnce(&mut Member, &mut Book) -> book::Result<Answer<T>>,
     ) -> Answer<Seen<Answer<T>>> {
         self.in_epoch(at, |member, book| {
-            if book::is_buried(book.tables, file)? { Ok(Err(Refusal::Deleted)) } else { act(member, book) }
+            if book.is_buried(file)? { Ok(Err(Refusal::Deleted)) } else { act(member, book) }
         })
     }
 

@@ -120,7 +120,9 @@ impl Server {
         let mut tables = self.vault.lock();
         let mut book = Book::new(&mut tables, member.tenure, member.group.epoch, &self.config.tuning);
         book.awaits_formers = member.awaits_formers();
+        book.live_files = member.live_files;
         let value = act(member, &mut book);
+        member.live_files = book.live_files;
         let effects = book.effects;
         member.wake(&effects);
         if let Some(arrival) = effects.arrival {

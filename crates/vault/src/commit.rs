@@ -38,7 +38,18 @@ pub(crate) struct Writer {
     /// What the block in which the next batch begins holds before it.
     lead: Vec<u8>,
     runway: Runway,
+    /// Whether the last batch was small, and several callers waited for it.
+    is_busy: bool,
 }
+
+pub(crate) fn knob(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+}
+static PERIOD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_PERIOD", 1000));
+static LINGER: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_LINGER", 0));
+static WAITERS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_WAITERS", 3));
+static MARKER: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_MARKER", 2));
+pub(crate) static SMALL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_SMALL", 16));
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let Err(reason) = keep_committing(&shared).await;
@@ -55,7 +66,7 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
         writer = commit_patiently(shared, writer).await?;
-        let next = timeout(END_MARKER_DELAY, shared.commit_due.until(|| urgency() == Urgency::Now));
+        let next = timeout(Duration::from_millis(*MARKER), shared.commit_due.until(|| urgency() == Urgency::Now));
         if shared.unless_stopped(next).await?.is_err() {
             let job = shared.clone();
             writer = shared.host.unblock(move || writer.mark_end(&job).map(|()| writer)).await?;
@@ -69,7 +80,19 @@ async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Wr
     loop {
         let job = shared.clone();
         let outcome;
-        (outcome, writer) = shared.host.unblock(move || (writer.commit(&job), writer)).await;
+        (outcome, writer) = if writer.is_busy {
+            let began = Instant::now();
+            let period = Duration::from_micros(*PERIOD);
+            let ended = shared.host.unblock_coalescing(period, move || (writer.commit(&job), writer)).await;
+            host::run_other_tasks().await;
+            if let Some(left) = Duration::from_micros(*LINGER).checked_sub(began.elapsed()) {
+                std::thread::sleep(left);
+                host::run_other_tasks().await;
+            }
+            ended
+        } else {
+            shared.host.unblock(move || (writer.commit(&job), writer)).await
+        };
         if shared.committed().lsn != stalled.0 {
             stalled = (shared.committed().lsn, Instant::now());
         }
@@ -86,7 +109,7 @@ impl Writer {
     /// For a vault whose batches are all checkpointed, so that the last one's second copy is of no more use.
     pub(crate) fn new(shared: &Shared) -> Self {
         let lead = vec![0; (shared.committed().next.offset % BLOCK_BYTES) as usize];
-        Self { file: None, lead, runway: Runway::default() }
+        Self { file: None, lead, runway: Runway::default(), is_busy: false }
     }
 
     /// Writes an end marker, and returns without a sync: nothing is promised on the strength of it.
@@ -109,6 +132,8 @@ impl Writer {
     fn commit(&mut self, shared: &Shared) -> Result<()> {
         for round in 0..BATCHES_PER_JOB {
             let Some((mut batch, indexed)) = next_batch(shared, round == 0) else { break };
+            let waiters = shared.waiters.swap(0, std::sync::atomic::Ordering::Relaxed);
+            self.is_busy = waiters >= *WAITERS && batch.outline.length() <= waiters * (32 << 10);
             if let Err(error) = self.append(shared, &mut batch, indexed) {
                 shared.state.lock().sealed.push_front(batch);
                 return Err(error);
@@ -116,6 +141,9 @@ impl Writer {
             shared.directory.measure();
             shared.note_committed(batch.outline.end());
             let _unmapped_after_the_lock = std::mem::replace(&mut shared.state.lock().spare, batch.slate);
+            if self.is_busy {
+                break;
+            }
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{Boundary, Identity};
 use crate::directory::Directory;
 use crate::error::{Error, Result};
+use crate::gaps::Gaps;
 use crate::overlay::Overlay;
 use crate::pages::{Pages, cut_short};
 use crate::scan::{Cursor, Direction, Slice, Span, View};
@@ -24,6 +25,9 @@ pub(crate) const FILE: &str = "index";
 pub(crate) const DRAFT: &str = "index.new";
 
 type Raw = &'static [u8];
+type IndexRow<'a> = (redb::AccessGuard<'a, Raw>, redb::AccessGuard<'a, Raw>);
+/// No table has this number.
+const PAST_ALL_KEYS: Raw = &[u8::MAX];
 const ROWS: TableDefinition<Raw, Raw> = TableDefinition::new("rows");
 const SUMMARY: TableDefinition<(), Raw> = TableDefinition::new("summary");
 
@@ -97,7 +101,7 @@ impl Index {
         };
         let (rows, summary) = read().map_err(translate)?;
         let summary = summary.ok_or_else(|| Error::Corrupt("the index has no summary".into()))?;
-        Ok(Snapshot { rows, summary, index: self.clone() })
+        Ok(Snapshot { rows, summary, index: self.clone(), gaps: Gaps::default() })
     }
 
     /// Makes `edit`'s changes durable, with the summary as it leaves it.
@@ -149,6 +153,7 @@ pub(crate) struct Snapshot {
     rows: ReadOnlyTable<Raw, Raw>,
     pub summary: Summary,
     index: Arc<Index>,
+    gaps: Gaps,
 }
 
 impl Snapshot {
@@ -158,19 +163,41 @@ impl Snapshot {
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Slice<'_>>> {
+        if self.gaps.covers(key, |_| true) {
+            return Ok(None);
+        }
         Ok(self.rows.get(key).map_err(|error| self.fail(error))?.map(Slice::Index))
     }
 
     pub(crate) fn cursor(&self, span: &Span, direction: Direction) -> Cursor<'_> {
-        match self.rows.range(span.start.as_slice()..span.end.as_slice()) {
-            Ok(mut rows) => {
-                Box::new(std::iter::from_fn(move || direction.step(&mut rows)).fuse().map(|row| {
-                    let (key, value) = row.map_err(|error| self.fail(error))?;
-                    Ok((Slice::Index(key), Slice::Index(value)))
-                }))
-            }
-            Err(error) => Box::new(std::iter::once(Err(self.fail(error)))),
+        if self.gaps.covers(&span.start, |end| &span.end[..] <= end) {
+            return Box::new(std::iter::empty());
         }
+        let cursor = match direction {
+            Direction::Forward => self.forward_cursor(span),
+            Direction::Backward => self.rows.range(span.start.as_slice()..span.end.as_slice()).map(|rows| self.rows_of(rows.rev())),
+        };
+        cursor.unwrap_or_else(|error| Box::new(std::iter::once(Err(self.fail(error)))))
+    }
+
+    /// If the span has no row, this notes the gap from its start to the next row, however far away that is.
+    fn forward_cursor(&self, span: &Span) -> Result<Cursor<'_>, redb::StorageError> {
+        let mut rows = self.rows.range(span.start.as_slice()..)?;
+        let first = rows.next().transpose()?;
+        let first_key = first.as_ref().map_or(PAST_ALL_KEYS, |(key, _)| key.value());
+        if &span.end[..] <= first_key {
+            self.gaps.note(&span.start, first_key);
+            return Ok(Box::new(std::iter::empty()));
+        }
+        let (rows, end) = (first.map(Ok).into_iter().chain(rows), span.end.clone());
+        Ok(self.rows_of(rows.take_while(move |row| !matches!(row, Ok((key, _)) if key.value() >= &end[..]))))
+    }
+
+    fn rows_of<'a>(&'a self, rows: impl Iterator<Item = Result<IndexRow<'a>, redb::StorageError>> + 'a) -> Cursor<'a> {
+        Box::new(rows.fuse().map(|row| {
+            let (key, value) = row.map_err(|error| self.fail(error))?;
+            Ok((Slice::Index(key), Slice::Index(value)))
+        }))
     }
 
     fn fail(&self, error: redb::StorageError) -> Error {
@@ -187,10 +214,13 @@ impl Snapshot {
     pub(crate) fn absorb(&self, overlay: &Overlay, boundary: Boundary, litter: Litter) -> Result<Self> {
         let summary = Summary { boundary, litter, ..self.summary };
         self.index.commit(summary, |rows, summary| {
-            for key in &overlay.deleted {
-                summary.row_bytes -= rows.remove(key.as_slice())?.map_or(0, |old| length(key, old.value()));
+            for (key, value) in overlay.changes() {
+                match value {
+                    Some(value) => insert(rows, summary, key, value)?,
+                    None => summary.row_bytes -= rows.remove(key)?.map_or(0, |old| length(key, old.value())),
+                }
             }
-            overlay.rows.iter().try_for_each(|(key, value)| insert(rows, summary, key, value))
+            Ok(())
         })
     }
 

@@ -24,6 +24,7 @@ mod directory;
 mod error;
 mod format;
 mod frames;
+mod gaps;
 mod headroom;
 mod index;
 mod key;

@@ -3,7 +3,11 @@
 //! Deletions are kept apart from rows, so a scan meets one only where it hides a row beneath. What lies
 //! beneath an overlay never changes, and a row once hidden stays hidden: so a run of hidden rows that one
 //! scan has walked can be jumped by all later ones.
+//!
+//! Each table has trees of its own. A small table that every step reads then stays in the processor's cache, however
+//! many rows the others have.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 
@@ -11,24 +15,36 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::batch::{Change, take_change};
+use crate::scan::Span;
 
 /// About what an entry costs in memory, besides its bytes.
 const ENTRY_BYTES: usize = 96;
 
 /// A key. Most lie within the nodes of the tree, so that a search follows no pointer for each that it compares.
-pub(crate) type RawKey = SmallVec<[u8; 56]>;
+/// A record's key has 63 bytes, and the bound just after it has one more.
+pub(crate) type RawKey = SmallVec<[u8; 64]>;
 
 /// The first and last keys of a run of hidden rows.
 pub(crate) type Run = (Vec<u8>, Vec<u8>);
 
 #[derive(Default)]
 pub(crate) struct Overlay {
-    pub rows: BTreeMap<RawKey, Vec<u8>>,
-    /// No key is both here and in `rows`.
-    pub deleted: BTreeSet<RawKey>,
+    /// By the table's number, which is the first byte of its keys.
+    tables: Vec<TableChanges>,
     /// Disjoint runs, by first key.
     runs: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
     bytes: usize,
+}
+
+#[derive(Clone, Default)]
+struct TableChanges {
+    rows: BTreeMap<RawKey, Vec<u8>>,
+    /// No key is both here and in `rows`.
+    deleted: BTreeSet<RawKey>,
+}
+
+fn table_of(key: &[u8]) -> usize {
+    key.first().copied().unwrap_or_default().into()
 }
 
 impl Overlay {
@@ -37,23 +53,32 @@ impl Overlay {
     }
 
     pub(crate) fn copy(&self) -> Self {
-        Self { rows: self.rows.clone(), deleted: self.deleted.clone(), runs: Mutex::default(), ..*self }
+        Self { tables: self.tables.clone(), runs: Mutex::default(), ..*self }
     }
 
     pub(crate) fn apply(&mut self, (key, value): Change) {
-        let old_value = match value {
-            Some(value) => self.rows.insert(RawKey::from_slice(key), value.to_vec()),
-            None => self.rows.remove(key),
+        if self.tables.len() <= table_of(key) {
+            self.tables.resize_with(table_of(key) + 1, TableChanges::default);
+        }
+        let TableChanges { rows, deleted } = &mut self.tables[table_of(key)];
+        let (old_length, is_known) = match value {
+            Some(value) => match rows.entry(RawKey::from_slice(key)) {
+                Entry::Occupied(mut row) => (overwrite(row.get_mut(), value), true),
+                Entry::Vacant(row) => {
+                    row.insert(value.to_vec());
+                    (0, deleted.remove(key))
+                }
+            },
+            None => {
+                let (old, was_deleted) = (rows.remove(key), !deleted.insert(RawKey::from_slice(key)));
+                (old.as_ref().map_or(0, Vec::len), old.is_some() || was_deleted)
+            }
         };
-        let was_deleted = match value {
-            Some(_) => old_value.is_none() && self.deleted.remove(key),
-            None => !self.deleted.insert(RawKey::from_slice(key)),
-        };
-        if old_value.is_none() && !was_deleted {
+        if !is_known {
             self.bytes += ENTRY_BYTES + key.len();
         }
         self.bytes += value.map_or(0, <[u8]>::len);
-        self.bytes -= old_value.map_or(0, |old| old.len());
+        self.bytes -= old_length;
     }
 
     /// Applies a run of encoded changes. Returns false if it is malformed.
@@ -65,17 +90,40 @@ impl Overlay {
         true
     }
 
+    /// The deletions, and then the rows, each in order.
     pub(crate) fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        let deletes = self.deleted.iter().map(|key| (&key[..], None));
-        deletes.chain(self.rows.iter().map(|(key, value)| (&key[..], Some(&value[..]))))
+        let deletes = self.tables.iter().flat_map(|table| &table.deleted).map(|key| (&key[..], None));
+        let rows = self.tables.iter().flat_map(|table| &table.rows);
+        deletes.chain(rows.map(|(key, value)| (&key[..], Some(&value[..]))))
     }
 
     /// The key's value or its absence, if this overlay decides it.
     pub(crate) fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        match self.rows.get(key) {
+        let table = self.tables.get(table_of(key))?;
+        match table.rows.get(key) {
             Some(value) => Some(Some(value)),
-            None => self.deleted.contains(key).then_some(None),
+            None => table.deleted.contains(key).then_some(None),
         }
+    }
+
+    pub(crate) fn is_deleted(&self, key: &[u8]) -> bool {
+        self.tables.get(table_of(key)).is_some_and(|table| table.deleted.contains(key))
+    }
+
+    /// The deleted keys in a span, which must not be reversed.
+    pub(crate) fn deleted_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a RawKey> {
+        self.tables_in(span).flat_map(|table| table.deleted.range::<[u8], _>(span.bounds()))
+    }
+
+    /// The rows in a span, which must not be reversed.
+    pub(crate) fn rows_in(&self, span: &Span) -> impl DoubleEndedIterator<Item = (&RawKey, &Vec<u8>)> + use<'_> {
+        let (tables, span) = (self.tables_in(span), span.clone());
+        tables.flat_map(move |table| table.rows.range::<[u8], _>(span.bounds()))
+    }
+
+    fn tables_in(&self, span: &Span) -> std::slice::Iter<'_, TableChanges> {
+        let end = self.tables.len().min(table_of(&span.end) + 1);
+        self.tables[table_of(&span.start).min(end)..end].iter()
     }
 
     pub(crate) fn run_around(&self, key: &[u8]) -> Option<Run> {
@@ -90,4 +138,15 @@ impl Overlay {
         runs.extract_if(&first..=&last, |_, _| true).for_each(drop);
         runs.insert(first, last);
     }
+}
+
+/// Replaces a value, in the same memory if that fits it closely. Returns the old length.
+fn overwrite(old: &mut Vec<u8>, value: &[u8]) -> usize {
+    let length = old.len();
+    if (value.len()..=value.len() + ENTRY_BYTES / 4).contains(&old.capacity()) {
+        value.clone_into(old);
+    } else {
+        *old = value.to_vec();
+    }
+    length
 }

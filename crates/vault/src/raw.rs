@@ -50,11 +50,11 @@ impl Tables<'_> {
 }
 
 fn full_key(table: u8, key: &[u8]) -> Vec<u8> {
-    [&Table::<(), ()>::new(table).encode_key(&()), key].concat()
+    [&Table::<(), ()>::new(table).encode_key(&())[..], key].concat()
 }
 
 fn rows<'a>(view: View<'a>, table: u8, after: Option<&[u8]>) -> impl Iterator<Item = RawRow> + use<'a> {
     let start = after.map_or(full_key(table, &[]), |key| full_key(table, &[key, &[0]].concat()));
-    let scan = view.scan(Span { start, end: vec![table + 1] });
+    let scan = view.scan(Span::new(&start, &[table + 1]));
     scan.map(|row| row.map(|(key, value)| (key[1..].to_vec(), value.to_vec())))
 }

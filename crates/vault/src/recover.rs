@@ -141,7 +141,7 @@ fn both_failed(index: &dyn std::fmt::Display, rebuilding: Error) -> Error {
 }
 
 fn read_through(index: Snapshot) -> Result<Snapshot> {
-    index.view().scan(Span { start: Vec::new(), end: vec![u8::MAX] }).try_for_each(|row| row.map(drop))?;
+    index.view().scan(Span::new(&[], &[u8::MAX])).try_for_each(|row| row.map(drop))?;
     Ok(index)
 }
 

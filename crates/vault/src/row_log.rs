@@ -208,7 +208,7 @@ impl RowLog {
         let (boundary, litter) = (index.summary.boundary, index.summary.litter.clone());
         let mut frame = Checkpoint { start: boundary, end: boundary, litter }.encode();
         let limit = frame.len() + shared.options.overlay_bytes as usize;
-        for row in index.view().scan(Span { start: next, end: vec![u8::MAX] }) {
+        for row in index.view().scan(Span::new(&next, &[u8::MAX])) {
             let (key, value) = row?;
             if frame.len() > limit {
                 frames.append(&shared.directory, &frame)?;

@@ -1,7 +1,6 @@
 //! Reading through the overlays to the index. The uppermost layer that knows a key decides it.
 
 use std::cmp::Ordering;
-use std::collections::btree_map;
 use std::ops::{Bound, Deref};
 
 use crate::error::Result;
@@ -57,13 +56,17 @@ impl Direction {
 /// A range of keys, from `start` up to but not including `end`.
 #[derive(Clone)]
 pub(crate) struct Span {
-    pub start: Vec<u8>,
-    pub end: Vec<u8>,
+    pub start: RawKey,
+    pub end: RawKey,
 }
 
 impl Span {
+    pub(crate) fn new(start: &[u8], end: &[u8]) -> Self {
+        Self { start: RawKey::from_slice(start), end: RawKey::from_slice(end) }
+    }
+
     pub(crate) fn bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
-        (Bound::Included(&self.start), Bound::Excluded(&self.end))
+        (Bound::Included(&self.start[..]), Bound::Excluded(&self.end[..]))
     }
 
     fn contains(&self, key: &[u8]) -> bool {
@@ -74,10 +77,10 @@ impl Span {
     fn pass(&mut self, key: &[u8], direction: Direction) {
         match direction {
             Direction::Forward => {
-                key.clone_into(&mut self.start);
+                self.start = RawKey::from_slice(key);
                 self.start.push(0);
             }
-            Direction::Backward => key.clone_into(&mut self.end),
+            Direction::Backward => self.end = RawKey::from_slice(key),
         }
     }
 }
@@ -102,13 +105,13 @@ impl<'a> View<'a> {
     }
 
     fn cursor(self, span: &Span, direction: Direction) -> Cursor<'a> {
-        if span.start >= span.end {
+        if span.start[..] >= span.end[..] {
             return Box::new(std::iter::empty());
         }
         let [Some(overlay), lower] = self.overlays else { return self.index.cursor(span, direction) };
         let view = Self { overlays: [lower, None], ..self };
         let cursor = view.cursor(span, direction);
-        let mut rows = overlay.rows.range::<[u8], _>(span.bounds());
+        let mut rows = overlay.rows_in(span);
         Box::new(Merge {
             upper: direction.step(&mut rows),
             rows,
@@ -153,15 +156,15 @@ impl DoubleEndedIterator for Scan<'_> {
 }
 
 /// An overlay's rows, merged with those that show through it.
-struct Merge<'a> {
-    rows: btree_map::Range<'a, RawKey, Vec<u8>>,
+struct Merge<'a, R> {
+    rows: R,
     beneath: Beneath<'a>,
     /// The next row of each.
     upper: Option<(&'a RawKey, &'a Vec<u8>)>,
     lower: Option<Row<'a>>,
 }
 
-impl<'a> Iterator for Merge<'a> {
+impl<'a, R: DoubleEndedIterator<Item = (&'a RawKey, &'a Vec<u8>)>> Iterator for Merge<'a, R> {
     type Item = Result<Row<'a>>;
 
     fn next(&mut self) -> Option<Self::Item> {
@@ -199,7 +202,7 @@ impl<'a> Beneath<'a> {
         let mut jumped = false;
         let visible = loop {
             let key = match self.cursor.next().transpose()? {
-                Some((key, _)) if self.overlay.deleted.contains(&*key) => key,
+                Some((key, _)) if self.overlay.is_deleted(&key) => key,
                 visible => break visible,
             };
             let known = self.overlay.run_around(&key).inspect(|run| self.jump(run));

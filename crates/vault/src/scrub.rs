@@ -62,7 +62,7 @@ fn pin(shared: &Shared) -> Result<Arc<Pinned>> {
 
 /// Returns the key to go on from.
 fn read_from(snapshot: &Snapshot, start: Vec<u8>) -> Result<Option<Vec<u8>>> {
-    let mut rows = snapshot.view().scan(Span { start, end: vec![u8::MAX] });
+    let mut rows = snapshot.view().scan(Span::new(&start, &[u8::MAX]));
     rows.by_ref().take(ROWS_PER_JOB).try_for_each(|row| row.map(drop))?;
     Ok(rows.next().transpose()?.map(|(key, _)| key.to_vec()))
 }

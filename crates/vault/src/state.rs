@@ -56,6 +56,10 @@ pub(crate) struct State {
     pub litter: Litter,
     pub sweeping: Litter,
     pub closing: bool,
+    /// How often each table has changed since the vault was opened.
+    pub revisions: Box<[u64; 256]>,
+    /// Empty between two calls of `put`, which encodes its value here.
+    pub value_buffer: Vec<u8>,
 }
 
 impl State {
@@ -70,6 +74,8 @@ impl State {
             sweeping: Litter::default(),
             index: Arc::new(index),
             closing: false,
+            revisions: Box::new([0; 256]),
+            value_buffer: Vec::new(),
         }
     }
 
@@ -120,6 +126,8 @@ pub(crate) struct Shared {
     committed: Mutex<Boundary>,
     /// The highest [`Lsn`] that anyone has waited for.
     wanted: AtomicU64,
+    /// How many callers have asked for a commit since the last one began.
+    pub waiters: AtomicU64,
     /// Raised after each commit and checkpoint.
     pub progress: Signal,
     pub commit_due: Signal,
@@ -148,6 +156,7 @@ impl Shared {
             row_log_bytes: AtomicU64::default(),
             row_log_suspect: AtomicBool::default(),
             wanted: AtomicU64::default(),
+            waiters: AtomicU64::default(),
             progress: Signal::default(),
             commit_due: Signal::default(),
             checkpoint_due: Signal::default(),
@@ -166,6 +175,7 @@ impl Shared {
     }
 
     pub(crate) async fn durable(&self, lsn: Lsn) -> Result<()> {
+        self.waiters.fetch_add(u64::from(lsn > self.committed().lsn), Ordering::Relaxed);
         if self.wanted.fetch_max(lsn.0, Ordering::SeqCst) < lsn.0 {
             self.commit_due.raise();
         }

@@ -2,6 +2,7 @@
 //!
 //! All tables share one ordered space of keys: a row's key is its table's number, then its own bytes.
 
+use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use crate::batch::{Blob, Change, Lsn};
 use crate::error::{Error, Result};
 use crate::key::Key;
+use crate::overlay::RawKey;
 use crate::scan::{Span, View};
 use crate::segments::Position;
 use crate::signal::Urgency;
@@ -20,6 +22,14 @@ use crate::state::{Shared, State};
 
 /// Tables from this number on are the vault's own.
 const FIRST_PRIVATE: u8 = 250;
+
+/// The most memory that is kept from one `put` to the next, for encoding values.
+const VALUE_BUFFER_MAX: usize = 4096;
+
+thread_local! {
+    /// Where keys are encoded. This saves an allocation in every table operation.
+    static KEY_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 /// The length of each live blob.
 pub(crate) const BLOBS: Table<Position, u64> = Table { number: FIRST_PRIVATE, types: PhantomData };
@@ -47,11 +57,13 @@ impl<K, V> Table<K, V> {
 }
 
 impl<K: Key, V> Table<K, V> {
-    pub(crate) fn encode_key(self, key: &K) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(64);
-        bytes.push(self.number);
-        key.encode(&mut bytes);
-        bytes
+    pub(crate) fn encode_key(self, key: &K) -> RawKey {
+        KEY_BUFFER.with_borrow_mut(|bytes| {
+            bytes.clear();
+            bytes.push(self.number);
+            key.encode(bytes);
+            RawKey::from_slice(bytes)
+        })
     }
 
     pub(crate) fn decode_key(self, bytes: &[u8]) -> Result<K> {
@@ -68,12 +80,12 @@ impl<K: Key, V> Table<K, V> {
         let start = match range.start_bound() {
             Bound::Included(key) => self.encode_key(key),
             Bound::Excluded(key) => just_after(key),
-            Bound::Unbounded => vec![self.number],
+            Bound::Unbounded => RawKey::from_slice(&[self.number]),
         };
         let end = match range.end_bound() {
             Bound::Included(key) => just_after(key),
             Bound::Excluded(key) => self.encode_key(key),
-            Bound::Unbounded => vec![self.number + 1],
+            Bound::Unbounded => RawKey::from_slice(&[self.number + 1]),
         };
         Span { start, end }
     }
@@ -120,10 +132,20 @@ impl<'a> Tables<'a> {
         table.rows(self.state.view(), table.span(range))
     }
 
+    /// Rises whenever the table changes. What was derived from the table holds for as long as this stays the same, and
+    /// the vault stays open.
+    pub fn revision<K, V>(&self, table: Table<K, V>) -> u64 {
+        self.state.revisions[usize::from(table.number)]
+    }
+
     /// Sets the value of a key.
     pub fn put<K: Key, V: Serialize>(&mut self, table: Table<K, V>, key: &K, value: &V) {
-        let value = postcard::to_extend(value, Vec::with_capacity(128));
-        self.change((&table.encode_key(key), Some(&value.expect("a table's values suit postcard"))));
+        let buffer = std::mem::take(&mut self.state.value_buffer);
+        let mut buffer = postcard::to_extend(value, buffer).expect("a table's values suit postcard");
+        self.change((&table.encode_key(key), Some(&buffer)));
+        buffer.clear();
+        buffer.shrink_to(VALUE_BUFFER_MAX);
+        self.state.value_buffer = buffer;
     }
 
     /// Removes a key, if it is there.
@@ -182,6 +204,7 @@ impl<'a> Tables<'a> {
         if self.before.is_none() {
             self.before = Some(self.urgencies());
         }
+        self.state.revisions[usize::from(change.0[0])] += 1;
         self.state.filling.push_change(change);
         self.state.live.apply(change);
     }

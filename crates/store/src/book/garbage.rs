@@ -24,6 +24,32 @@ pub(crate) fn is_buried(tables: &Tables, file: FileId) -> Result<bool> {
     Ok(tables.range(GRAVES, ..=file.0).next_back().transpose()?.is_some_and(|(_, last)| file.0 <= last))
 }
 
+/// A run of file ids without a tombstone, which spares each write and each mark a search of the table.
+#[derive(Clone, Copy)]
+pub(crate) struct LiveFiles {
+    first: u64,
+    last: u64,
+    /// The revision of `GRAVES` in which the run was found.
+    revision: u64,
+}
+
+impl Book<'_, '_> {
+    /// Whether the file has been deleted.
+    pub(crate) fn is_buried(&mut self, file: FileId) -> Result<bool> {
+        let revision = self.tables.revision(GRAVES);
+        if self.live_files.is_some_and(|run| run.revision == revision && (run.first..=run.last).contains(&file.0)) {
+            return Ok(false);
+        }
+        let first = match self.tables.range(GRAVES, ..=file.0).next_back().transpose()? {
+            Some((_, last)) if file.0 <= last => return Ok(true),
+            before => before.map_or(0, |(_, last)| last + 1),
+        };
+        let after = self.tables.range(GRAVES, file.0..).next().transpose()?;
+        self.live_files = Some(LiveFiles { first, last: after.map_or(u64::MAX, |(next, _)| next - 1), revision });
+        Ok(false)
+    }
+}
+
 /// The tombstones that this disk has.
 pub(crate) fn graves(tables: &Tables) -> Result<Graves> {
     Ok(tables.get(GRAVE_CURSOR, &())?.unwrap_or_default())

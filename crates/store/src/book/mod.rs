@@ -22,7 +22,7 @@ use protocol::{Epoch, Seats};
 use vault::Tables;
 
 pub(crate) use facts::lacks_cut;
-pub(crate) use garbage::{bury, close, free_some, graves, has_garbage, is_buried};
+pub(crate) use garbage::{LiveFiles, bury, close, free_some, graves, has_garbage, is_buried};
 pub(crate) use history::{descriptors, keep_descriptor, keep_stamp, stamp, tombstones};
 pub(crate) use log::{count_unmarked, inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
@@ -44,6 +44,8 @@ pub(crate) struct Book<'a, 'v> {
     tuning: &'a Tuning,
     /// Whether what the member inherited while it was blank may yet turn up on a former.
     pub(crate) awaits_formers: bool,
+    /// Carried from one step to the next.
+    pub(crate) live_files: Option<LiveFiles>,
     pub(crate) effects: Effects,
 }
 
@@ -74,7 +76,7 @@ pub(crate) enum Arrival {
 
 impl<'a, 'v> Book<'a, 'v> {
     pub(crate) fn new(tables: &'a mut Tables<'v>, tenure: Tenure, epoch: Epoch, tuning: &'a Tuning) -> Self {
-        Self { tables, tenure, epoch, tuning, awaits_formers: false, effects: Effects::default() }
+        Self { tables, tenure, epoch, tuning, awaits_formers: false, live_files: None, effects: Effects::default() }
     }
 
     pub(crate) fn set_trust(&mut self, trust: Trust) {

@@ -24,7 +24,7 @@ use super::schema::{
     CHUNKS, CLASSES, COMPACTIONS, ChunkKey, Entry, LEDGERS, Lack, RECORDS, RecordKey, Summary, UNMARKED,
     UNRECLAIMED, UNTIDY, Unmarked, WANTED,
 };
-use super::{Arrival, Book, Result, is_buried, ledger};
+use super::{Arrival, Book, Result, ledger};
 
 /// Looking up a chunk's summary and opening its scans takes about as long as reading this many records.
 const SCAN_OVERHEAD: usize = 4;
@@ -96,7 +96,9 @@ impl Book<'_, '_> {
         let floor = around.compactions(header).map(|it| it.header.version).fold(around.floor, Version::max);
         let floor = if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { floor };
         if !around.covered && header.version >= floor {
-            self.keep(header, fragment, Arrival::New(RecordKey::of(self.tenure, header)))?;
+            // A record that is above all of its chunk's cannot be known already.
+            let known = if header.version > summary.highest { None } else { self.entry(header)? };
+            self.keep(header, known, fragment, Arrival::New(RecordKey::of(self.tenure, header)))?;
         }
         Ok((around.highest, floor))
     }
@@ -106,7 +108,7 @@ impl Book<'_, '_> {
     pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
         let around = self.above(&self.summary_for(header)?, header)?;
         if sabotaged(Sabotage::FillUnderCompaction) && !around.covered {
-            return self.keep(header, fragment, Arrival::Supplied);
+            return self.keep(header, self.entry(header)?, fragment, Arrival::Supplied);
         }
         if around.compactions(header).next().is_some() {
             tracing::debug!(rare = "fill refused under a compaction", ?header);
@@ -120,11 +122,10 @@ impl Book<'_, '_> {
             let version = Version { counter: around.floor.counter.saturating_add(1), ..around.floor };
             self.note(header.file, Fact::Floor { chunk: header.chunk(), version })?;
         }
-        self.keep(header, fragment, Arrival::Supplied)
+        self.keep(header, self.entry(header)?, fragment, Arrival::Supplied)
     }
 
-    fn keep(&mut self, header: &Header, fragment: Bytes, if_unknown: Arrival) -> Result<()> {
-        let known = self.entry(header)?;
+    fn keep(&mut self, header: &Header, known: Option<Entry>, fragment: Bytes, if_unknown: Arrival) -> Result<()> {
         if known.as_ref().is_some_and(Entry::is_held) {
             return Ok(());
         }
@@ -198,7 +199,7 @@ impl Book<'_, '_> {
     pub(crate) fn mark(&mut self, header: &Header, holders: Seats) -> Result<()> {
         let known = self.entry(header)?;
         // A mark can outlive its file, whose records are freed only once.
-        if known.as_ref().is_some_and(Entry::is_marked) || is_buried(self.tables, header.file)? {
+        if known.as_ref().is_some_and(Entry::is_marked) || self.is_buried(header.file)? {
             return Ok(());
         }
         let mut budget = self.tuning.scan_limit;

@@ -230,3 +230,20 @@ fn a_total_that_would_go_below_zero_stops_the_vault() {
         assert!(book.tables.check().is_err());
     });
 }
+
+#[test]
+fn a_file_that_was_found_live_is_buried_by_a_later_tombstone() {
+    with_book(|book| {
+        let mut buried = Vec::new();
+        for (nth, file) in [3, 9, 6, 5].into_iter().enumerate() {
+            let graves = vec![Grave { first: FileId(file), last: FileId(file) }];
+            let orders = Orders { graves, cursor: GraveCursor(nth as u64 + 1), ..Orders::default() };
+            assert!(!book.is_buried(FileId(file)).unwrap());
+            bury(book.tables, &[book.tenure], &orders).unwrap();
+            buried.push(file);
+            for file in [file].into_iter().chain(0..12).chain((0..12).rev()) {
+                assert_eq!(book.is_buried(FileId(file)).unwrap(), buried.contains(&file), "file {file}");
+            }
+        }
+    });
+}

@@ -1,5 +1,6 @@
 //! Keys, ranges and untyped access.
 
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included};
 
 use proptest::prelude::*;
@@ -68,5 +69,25 @@ fn a_frozen_view_keeps_its_rows_and_can_be_copied_elsewhere() {
         rows.iter().for_each(|(key, value)| vault.lock().raw_put(1, key, value));
         let copied: Vec<_> = vault.lock().range(ROWS, ..).map(Result::unwrap).collect();
         assert_eq!(copied, [(1, vec![1]), (2, vec![2])]);
+    });
+}
+
+#[test]
+fn a_scan_that_finds_nothing_hides_no_row_from_later_reads() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        let (table, mut present) = (Table::<u8, ()>::new(7), BTreeSet::new());
+        for added in [[9, 4], [5, 12], [0, 8]] {
+            added.iter().for_each(|key| vault.lock().put(table, key, &()));
+            present.extend(added);
+            settle().await;
+            let tables = vault.lock();
+            for (start, end) in (0..14).flat_map(|start| (start..15).map(move |end| (start, end))) {
+                let keys = || tables.range(table, start..end).map(|row| row.unwrap().0);
+                assert!(keys().eq(present.range(start..end).copied()), "{start}..{end}");
+                assert!(keys().rev().eq(present.range(start..end).rev().copied()), "{start}..{end}");
+                assert_eq!(tables.get(table, &end).unwrap().is_some(), present.contains(&end), "{end}");
+            }
+        }
     });
 }
