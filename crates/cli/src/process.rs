@@ -35,10 +35,6 @@ impl Threads {
         let threads = self.threads.map_or(cores.min(usual), usize::from);
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(threads).max_blocking_threads(DISK_THREADS).enable_all();
-        if let (2, Ok(nap)) = (usual, std::env::var("K_NAP")) {
-            let nap = std::time::Duration::from_micros(nap.parse()?);
-            builder.on_thread_park(move || std::thread::sleep(nap));
-        }
         builder.build().context("cannot start threads")
     }
 

@@ -8,7 +8,6 @@
 //! A [`Client`] adds `names`, and a `session`: the lease under which it opens and locks files.
 //! A guest has neither: it has a `wallet` of capabilities, which its mount's client gave it.
 
-mod batching;
 mod canvass;
 mod compact;
 mod error;

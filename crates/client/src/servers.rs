@@ -17,7 +17,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use transport::{Credential, Link, Service};
 
-use crate::batching::Batcher;
 use crate::gauge::{Proof, Reading};
 use crate::peer::{Miss, Peer};
 use crate::read_ahead::Memory;
@@ -82,7 +81,6 @@ struct Shared {
     /// A moving mean, in microseconds.
     usual_read: AtomicU64,
     skipped: AtomicU64,
-    batcher: Batcher,
     read_ahead_memory: Arc<Memory>,
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
@@ -128,7 +126,6 @@ impl Servers {
             fetching: Default::default(),
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
-            batcher: Batcher::default(),
             read_ahead_memory: Arc::default(),
             unfinished: watch::Sender::new(()),
         }))
@@ -250,10 +247,6 @@ impl Servers {
     /// How it behaves.
     pub fn options(&self) -> &Options {
         &self.0.options
-    }
-
-    pub(crate) fn batcher(&self) -> &Batcher {
-        &self.0.batcher
     }
 
     pub(crate) fn host(&self) -> &Host {

@@ -97,7 +97,6 @@ impl Writer {
         draft: &Draft,
         admit: impl Fn(Epoch) -> Admission,
     ) -> Result<()> {
-        let _batched = servers.batcher().join(draft.stripe.range.len()).await;
         let mut attempts = Attempts::default();
         loop {
             let roster = servers.roster(draft.group)?;

@@ -19,6 +19,10 @@ impl Latch {
     /// Blocks until it is set, or for `limit`. Returns whether it is set.
     pub(crate) fn wait(&self, limit: Duration) -> bool {
         let is_set = self.is_set.lock().unwrap_or_else(PoisonError::into_inner);
-        *self.changed.wait_timeout_while(is_set, limit, |is_set| !*is_set).unwrap_or_else(PoisonError::into_inner).0
+        *self
+            .changed
+            .wait_timeout_while(is_set, limit, |is_set| !*is_set)
+            .unwrap_or_else(PoisonError::into_inner)
+            .0
     }
 }

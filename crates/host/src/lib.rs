@@ -21,7 +21,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
 pub use latch::Latch;
-pub use task::{Task, run_other_tasks};
+pub use task::Task;
 
 /// A job that takes more periods than this is waited for in the usual way, because its disk may hang.
 const COALESCED_PERIODS_MAX: usize = 16;
@@ -149,9 +149,11 @@ impl Host {
             if !self.0.block_on_latch(&ended, period) {
                 break;
             }
-            run_other_tasks().await;
+            task::run_other_tasks().await;
         }
-        task::outcome(result).await
+        let outcome = task::outcome(result).await;
+        task::run_other_tasks().await;
+        outcome
     }
 
     /// A handle for a series of blocking jobs that allocate much. Allocators keep a heap for each thread, so

@@ -306,6 +306,14 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn other_tasks_run_during_a_job_whose_wake_ups_are_coalesced() {
+        let (host, (release, released)) = (crate::Host::real(), mpsc::channel());
+        host.detach(async move { release.send(7).unwrap() });
+        let job = move || released.recv_timeout(Duration::from_secs(20));
+        assert_eq!(host.unblock_coalescing(Duration::from_millis(1), job).await, Ok(7));
+    }
+
+    #[tokio::test]
     async fn reads_without_a_thread_give_the_right_blocks_or_nothing() {
         let scratch = tempfile::tempdir().unwrap();
         let bytes: Vec<u8> = (0..300 * BLOCK).map(|at| (at % 251) as u8).collect();

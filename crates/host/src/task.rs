@@ -47,7 +47,7 @@ pub(crate) async fn outcome<T>(result: oneshot::Receiver<T>) -> T {
 }
 
 /// Lets the runtime poll its sockets, and then run the tasks that those have woken.
-pub async fn run_other_tasks() {
+pub(crate) async fn run_other_tasks() {
     // The first yield ends right after the poll, ahead of the tasks that the poll has woken.
     tokio::task::yield_now().await;
     tokio::task::yield_now().await;

@@ -96,7 +96,10 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            vault: vault::Options::default(),
+            vault: vault::Options {
+                coalescing_period: Some(Duration::from_millis(1)),
+                ..vault::Options::default()
+            },
             settle_after: Duration::from_secs(15),
             compact_after: Duration::from_secs(5),
             compact_slack: 256 << 10,

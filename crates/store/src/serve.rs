@@ -143,6 +143,11 @@ impl Server {
         request: Request,
         bulk: Bytes,
     ) -> BoxFuture<'static, Message> {
+        // A read needs no commit, and users who compete take turns in rounds that are shorter than one.
+        let is_read = matches!(request, Request::Lookup(_) | Request::Fetch(_) | Request::Measure(_));
+        if is_read || self.shares.is_contended() {
+            self.vault.stay_responsive();
+        }
         match request {
             Request::Write(call) => {
                 async move { reply(self.write(&caller, &share, call, bulk).await) }.boxed()
@@ -382,9 +387,12 @@ impl Server {
         file: FileId,
         act: impl FnOnce(&mut Member, &mut Book) -> book::Result<Answer<T>>,
     ) -> Answer<Seen<Answer<T>>> {
-        self.in_epoch(at, |member, book| {
-            if book.is_buried(file)? { Ok(Err(Refusal::Deleted)) } else { act(member, book) }
-        })
+        self.in_epoch(
+            at,
+            |member, book| {
+                if book.is_buried(file)? { Ok(Err(Refusal::Deleted)) } else { act(member, book) }
+            },
+        )
     }
 
     /// The result of a step that may itself refuse, once it is on disk.

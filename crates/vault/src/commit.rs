@@ -6,6 +6,10 @@
 //! So a header shows that the batch before it was synced. When no batch follows soon, an *end marker* is written in
 //! its place. Without one, recovery could not tell several bad sectors in the last batch's blobs from a torn write.
 //! (One is repaired from the batch's `parity`, marker or not.)
+//!
+//! A write that arrives during a commit cannot be committed before that one ends, so there is no hurry to receive it.
+//! While batches are made of many small writes, the runtime's thread therefore sleeps through each commit, and then takes
+//! all that has arrived in one go (`Options::coalescing_period`).
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -28,6 +32,9 @@ const BATCHES_PER_JOB: usize = 64;
 const SLATE_LIFE: Duration = Duration::from_secs(1);
 /// The log is idle for this long before it gets an end marker, so that a busy log never pays for one.
 const END_MARKER_DELAY: Duration = Duration::from_millis(2);
+/// Wake-ups are coalesced after a batch that had at least this many waiters, and at most this many bytes for each.
+const COALESCING_WAITERS_MIN: u64 = 3;
+const COALESCING_BYTES_PER_WAITER_MAX: u64 = 32 << 10;
 /// How often, and for how long, a batch that finds no room is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(250);
 const FULL_PATIENCE: Duration = Duration::from_secs(30);
@@ -38,18 +45,9 @@ pub(crate) struct Writer {
     /// What the block in which the next batch begins holds before it.
     lead: Vec<u8>,
     runway: Runway,
-    /// Whether the last batch was small, and several callers waited for it.
-    is_busy: bool,
+    /// How often the runtime's thread wakes during the next commit, if it is to sleep through that.
+    coalescing: Option<Duration>,
 }
-
-pub(crate) fn knob(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-static PERIOD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_PERIOD", 1000));
-static LINGER: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_LINGER", 0));
-static WAITERS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_WAITERS", 3));
-static MARKER: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_MARKER", 2));
-pub(crate) static SMALL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_SMALL", 16));
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let Err(reason) = keep_committing(&shared).await;
@@ -66,7 +64,7 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
         writer = commit_patiently(shared, writer).await?;
-        let next = timeout(Duration::from_millis(*MARKER), shared.commit_due.until(|| urgency() == Urgency::Now));
+        let next = timeout(END_MARKER_DELAY, shared.commit_due.until(|| urgency() == Urgency::Now));
         if shared.unless_stopped(next).await?.is_err() {
             let job = shared.clone();
             writer = shared.host.unblock(move || writer.mark_end(&job).map(|()| writer)).await?;
@@ -80,18 +78,11 @@ async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Wr
     loop {
         let job = shared.clone();
         let outcome;
-        (outcome, writer) = if writer.is_busy {
-            let began = Instant::now();
-            let period = Duration::from_micros(*PERIOD);
-            let ended = shared.host.unblock_coalescing(period, move || (writer.commit(&job), writer)).await;
-            host::run_other_tasks().await;
-            if let Some(left) = Duration::from_micros(*LINGER).checked_sub(began.elapsed()) {
-                std::thread::sleep(left);
-                host::run_other_tasks().await;
-            }
-            ended
-        } else {
-            shared.host.unblock(move || (writer.commit(&job), writer)).await
+        let coalescing = writer.coalescing.filter(|_| shared.may_coalesce());
+        let commit = move || (writer.commit(&job), writer);
+        (outcome, writer) = match coalescing {
+            Some(period) => shared.host.unblock_coalescing(period, commit).await,
+            None => shared.host.unblock(commit).await,
         };
         if shared.committed().lsn != stalled.0 {
             stalled = (shared.committed().lsn, Instant::now());
@@ -109,7 +100,7 @@ impl Writer {
     /// For a vault whose batches are all checkpointed, so that the last one's second copy is of no more use.
     pub(crate) fn new(shared: &Shared) -> Self {
         let lead = vec![0; (shared.committed().next.offset % BLOCK_BYTES) as usize];
-        Self { file: None, lead, runway: Runway::default(), is_busy: false }
+        Self { file: None, lead, runway: Runway::default(), coalescing: None }
     }
 
     /// Writes an end marker, and returns without a sync: nothing is promised on the strength of it.
@@ -132,8 +123,7 @@ impl Writer {
     fn commit(&mut self, shared: &Shared) -> Result<()> {
         for round in 0..BATCHES_PER_JOB {
             let Some((mut batch, indexed)) = next_batch(shared, round == 0) else { break };
-            let waiters = shared.waiters.swap(0, std::sync::atomic::Ordering::Relaxed);
-            self.is_busy = waiters >= *WAITERS && batch.outline.length() <= waiters * (32 << 10);
+            self.coalescing = coalescing_after(shared, &batch);
             if let Err(error) = self.append(shared, &mut batch, indexed) {
                 shared.state.lock().sealed.push_front(batch);
                 return Err(error);
@@ -141,7 +131,8 @@ impl Writer {
             shared.directory.measure();
             shared.note_committed(batch.outline.end());
             let _unmapped_after_the_lock = std::mem::replace(&mut shared.state.lock().spare, batch.slate);
-            if self.is_busy {
+            if self.coalescing.is_some() {
+                // The writes that have arrived meanwhile are still in their sockets, and belong in the next batch.
                 break;
             }
         }
@@ -170,6 +161,13 @@ impl Writer {
         self.file = (!outline.ends_segment).then_some(file);
         shared.directory.check()
     }
+}
+
+fn coalescing_after(shared: &Shared, batch: &Batch) -> Option<Duration> {
+    let waiters = shared.take_waiters();
+    let is_of_small_writes = waiters >= COALESCING_WAITERS_MIN
+        && batch.outline.length() / waiters <= COALESCING_BYTES_PER_WAITER_MAX;
+    shared.options.coalescing_period.filter(|_| is_of_small_writes && shared.may_coalesce())
 }
 
 /// Also says where the last checkpoint is.

@@ -175,7 +175,10 @@ impl Snapshot {
         }
         let cursor = match direction {
             Direction::Forward => self.forward_cursor(span),
-            Direction::Backward => self.rows.range(span.start.as_slice()..span.end.as_slice()).map(|rows| self.rows_of(rows.rev())),
+            Direction::Backward => self
+                .rows
+                .range(span.start.as_slice()..span.end.as_slice())
+                .map(|rows| self.rows_of(rows.rev())),
         };
         cursor.unwrap_or_else(|error| Box::new(std::iter::once(Err(self.fail(error)))))
     }
@@ -193,7 +196,10 @@ impl Snapshot {
         Ok(self.rows_of(rows.take_while(move |row| !matches!(row, Ok((key, _)) if key.value() >= &end[..]))))
     }
 
-    fn rows_of<'a>(&'a self, rows: impl Iterator<Item = Result<IndexRow<'a>, redb::StorageError>> + 'a) -> Cursor<'a> {
+    fn rows_of<'a>(
+        &'a self,
+        rows: impl Iterator<Item = Result<IndexRow<'a>, redb::StorageError>> + 'a,
+    ) -> Cursor<'a> {
         Box::new(rows.fuse().map(|row| {
             let (key, value) = row.map_err(|error| self.fail(error))?;
             Ok((Slice::Index(key), Slice::Index(value)))

@@ -150,6 +150,12 @@ impl Vault {
         self.shared.durable(lsn).await
     }
 
+    /// Keeps the runtime's thread awake during the next few commits, because it has work that need not wait for them.
+    /// See [`Options::coalescing_period`].
+    pub fn stay_responsive(&self) {
+        self.shared.stay_responsive();
+    }
+
     /// How far the changes are on disk.
     pub fn on_disk(&self) -> Lsn {
         self.shared.committed().lsn

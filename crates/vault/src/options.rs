@@ -29,6 +29,9 @@ pub struct Options {
     pub commit_delay: Duration,
     /// How long after a change a checkpoint starts, at the latest. Freed space comes back after it.
     pub checkpoint_delay: Duration,
+    /// If set, the runtime's thread wakes only this often while a batch of many small writes is committed. Its other
+    /// tasks wait that long, unless they call [`crate::Vault::stay_responsive`].
+    pub coalescing_period: Option<Duration>,
 }
 
 impl Default for Options {
@@ -45,6 +48,7 @@ impl Default for Options {
             cache_bytes: 16 * MIB,
             commit_delay: Duration::from_millis(200),
             checkpoint_delay: Duration::from_secs(2),
+            coalescing_period: None,
         }
     }
 }
@@ -61,6 +65,7 @@ impl Options {
             overlay_bytes: 16 << 10,
             replay_bytes: 256 << 10,
             cache_bytes: 256 << 10,
+            coalescing_period: Some(Duration::from_millis(1)),
             ..Self::default()
         }
     }

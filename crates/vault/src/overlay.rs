@@ -116,7 +116,10 @@ impl Overlay {
     }
 
     /// The rows in a span, which must not be reversed.
-    pub(crate) fn rows_in(&self, span: &Span) -> impl DoubleEndedIterator<Item = (&RawKey, &Vec<u8>)> + use<'_> {
+    pub(crate) fn rows_in(
+        &self,
+        span: &Span,
+    ) -> impl DoubleEndedIterator<Item = (&RawKey, &Vec<u8>)> + use<'_> {
         let (tables, span) = (self.tables_in(span), span.clone());
         tables.flat_map(move |table| table.rows.range::<[u8], _>(span.bounds()))
     }

@@ -24,14 +24,14 @@ pub(crate) struct Runway {
 impl Runway {
     /// Lays more after a batch that has used it up. The batch's own sync covers it.
     pub(crate) fn extend(&mut self, shared: &Shared, file: &dyn DiskFile, batch: &Outline) -> Result<()> {
-        let is_small = batch.length() <= *crate::commit::SMALL << 10;
+        let is_small = batch.length() <= SMALL_BATCH;
         self.small_batches = if is_small { self.small_batches.saturating_add(1) } else { 0 };
         let (start, options) = (batch.segment().at(batch.parity().end), &shared.options);
         let has_room = shared.directory.space().free > options.reserve_bytes + options.runway_bytes;
         if self.small_batches < RUN || start < self.end || batch.ends_segment || !has_room {
             return Ok(());
         }
-        let length = options.runway_bytes.max(*crate::commit::SMALL << 13).min(options.segment_bytes.saturating_sub(start.offset));
+        let length = options.runway_bytes.min(options.segment_bytes.saturating_sub(start.offset));
         let length = length.next_multiple_of(BLOCK as u64);
         self.end = start.segment.at(start.offset + length);
         let mut memory = AlignedBuffer::default();

@@ -29,6 +29,8 @@ use crate::sweep::Litter;
 
 /// Writers wait when this many batches' or checkpoints' worth of work is outstanding.
 const BACKLOG: u64 = 4;
+/// For how many batches [`crate::Vault::stay_responsive`] holds.
+const RESPONSIVE_BATCHES: u64 = 32;
 
 /// A vault's room, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -127,7 +129,9 @@ pub(crate) struct Shared {
     /// The highest [`Lsn`] that anyone has waited for.
     wanted: AtomicU64,
     /// How many callers have asked for a commit since the last one began.
-    pub waiters: AtomicU64,
+    waiters: AtomicU64,
+    /// Wake-ups are not coalesced before the batch with this number is committed.
+    responsive_until: AtomicU64,
     /// Raised after each commit and checkpoint.
     pub progress: Signal,
     pub commit_due: Signal,
@@ -157,6 +161,7 @@ impl Shared {
             row_log_suspect: AtomicBool::default(),
             wanted: AtomicU64::default(),
             waiters: AtomicU64::default(),
+            responsive_until: AtomicU64::default(),
             progress: Signal::default(),
             commit_due: Signal::default(),
             checkpoint_due: Signal::default(),
@@ -184,6 +189,18 @@ impl Shared {
             false => self.directory.check().err().map(Err),
         };
         self.progress.until_some(outcome).await
+    }
+
+    pub(crate) fn take_waiters(&self) -> u64 {
+        self.waiters.swap(0, Ordering::Relaxed)
+    }
+
+    pub(crate) fn stay_responsive(&self) {
+        self.responsive_until.store(self.committed().lsn.0 + RESPONSIVE_BATCHES, Ordering::Relaxed);
+    }
+
+    pub(crate) fn may_coalesce(&self) -> bool {
+        self.committed().lsn.0 >= self.responsive_until.load(Ordering::Relaxed)
     }
 
     pub(crate) fn commit_urgency(&self, state: &State) -> Urgency {

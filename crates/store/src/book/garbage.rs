@@ -37,7 +37,10 @@ impl Book<'_, '_> {
     /// Whether the file has been deleted.
     pub(crate) fn is_buried(&mut self, file: FileId) -> Result<bool> {
         let revision = self.tables.revision(GRAVES);
-        if self.live_files.is_some_and(|run| run.revision == revision && (run.first..=run.last).contains(&file.0)) {
+        if self
+            .live_files
+            .is_some_and(|run| run.revision == revision && (run.first..=run.last).contains(&file.0))
+        {
             return Ok(false);
         }
         let first = match self.tables.range(GRAVES, ..=file.0).next_back().transpose()? {
@@ -45,7 +48,8 @@ impl Book<'_, '_> {
             before => before.map_or(0, |(_, last)| last + 1),
         };
         let after = self.tables.range(GRAVES, file.0..).next().transpose()?;
-        self.live_files = Some(LiveFiles { first, last: after.map_or(u64::MAX, |(next, _)| next - 1), revision });
+        self.live_files =
+            Some(LiveFiles { first, last: after.map_or(u64::MAX, |(next, _)| next - 1), revision });
         Ok(false)
     }
 }

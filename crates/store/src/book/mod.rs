@@ -76,7 +76,15 @@ pub(crate) enum Arrival {
 
 impl<'a, 'v> Book<'a, 'v> {
     pub(crate) fn new(tables: &'a mut Tables<'v>, tenure: Tenure, epoch: Epoch, tuning: &'a Tuning) -> Self {
-        Self { tables, tenure, epoch, tuning, awaits_formers: false, live_files: None, effects: Effects::default() }
+        Self {
+            tables,
+            tenure,
+            epoch,
+            tuning,
+            awaits_formers: false,
+            live_files: None,
+            effects: Effects::default(),
+        }
     }
 
     pub(crate) fn set_trust(&mut self, trust: Trust) {

@@ -125,7 +125,13 @@ impl Book<'_, '_> {
         self.keep(header, self.entry(header)?, fragment, Arrival::Supplied)
     }
 
-    fn keep(&mut self, header: &Header, known: Option<Entry>, fragment: Bytes, if_unknown: Arrival) -> Result<()> {
+    fn keep(
+        &mut self,
+        header: &Header,
+        known: Option<Entry>,
+        fragment: Bytes,
+        if_unknown: Arrival,
+    ) -> Result<()> {
         if known.as_ref().is_some_and(Entry::is_held) {
             return Ok(());
         }
