@@ -362,7 +362,8 @@ impl Book<'_, '_> {
     ) -> Result<Scan> {
         let (mut entries, mut is_partial) = (Vec::new(), false);
         'classes: for class in (0..CLASSES).rev().filter(|class| summary.classes & (1 << class) != 0) {
-            for (taken, row) in self.tables.range(RECORDS, RecordKey::near(chunk, class, &range)).enumerate()
+            for (taken, row) in
+                self.tables.range(RECORDS, RecordKey::near(chunk, class, summary.longest, &range)).enumerate()
             {
                 let (key, entry) = row?;
                 if taken >= limit && key.start > range.start {
@@ -464,6 +465,7 @@ impl Book<'_, '_> {
         let mut summary = self.summary(key.chunk)?;
         if let Some(exists) = exists {
             summary.classes |= 1 << key.class;
+            summary.longest = summary.longest.max(header.range().len() as u32);
             summary.highest = summary.highest.max(header.version);
             self.count(&mut summary.records, exists, 1)?;
         }

@@ -125,9 +125,9 @@ impl RecordKey {
         Self::first(((tenure, *files.start()), 0))..Self::first(((tenure, *files.end()), u64::MAX))
     }
 
-    /// The records of one class that could overlap `range`.
-    pub(super) fn near(chunk: ChunkKey, class: u8, range: &Range<u32>) -> Range<Self> {
-        let longest = 1 << (u32::from(class) * CLASS_BITS);
+    /// The records of one class that could overlap `range`, in a chunk that has none longer than `longest`.
+    pub(super) fn near(chunk: ChunkKey, class: u8, longest: u32, range: &Range<u32>) -> Range<Self> {
+        let longest = longest.clamp(1, 1 << (u32::from(class) * CLASS_BITS));
         let at = |start| Self { class, start, ..Self::first(chunk) };
         at(range.start.saturating_sub(longest - 1))..at(range.end)
     }
@@ -210,6 +210,8 @@ pub(super) struct Unmarked {
 pub(super) struct Summary {
     /// Bit c is set if it may have records of class c.
     pub(super) classes: u16,
+    /// No record of the chunk is longer than this. Where all have one length, a scan reads none that ends before its range.
+    pub(super) longest: u32,
     pub(super) records: u64,
     /// How many of them are marked, and the sum of those records' lengths.
     pub(super) marked: u64,

@@ -70,7 +70,7 @@ impl Book<'_, '_> {
 
     /// Whether the last compaction's record still waits for some member to take it.
     fn is_being_compacted(&self, key: ChunkKey) -> Result<bool> {
-        let compactions = RecordKey::near(key, COMPACTIONS, &(0..MAX_CHUNK));
+        let compactions = RecordKey::near(key, COMPACTIONS, MAX_CHUNK, &(0..MAX_CHUNK));
         Ok(self.tables.range(UNMARKED, compactions).next().transpose()?.is_some())
     }
 
