@@ -240,7 +240,11 @@ fn connect(cluster: &Cluster, host: &host::Host) -> impl Future<Output = Client>
         deadline,
         trailing_budget,
         proxy_above,
-        read_ahead_after: Some(0),
+        read_ahead_after: if cluster.plan.shrunken {
+            Some(0)
+        } else {
+            client::Options::default().read_ahead_after
+        },
         ..Default::default()
     };
     let (host, contacts, key) = (host.clone(), cluster.contacts(), cluster.key.clone());
