@@ -92,6 +92,9 @@ impl Change {
     /// Allows one attempt to write a record, once the attempt has chosen its epoch. An attempt that is allowed chose
     /// it before the lease could lapse, and so before the fence that precedes any new grant.
     pub async fn admit(&self, group: GroupId) -> Result<()> {
+        if sabotaged(Sabotage::FlushAfterLapse) {
+            return Ok(());
+        }
         let verdict = |state: &mut State| match state.lease == Some(self.lease) {
             true => (Instant::now() < state.safe_until).then_some(Ok(())),
             false => Some(Err(Refusal::Lapsed)),

@@ -11,8 +11,8 @@ use std::mem;
 use std::sync::Arc;
 
 use protocol::namespace::{
-    Access, AwaitNotices, AwaitRecall, Exchange, Grant, Hold, HoldId, Intent, Notices, Permit, PermitId,
-    Refusal, Usage,
+    Access, AwaitNotices, AwaitRecall, Exchange, Grant, Hold, HoldId, Intent, LEASE_TIME, Notices, Permit,
+    PermitId, Refusal, Usage,
 };
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::time::{sleep, timeout};
@@ -135,9 +135,18 @@ impl Session {
     /// Waits until the permits that this client's hold conflicts with have ended.
     pub async fn await_recall(&self, file: FileId) -> Result<()> {
         if !sabotaged(Sabotage::OpenWithoutRecall) {
-            self.meta.call(AwaitRecall(file)).await?;
+            self.despite_a_lapse(self.patient.call(AwaitRecall(file))).await??;
         }
         Ok(())
+    }
+
+    /// Bounds a wait for a recall. It outlasts the lease of a holder that has died, however short the deadline is,
+    /// because one dead node must not make the calls of others fail.
+    async fn despite_a_lapse<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        timeout(self.deadline.saturating_add(LEASE_TIME * 2), wait).await.map_err(|_| {
+            tracing::warn!("gave up waiting for other nodes to write out their buffers");
+            Error::Unavailable
+        })
     }
 
     /// Acts on the answer to the open that has just added `file` to the state.
@@ -212,7 +221,8 @@ impl Session {
         state.permits.denied.retain(|file| !offers.contains(file));
         for file in offers {
             tracing::debug!(rare = "permit offered after a denial", %file);
-            state.permit_of(file).into_iter().for_each(|permit| permit.has_asked = false);
+            // An offer may have crossed a grant.
+            state.permit_of(file).into_iter().for_each(|permit| permit.has_asked &= permit.held.is_some());
             self.review_permit(state, file);
         }
     }
@@ -327,6 +337,6 @@ impl Handle {
             session.review_permit(state, file);
         }
         let ready = session.until(|state| state.permit_of(file)?.is_ready_for(descriptor).then_some(()));
-        timeout(session.deadline, ready).await.map_err(|_| Error::from(session.meta.unreachable()))
+        session.despite_a_lapse(ready).await
     }
 }
