@@ -14,8 +14,9 @@
 //! overlaps a write in time may see either side of it.
 //!
 //! It takes the design's strict reading of durability: a write counts from the moment it returns, so
-//! `fsync` changes no verdict.
+//! `fsync` changes no verdict. For buffered files, [`check_buffered`] relaxes that.
 
+mod buffered;
 mod bytes;
 mod contents;
 mod history;
@@ -25,6 +26,7 @@ mod size;
 mod timeline;
 mod verdict;
 
+pub use buffered::{Caller, View};
 pub use contents::{Contents, Stamp};
 pub use history::{Call, Event, History, Outcome, Ticket};
 pub use locks::{LockedFile, Turn};
@@ -32,6 +34,11 @@ pub use verdict::{Kind, Summary, Violation};
 
 use std::collections::BTreeMap;
 use timeline::Timeline;
+
+/// Like [`check`], by the contract of buffered writes. `callers` has one entry for each event.
+pub fn check_buffered(history: &History, callers: &[Caller]) -> Result<Summary, Violation> {
+    check(&buffered::relax(history, callers)).map(|_| Summary::of(history))
+}
 
 /// Judges a history in which every file began empty and every name absent.
 pub fn check(history: &History) -> Result<Summary, Violation> {

@@ -1,7 +1,9 @@
 //! Hand-made histories: one for each way to break a promise, and one for each thing left open.
 
 use std::ops::Range;
-use stripeline_checker::{Call, Contents, Event, History, Kind, Outcome, Stamp, check};
+use stripeline_checker::{
+    Call, Caller, Contents, Event, History, Kind, Outcome, Stamp, View, check, check_buffered,
+};
 
 const FILE: u64 = 7;
 const HOLE: u64 = 0;
@@ -224,4 +226,61 @@ fn a_tie_does_not_let_a_failed_write_show_and_then_vanish() {
         event(9..10, Call::Read { file: FILE, offset: 20, len: 1 }, that_byte),
     ];
     assert_eq!(verdict(history), Some(Kind::Disagreement));
+}
+
+/// Judges buffered calls, each with its node and its view. Each node has one descriptor.
+fn buffered_verdict(calls: &[(u32, View, Event)]) -> Option<Kind> {
+    let callers = Vec::from_iter(calls.iter().map(|&(node, view, _)| Caller { node, descriptor: 0, view }));
+    let history = History::from_iter(calls.iter().map(|(.., event)| event.clone()));
+    check_buffered(&history, &callers).err().map(|violation| violation.kind)
+}
+
+fn sync(time: Range<u64>, outcome: Outcome) -> Event {
+    event(time, Call::Sync { file: FILE }, outcome)
+}
+
+#[test]
+fn a_buffered_write_may_be_lost_only_if_its_sync_does_not_succeed() {
+    let with = |outcome| {
+        buffered_verdict(&[
+            (0, View::Reading, write(1..2, 0..100, 1)),
+            (0, View::Reading, sync(3..4, outcome)),
+            (1, View::Reading, stat(5..6, 0)),
+        ])
+    };
+    assert_eq!(with(Outcome::Failed("no space".into())), None);
+    assert_eq!(with(Outcome::Pending), None);
+    assert_eq!(with(Outcome::Done), Some(Kind::TooShort));
+}
+
+#[test]
+fn only_another_node_that_cannot_read_may_miss_a_write_before_its_sync() {
+    let with = |writer, node, view, time| {
+        buffered_verdict(&[
+            (0, writer, write(1..2, 0..100, 1)),
+            (node, view, stat(time, 0)),
+            (0, writer, sync(5..6, Outcome::Done)),
+        ])
+    };
+    assert_eq!(with(View::Reading, 1, View::ByName, 3..4), None);
+    assert_eq!(with(View::WriteOnly, 1, View::WriteOnly, 3..4), None);
+    assert_eq!(with(View::WriteOnly, 1, View::ByName, 7..8), Some(Kind::TooShort));
+    assert_eq!(with(View::WriteOnly, 1, View::Reading, 3..4), Some(Kind::TooShort));
+    assert_eq!(with(View::Reading, 1, View::WriteOnly, 3..4), Some(Kind::TooShort));
+    assert_eq!(with(View::WriteOnly, 0, View::ByName, 3..4), Some(Kind::TooShort));
+}
+
+#[test]
+fn write_only_nodes_overwrite_each_other_in_order_only_after_a_sync() {
+    let with = |first_sync| {
+        buffered_verdict(&[
+            (0, View::WriteOnly, write(1..2, 0..100, 1)),
+            (0, View::WriteOnly, sync(first_sync, Outcome::Done)),
+            (1, View::WriteOnly, write(5..6, 0..100, 2)),
+            (1, View::WriteOnly, sync(7..8, Outcome::Done)),
+            (2, View::Reading, read(11..12, &[(1, 100)])),
+        ])
+    };
+    assert_eq!(with(9..10), None);
+    assert_eq!(with(3..4), Some(Kind::Stale));
 }

@@ -92,6 +92,8 @@ rules! {
     TruncateUnderBuffers,
     /// A client goes on sending its buffered writes after its lease has lapsed.
     FlushAfterLapse,
+    /// The service ends a lapsed lease without fencing the files on which it had permits to buffer.
+    FenceNoBuffers,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// The metadata service seats an odd number of voters.

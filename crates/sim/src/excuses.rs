@@ -90,7 +90,7 @@ impl Excuses {
         // A descriptor that has lost its lock or its file keeps failing, so this looks back to its open.
         let may_have_lapsed = || {
             let since = call.open.map_or(call.began, |(_, opened)| opened);
-            self.disturbed_for(&client, since).is_some_and(|time| time >= SHORTEST_LAPSE)
+            self.may_have_lapsed(call.machine, since)
         };
         let awaited_a_peer = || {
             !plan.is_patient()
@@ -107,6 +107,11 @@ impl Excuses {
             }
             _ => false,
         }
+    }
+
+    /// Whether a client may have lost its lease after `since`.
+    pub(crate) fn may_have_lapsed(&self, machine: &Arc<str>, since: Duration) -> bool {
+        self.disturbed_for(&Target::Client(machine.clone()), since).is_some_and(|time| time >= SHORTEST_LAPSE)
     }
 
     /// For how long in all the faults that were felt after `since` have lasted. `None` if there was none.

@@ -25,6 +25,7 @@ mod late_calls;
 #[cfg(test)]
 mod leaders;
 mod permissions;
+mod permits;
 mod plan;
 mod read_leases;
 #[cfg(test)]

@@ -32,6 +32,9 @@ struct Options {
     /// Bend the plans toward seats and votes that change hands, compactions, and short deadlines.
     #[arg(long, conflicts_with = "sabotage")]
     bent: bool,
+    /// Buffer the files in every seed, and not only in a fifth of them.
+    #[arg(long, conflicts_with_all = ["sabotage", "bent"])]
+    buffered: bool,
     /// Replay the first seed alone, and print what happens. Twice for more.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -49,7 +52,11 @@ struct Options {
 fn main() -> ExitCode {
     let options = Options::parse();
     let jobs = options.jobs.or(std::thread::available_parallelism().map(usize::from).ok()).unwrap_or(1);
-    let plan = if options.bent { Plan::draw_bent } else { Plan::draw };
+    let plan = match options {
+        Options { bent: true, .. } => Plan::draw_bent,
+        Options { buffered: true, .. } => Plan::draw_buffered,
+        _ => Plan::draw,
+    };
     let sweep =
         Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };
     let passed = match options.sabotage {

@@ -62,6 +62,8 @@ pub struct Plan {
     pub(crate) bent: bool,
     /// Whether two servers are lost together once all has healed, if the cluster should survive that.
     pub(crate) twin_loss: bool,
+    /// Whether files are buffered, except the one that is used under a lock.
+    pub(crate) buffered: bool,
 }
 
 impl Plan {
@@ -70,7 +72,13 @@ impl Plan {
         let plan = Self::draw_stormy(dice);
         let has_slack = plan.code.m() > 1 && plan.servers > plan.code.n();
         let plan = if has_slack && dice.chance(0.15) { plan.gentled() } else { plan };
-        if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers()
+        let plan = if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers();
+        Self { buffered: dice.chance(0.2), ..plan }
+    }
+
+    /// Any plan in which files are buffered.
+    pub fn draw_buffered(dice: &Dice) -> Self {
+        Self { buffered: true, ..Self::draw(dice) }
     }
 
     /// Only staged scenarios choose timers that an operator cannot. The grace and the deadline are flags, so a drawn
@@ -167,6 +175,7 @@ impl Plan {
             fault_share: dice.pick(&[0.2, 0.5, 0.9]),
             gentle: false,
             bent: false,
+            buffered: false,
             twin_loss: dice.chance(0.2),
         }
     }

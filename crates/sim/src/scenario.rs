@@ -106,7 +106,7 @@ async fn run(
         never = cluster.supervise() => match never {},
     };
     // A wrong answer matters more than whatever else went wrong, and often explains it.
-    let summary = checker::check(&workload.history()).map_err(Failure::Broken)?;
+    let summary = workload.check().map_err(Failure::Broken)?;
     workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
     Ok(summary)
 }
@@ -145,6 +145,7 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
         faults::lose_two(cluster).await?;
     }
     let mut worker = demand(cluster, "a new client", workload.worker(cluster)).await?;
+    workload.note_calm();
     for name in workload.names_in_use() {
         use_up(cluster, &mut worker, &name).await?;
     }
@@ -207,6 +208,7 @@ async fn use_up(cluster: &Cluster, worker: &mut Worker, name: &str) -> Result<()
     let change = async {
         worker.read(0, cluster.plan.reach()).await?;
         worker.write(span / 3, span / 2 + 1).await?;
+        worker.sync().await?;
         worker.truncate(span / 2).await?;
         worker.read(0, span).await?;
         worker.unlink(name).await

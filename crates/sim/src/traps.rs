@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::Workload;
-use crate::{Failure, Plan, Report, disks, late_calls, permissions, read_leases, simulate, voters};
+use crate::{Failure, Plan, Report, disks, late_calls, permissions, permits, read_leases, simulate, voters};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -63,6 +63,13 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::LeaseDespiteWriter => {
             stage(seed, Tracing::Off, read_leases::plan, read_leases::one_reader_after_another)
         }
+        Sabotage::FlushAfterLapse | Sabotage::FenceNoBuffers => {
+            stage(seed, Tracing::Off, permits::plan, permits::flush_after_lapse)
+        }
+        Sabotage::OpenWithoutRecall
+        | Sabotage::BufferBesideReader
+        | Sabotage::ReopenSilently
+        | Sabotage::TruncateUnderBuffers => simulate(seed, Tracing::Off, Plan::draw_buffered),
         _ => simulate(seed, Tracing::Off, Plan::draw),
     }
 }

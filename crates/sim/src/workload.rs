@@ -3,15 +3,17 @@
 //! Calls come in bursts, all workers at once and on a few hot ranges, so that they meet each other and
 //! the faults. Every call that the checker can judge is recorded before it is made.
 
+mod buffered;
 mod turns;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use checker::{Call, Contents, History, LockedFile, Outcome, Stamp};
+use checker::{Call, Caller, Contents, History, LockedFile, Outcome, Stamp};
 use client::namespace::{
-    Lock, LockFamily, LockMode, LockOwner, OpenOptions, Permissions, ROOT, Refusal, RenameMode, Striping,
+    Access, Lock, LockFamily, LockMode, LockOwner, OpenOptions, Permissions, ROOT, Refusal, RenameMode,
+    Striping,
 };
 use client::{Client, Error, Handle};
 use futures::future::join_all;
@@ -84,6 +86,11 @@ struct Shared {
 #[derive(Default)]
 struct Ledger {
     history: History,
+    /// One for each event in the history.
+    callers: Vec<Caller>,
+    descriptors: u64,
+    /// When the last faults and the workers had ended.
+    calm_since: Option<u64>,
     /// The machine of each client that there has been, by its number in the history.
     clients: Vec<Arc<str>>,
     stamps: u64,
@@ -192,8 +199,13 @@ impl Workload {
         self.names().into_iter().chain(has_turns.then(|| LOCKED.into())).collect()
     }
 
+    #[cfg(test)]
     pub(crate) fn history(&self) -> History {
         self.0.ledger.lock().history.clone()
+    }
+
+    pub(crate) fn note_calm(&self) {
+        self.0.ledger.lock().calm_since = Some(self.now());
     }
 
     pub(crate) fn complaint(&self) -> Option<String> {
@@ -267,11 +279,23 @@ pub(crate) struct Worker {
     pub(crate) open: Option<Handle>,
     /// When the call that opened it began.
     opened: Duration,
+    /// What it is opened for. Only buffered files are ever opened just to write.
+    access: Access,
+    /// Tells this open from all others.
+    descriptor: u64,
 }
 
 impl Worker {
     fn new(workload: &Workload, client: Client, number: u32) -> Self {
-        Self { workload: workload.clone(), client, number, open: None, opened: Duration::ZERO }
+        Self {
+            workload: workload.clone(),
+            client,
+            number,
+            open: None,
+            opened: Duration::ZERO,
+            access: Access::READ_WRITE,
+            descriptor: 0,
+        }
     }
 
     async fn work(mut self, mut bell: watch::Receiver<bool>) {
@@ -284,11 +308,16 @@ impl Worker {
                 } else {
                     Deed::Reopen
                 };
-                if self.perform(deed, &dice).await.is_none() && dice.chance(0.3) {
+                let outcome = match self.workload.0.plan.buffered {
+                    true => self.perform_buffered(deed, &dice).await,
+                    false => self.perform(deed, &dice).await,
+                };
+                if outcome.is_none() && dice.chance(0.3) {
                     self.open = None;
                 }
             }
         }
+        self.sync().await;
     }
 
     async fn perform(&mut self, deed: Deed, dice: &Dice) -> Option<()> {
@@ -358,6 +387,7 @@ impl Worker {
                     .lock()
                     .complain(format!("two clients held the lock on file {file}, and both could write"));
             }
+            self.sync().await;
         }
         // Closing the descriptor releases the lock.
         self.open = None;
@@ -392,14 +422,21 @@ impl Worker {
     }
 
     pub(crate) async fn create(&mut self, name: &str, exclusive: bool) -> Option<()> {
+        let buffered = Some(self.workload.0.plan.buffered && name != LOCKED);
+        if name == LOCKED {
+            self.access = Access::READ_WRITE;
+        }
         let striping =
-            Striping { unit: None, count: self.workload.0.dice.pick(&[None, None, Some(1)]), buffered: None };
-        let options = OpenOptions { exclusive, striping, ..OpenOptions::default() };
+            Striping { unit: None, count: self.workload.0.dice.pick(&[None, None, Some(1)]), buffered };
+        let options = OpenOptions { exclusive, striping, access: self.access, ..OpenOptions::default() };
         let create = self.client.create(ROOT, name.as_bytes(), Permissions::default(), options);
         let call = Call::Create { name: name.into(), exclusive };
         let began = self.workload.0.world.elapsed();
         let created = self.record(call, create, |created| Outcome::File(created.handle.id().0)).await?;
         (self.open, self.opened) = (Some(created.handle), began);
+        let descriptors = &mut self.workload.0.ledger.lock().descriptors;
+        *descriptors += 1;
+        self.descriptor = *descriptors;
         Some(())
     }
 
@@ -433,7 +470,7 @@ impl Worker {
 
     fn judge(&self, ledger: &mut Ledger, what: &str, needs_space: bool, began: Duration, error: &Error) {
         let machine = &ledger.clients[self.number as usize];
-        let open = self.file().map(|(_, file)| (file, self.opened));
+        let open = self.file().map(|(_, file)| (file, self.opened.min(began)));
         let call = FailedCall { error, needs_space, machine, began, open };
         if !self.workload.0.excuses.cover(&call, &self.workload.0.plan, &ledger.history) {
             ledger.complain(format!("{what} failed on {machine} without excuse: {error}"));
@@ -448,7 +485,11 @@ impl Worker {
     ) -> Option<T> {
         let workload = &self.workload;
         tracing::debug!("{call} ...");
-        let ticket = workload.0.ledger.lock().history.begin(self.number, workload.now(), call.clone());
+        let (ticket, index) = {
+            let ledger = &mut *workload.0.ledger.lock();
+            ledger.callers.push(self.caller(&ledger.clients[self.number as usize]));
+            (ledger.history.begin(self.number, workload.now(), call.clone()), ledger.callers.len() - 1)
+        };
         let (began, _under_way) =
             (workload.0.world.elapsed(), workload.0.ledger.lock().under_way.subscribe());
         let result = work.await;
@@ -465,15 +506,22 @@ impl Worker {
                 Call::Lookup { .. } | Call::Rename { .. } | Call::Unlink { .. },
             ) => Outcome::NotFound,
             (Err(error), _) => {
+                let began =
+                    self.first_buffered_write(&ledger.history, &call).map_or(began, |first| first.min(began));
                 let needs_space = matches!(
                     call,
-                    Call::Write { .. } | Call::Allocate { .. } | Call::Create { .. } | Call::Rename { .. }
+                    Call::Write { .. }
+                        | Call::Sync { .. }
+                        | Call::Allocate { .. }
+                        | Call::Create { .. }
+                        | Call::Rename { .. }
                 );
                 self.judge(&mut ledger, &call.to_string(), needs_space, began, error);
                 Outcome::Failed(error.to_string())
             }
         };
         tracing::debug!("{call}: {outcome}");
+        ledger.callers[index] = self.caller(&ledger.clients[self.number as usize]);
         ledger.history.finish(ticket, workload.now(), outcome);
         result.ok()
     }

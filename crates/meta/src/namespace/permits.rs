@@ -114,7 +114,10 @@ pub fn files(tables: &Tables) -> Result<Vec<FileId>, Error> {
 /// The files on which a lease has a permit.
 pub fn files_of(tables: &Tables, lease: LeaseId) -> Result<Vec<FileId>, Error> {
     let mut files = Vec::new();
-    for row in tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)) {
+    for row in tables
+        .range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX))
+        .filter(|_| !sabotaged(Sabotage::FenceNoBuffers))
+    {
         if let ((_, id), Some(file)) = row?
             && id_of(tables, file, Hold { lease, id: HoldId(id) })?.is_some()
         {

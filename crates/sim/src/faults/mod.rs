@@ -281,6 +281,10 @@ impl<'a> Faults<'a> {
             victim.reset_connections(1.0);
         }
         self.workload.start_client(self.cluster, &victim);
+        if self.cluster.plan.gentle && self.cluster.plan.buffered {
+            // Opens wait for the dead client's permits until its lease lapses, so the fault is not over before then.
+            sleep(client::namespace::LEASE_TIME).await;
+        }
     }
 
     fn grow(&self) {

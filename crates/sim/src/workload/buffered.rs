@@ -1,0 +1,101 @@
+//! What workers do differently when files are buffered: they often open them only to write, they sync, and they close
+//! them soon, so that permits are granted and recalled all the time.
+
+use std::time::Duration;
+
+use checker::{Call, Caller, History, Summary, View, Violation};
+use client::namespace::Access;
+use simhost::Dice;
+
+use super::{Deed, Worker, Workload, done};
+
+/// A node may still be without a lease this long after it was cut off, because the service may be down too.
+const LEASELESS_MAX: Duration = Duration::from_secs(60);
+
+impl Workload {
+    /// Judges the history by the contract that the plan's files have.
+    pub(crate) fn check(&self) -> Result<Summary, Violation> {
+        let ledger = self.0.ledger.lock();
+        if !self.0.plan.buffered {
+            return checker::check(&ledger.history);
+        }
+        let calm = ledger.calm_since.unwrap_or(self.now());
+        let until_calm = |caller: &Caller| match caller.view {
+            View::CutOff(_) => Caller { view: View::CutOff(calm), ..*caller },
+            _ => *caller,
+        };
+        checker::check_buffered(&ledger.history, &Vec::from_iter(ledger.callers.iter().map(until_calm)))
+    }
+}
+
+impl Worker {
+    /// Does a deed, and perhaps syncs or closes the file.
+    pub(super) async fn perform_buffered(&mut self, deed: Deed, dice: &Dice) -> Option<()> {
+        match deed {
+            Deed::Reopen | Deed::LockedWrite => {
+                self.sync().await;
+                self.access = dice
+                    .weighted(&[(2, Access::WRITE), (u32::from(deed == Deed::Reopen), Access::READ_WRITE)]);
+                self.open = None;
+                let opened = self.perform(Deed::Reopen, dice).await;
+                return if deed == Deed::Reopen { opened } else { self.perform(deed, dice).await };
+            }
+            Deed::Read | Deed::ReadAll if self.access == Access::WRITE && dice.chance(0.8) => {
+                self.perform(Deed::Write, dice).await?;
+            }
+            Deed::Read | Deed::ReadAll if self.access == Access::WRITE => {
+                self.second_descriptor().await?.perform(deed, dice).await?
+            }
+            _ => self.perform(deed, dice).await?,
+        }
+        if dice.chance(0.3) {
+            self.sync().await?;
+            self.open = self.open.take().filter(|_| dice.chance(0.5));
+        }
+        Some(())
+    }
+
+    /// Unbuffered files need no sync.
+    pub(crate) async fn sync(&self) -> Option<()> {
+        let Some((handle, file)) = self.file().filter(|_| self.workload.0.plan.buffered) else {
+            return Some(());
+        };
+        self.record(Call::Sync { file }, handle.sync(), done).await
+    }
+
+    /// Opens the file once more on this node, to read.
+    async fn second_descriptor(&self) -> Option<Self> {
+        let mut reader = Self::new(&self.workload, self.client.clone(), self.number);
+        let open = self.client.open_for(self.open.as_ref()?.id(), Access::READ);
+        reader.open = Some(self.judged("a second open", open).await?);
+        reader.opened = self.opened;
+        Some(reader)
+    }
+
+    /// When this node first wrote to the file, if the call is one that reports the loss of earlier buffered writes.
+    pub(super) fn first_buffered_write(&self, history: &History, call: &Call) -> Option<Duration> {
+        let (Call::Write { file, .. } | Call::Sync { file } | Call::Allocate { file, .. }) = call else {
+            return None;
+        };
+        let mut own = history
+            .events()
+            .iter()
+            .filter(|event| self.workload.0.plan.buffered && event.client == self.number);
+        let first =
+            own.find(|event| matches!(&event.call, Call::Write { file: written, .. } if written == file))?;
+        Some(Duration::from_nanos(first.start))
+    }
+
+    /// Who this worker is, for a call that is beginning or has just ended.
+    pub(super) fn caller(&self, machine: &std::sync::Arc<str>) -> Caller {
+        let view =
+            if self.workload.excuses().may_have_lapsed(machine, self.opened.saturating_sub(LEASELESS_MAX)) {
+                View::CutOff(0)
+            } else if self.access == Access::WRITE {
+                View::WriteOnly
+            } else {
+                View::Reading
+            };
+        Caller { node: self.number, descriptor: self.descriptor, view }
+    }
+}
