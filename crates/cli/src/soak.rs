@@ -53,6 +53,9 @@ pub struct Run {
     /// How long a fault may last. A server is replaced after half of this
     #[arg(long, value_name = "TIME", default_value = "16s", value_parser = values::duration)]
     longest_fault: Duration,
+    /// Mount with --buffered, and judge by the contract of buffered writes
+    #[arg(long)]
+    buffered: bool,
 }
 
 #[derive(clap::Args)]
@@ -80,6 +83,9 @@ pub struct Record {
     /// Time calls by the time of day, as recorders on several machines must
     #[arg(long)]
     wall_clock: bool,
+    /// The files are buffered: sync each before closing it, and open some only to write
+    #[arg(long)]
+    buffered: bool,
 }
 
 #[derive(clap::Args)]
@@ -92,6 +98,9 @@ pub struct Judge {
     /// For journals recorded with --wall-clock: how wrong any machine's clock may be
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     clock_error: Option<Duration>,
+    /// For journals recorded with --buffered, on mounts that kept their leases
+    #[arg(long)]
+    buffered: bool,
 }
 
 impl Soak {
@@ -106,12 +115,13 @@ impl Soak {
 
 impl Run {
     fn run(self) -> Result<()> {
-        let Run { duration, seed, servers, code, longest_fault } = self;
+        let Run { duration, seed, servers, code, longest_fault, buffered } = self;
         format::check_shape(servers, code)?;
         let daemon_flags = vec![format!("--grace={}ms", longest_fault.as_millis() / 2)];
         let plan = Plan {
             code: code.map(|code| code.to_string()),
             daemon_flags,
+            mount_flags: Vec::from_iter(buffered.then(|| "--buffered".into())),
             ..Plan::servers(servers).mounts(3)
         };
         let schedule =
@@ -124,7 +134,7 @@ impl Run {
 
 impl Record {
     fn run(self) -> Result<()> {
-        let Record { dir, journals, first_client, clients, duration, rest, wall_clock, .. } = self;
+        let Record { dir, journals, first_client, clients, duration, rest, wall_clock, buffered, .. } = self;
         ensure!(dir.is_dir(), "{} is not a directory; make it first", dir.display());
         let stop = Arc::new(AtomicBool::new(false));
         let stopper = stop.clone();
@@ -136,7 +146,8 @@ impl Record {
             stopper.store(true, Ordering::Relaxed);
         });
         let clock = if wall_clock { Clock::Wall } else { Clock::Monotonic };
-        Load { dir, journals, clients: first_client..first_client + clients, rest, clock }.run(&stop)
+        Load { dir, journals, clients: first_client..first_client + clients, rest, clock, buffered }
+            .run(&stop)
     }
 }
 
@@ -154,7 +165,9 @@ impl Judge {
         }
         history.widen(self.clock_error.map_or(0, |error| error.as_nanos() as u64));
         history.failures().take(10).for_each(|event| eprintln!("{event}"));
-        println!("No promise was broken in {}.", checker::check(&history)?);
+        let summary =
+            if self.buffered { soak::check_buffered(&history, &[]) } else { checker::check(&history) };
+        println!("No promise was broken in {}.", summary?);
         Ok(())
     }
 }

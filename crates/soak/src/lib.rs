@@ -6,6 +6,7 @@
 //!
 //! Nothing here knows how Stripeline works. It uses the command line, the mounts and the kernel.
 
+mod contract;
 mod disk;
 mod journal;
 mod load;
@@ -15,6 +16,7 @@ mod shell;
 mod trial;
 mod wiring;
 
+pub use contract::check_buffered;
 pub use disk::Disk;
 pub use journal::{Clock, merge};
 pub use load::Load;

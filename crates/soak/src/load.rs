@@ -36,6 +36,8 @@ pub struct Load {
     pub rest: Duration,
     /// What times the calls.
     pub clock: Clock,
+    /// Whether the files are buffered. Then clients sync them before closing, and some open them only to write.
+    pub buffered: bool,
 }
 
 impl Load {
@@ -44,7 +46,7 @@ impl Load {
         let run_client = |number| {
             let recorder = Recorder::new(&self.dir, &self.journals, number, self.clock)?;
             let random = SmallRng::seed_from_u64(number.into());
-            let mut client = Client { number, recorder, random, rest: self.rest };
+            let mut client = Client { number, recorder, random, rest: self.rest, buffered: self.buffered };
             while !stop.load(Ordering::Relaxed) {
                 client.visit()?;
             }
@@ -63,6 +65,7 @@ struct Client {
     recorder: Recorder,
     random: SmallRng,
     rest: Duration,
+    buffered: bool,
 }
 
 impl Client {
@@ -82,14 +85,27 @@ impl Client {
 
     fn use_file(&mut self, kind: &str, call: fn(&mut Client, &Opened) -> Result<()>) -> Result<()> {
         let (name, failures) = (self.shared_name(kind), self.recorder.failures());
-        let Some(file) = self.recorder.create(&name, false)? else { return Ok(()) };
+        let file = if self.is_write_only() {
+            self.recorder.create_write_only(&name)
+        } else {
+            self.recorder.create(&name, false)
+        };
+        let Some(file) = file? else { return Ok(()) };
         for _ in 0..CALLS_PER_OPEN {
             if self.recorder.failures() == failures {
                 call(self, &file)?;
                 self.rest();
             }
         }
-        Ok(())
+        self.close(file)
+    }
+
+    fn is_write_only(&self) -> bool {
+        self.buffered && crate::contract::is_write_only(self.number)
+    }
+
+    fn close(&mut self, file: Opened) -> Result<()> {
+        if self.buffered { self.recorder.sync(&file).map(drop) } else { Ok(()) }
     }
 
     fn hot_call(&mut self, file: &Opened) -> Result<()> {
@@ -97,6 +113,7 @@ impl Client {
         let (offset, len) = (zone + self.random.random_range(0..ZONE), self.length(17));
         match self.random.random_range(0..32) {
             0..13 => self.recorder.write(file, offset, len),
+            13..24 if self.is_write_only() => self.recorder.write(file, offset, len),
             13..24 => self.recorder.read(file, zone, 2 * ZONE),
             24..28 => self.recorder.stat(file),
             28 => self.recorder.sync(file),
@@ -110,6 +127,7 @@ impl Client {
         let (offset, len) = (self.random.random_range(0..WIDE_FILE), self.random.random_range(1..1_200_000));
         match self.random.random_range(0..8) {
             0..3 => self.recorder.write(file, offset, len),
+            3..7 if self.is_write_only() => self.recorder.write(file, offset, len.div_ceil(100)),
             3..7 => self.recorder.read(file, offset, len),
             _ => self.recorder.stat(file),
         }
@@ -136,7 +154,8 @@ impl Client {
     fn create_small(&mut self, name: &str) -> Result<()> {
         let Some(file) = self.recorder.create(name, true)? else { return Ok(()) };
         let len = self.length(16);
-        self.recorder.write(&file, 0, len).map(drop)
+        self.recorder.write(&file, 0, len)?;
+        self.close(file)
     }
 
     /// Up to `2^bits`, with every order of magnitude as likely as another.

@@ -54,23 +54,28 @@ impl Recorder {
     /// Opens a file, creating it if need be; or, if `exclusive`, only by creating it.
     pub fn create(&mut self, name: &str, exclusive: bool) -> Result<Option<Opened>> {
         let flags = if exclusive { OFlags::CREATE | OFlags::EXCL } else { OFlags::CREATE };
-        self.open_with(Call::Create { name: name.into(), exclusive }, name, flags)
+        self.open_with(Call::Create { name: name.into(), exclusive }, name, flags | OFlags::RDWR)
+    }
+
+    /// Opens a file only to write, creating it if need be.
+    pub fn create_write_only(&mut self, name: &str) -> Result<Option<Opened>> {
+        self.open_with(
+            Call::Create { name: name.into(), exclusive: false },
+            name,
+            OFlags::CREATE | OFlags::WRONLY,
+        )
     }
 
     /// Opens a file that exists.
     pub fn open(&mut self, name: &str) -> Result<Option<Opened>> {
-        self.open_with(Call::Lookup { name: name.into() }, name, OFlags::empty())
+        self.open_with(Call::Lookup { name: name.into() }, name, OFlags::RDWR)
     }
 
     fn open_with(&mut self, call: Call, name: &str, flags: OFlags) -> Result<Option<Opened>> {
         let mut opened = None;
         self.on_names(call, |dir| {
-            let file = File::from(rustix::fs::openat(
-                dir,
-                name,
-                flags | OFlags::RDWR | OFlags::CLOEXEC,
-                Mode::RUSR | Mode::WUSR,
-            )?);
+            let file =
+                File::from(rustix::fs::openat(dir, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?);
             let quickly = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
             let id = rustix::fs::statx(&file, "", quickly, StatxFlags::INO)?.stx_ino;
             opened = Some(Opened { id, file });

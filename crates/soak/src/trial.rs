@@ -119,6 +119,10 @@ impl Trial {
         self.cluster.home(Node::Mount(mount)).join("load")
     }
 
+    fn is_buffered(&self) -> bool {
+        self.cluster.plan().mount_flags.iter().any(|flag| flag == "--buffered")
+    }
+
     fn journals(&self) -> PathBuf {
         self.cluster.dir().join("journals")
     }
@@ -140,6 +144,7 @@ impl Trial {
             command.arg("--journals").arg(self.journals());
             command.arg(format!("--first-client={}", self.clients));
             command.arg(format!("--clients={CLIENTS_PER_MOUNT}"));
+            command.args(self.is_buffered().then_some("--buffered"));
             let process = command.stdin(Stdio::piped()).spawn()?;
             self.jobs.push(Job { process, first_client: self.clients });
             self.clients += CLIENTS_PER_MOUNT;
@@ -272,7 +277,10 @@ impl Trial {
     /// Judges the history so far. The load must have ended.
     pub fn judge(&self) -> Result<Summary> {
         let history = self.history()?;
-        let summary = checker::check(&history)?;
+        let summary = match self.is_buffered() {
+            true => crate::check_buffered(&history, &self.excused)?,
+            false => checker::check(&history)?,
+        };
         let mut errors: Vec<_> = history.failures().filter(|call| !self.is_excused(call)).collect();
         errors.sort_by_key(|call| call.end);
         if let Some(first) = errors.first() {

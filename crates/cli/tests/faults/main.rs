@@ -8,6 +8,7 @@ mod bad_drive;
 mod mounted {
     mod addresses;
     mod bad_sectors;
+    mod buffered;
     mod clients;
     mod damaged_directories;
     mod disks;

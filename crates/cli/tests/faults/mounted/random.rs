@@ -15,3 +15,12 @@ fn random_faults_break_no_promise_as_root() -> Result<()> {
     assert!(summary.bytes_written > 10 * MIB && summary.bytes_read > 10 * MIB, "{summary}");
     Ok(())
 }
+
+#[test]
+fn random_faults_break_no_promise_of_buffered_writes_as_root() -> Result<()> {
+    let schedule = Schedule { seed: 2, duration: Duration::ZERO, longest_fault: Duration::from_secs(6) };
+    let plan = super::buffered::buffered(&[HASTY], &[]);
+    let summary = soak::run(binary(), plan, schedule, |news| println!("{news}"))?;
+    assert!(summary.bytes_written > 10 * MIB && summary.bytes_read > 10 * MIB, "{summary}");
+    Ok(())
+}

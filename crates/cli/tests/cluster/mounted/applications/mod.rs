@@ -4,6 +4,7 @@ mod capi;
 mod guests;
 mod mpi;
 mod package;
+mod permits;
 mod preload;
 mod wiretap;
 

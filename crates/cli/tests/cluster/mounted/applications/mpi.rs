@@ -117,6 +117,35 @@ fn parallel_hdf5_is_right() {
     }
 }
 
+/// Each of these files would be spoilt if two nodes buffered it at once.
+#[test]
+fn mpi_io_pnetcdf_and_hdf5_with_fill_values_give_the_same_files_in_a_buffered_directory() {
+    let site = Site::new();
+    let program =
+        site.build("mpicc -O2 -o program $1/fills.c -lpnetcdf $(pkg-config --cflags --libs hdf5-openmpi)");
+    super::permits::setstripe(&site.mount(0), "--buffered");
+    for format in ["mpiio", "pnetcdf", "hdf5"] {
+        let reference = site.workshop.path().join(format);
+        succeed(site.mpirun(WAYS[0], 4, &program).arg(&reference).arg(format));
+        for way in WAYS {
+            site.job(way, &program, format, format);
+            let file = fs::read(site.mount(1).join(way.name(format))).unwrap();
+            assert!(file == fs::read(&reference).unwrap(), "{format} differs with {way:?}");
+        }
+    }
+}
+
+#[test]
+fn independent_mpi_io_and_write_only_fortran_are_right_on_buffered_mounts() {
+    let site = Site::with_mount_flags(&["--buffered"]);
+    let program = site.build("mpicc -O2 -o program $1/strided.c");
+    site.job(WAYS[0], &program, "strided", "independent");
+    let program = site.build("mpifort -O2 -o program $1/records.f90");
+    for way in [WAYS[0], WAYS[2]] {
+        site.job(way, &program, "records", "");
+    }
+}
+
 #[test]
 fn fortran_direct_access_is_right() {
     let site = Site::new();

@@ -1,0 +1,30 @@
+//! Judges a history of the load on buffered files.
+
+use std::ops::RangeInclusive;
+
+use checker::{Call, Caller, Event, History, Summary, View, Violation};
+
+/// In a buffered load, two clients in three open the shared files only to write.
+pub(crate) fn is_write_only(client: u32) -> bool {
+    !client.is_multiple_of(3)
+}
+
+/// `cut_off` are the times during which a mount may have been without its lease.
+///
+/// A journal does not name the mount, so each client counts as a node. A client syncs each file before it opens the
+/// next, so it counts as one descriptor too.
+pub fn check_buffered(history: &History, cut_off: &[RangeInclusive<u64>]) -> Result<Summary, Violation> {
+    let caller = |event: &Event| {
+        let window =
+            cut_off.iter().rfind(|window| event.start <= *window.end() && *window.start() <= event.end);
+        let view = match window {
+            Some(window) => View::CutOff(*window.end()),
+            None if is_write_only(event.client) && !matches!(event.call, Call::Read { .. }) => {
+                View::WriteOnly
+            }
+            None => View::Reading,
+        };
+        Caller { node: event.client, descriptor: 0, view }
+    };
+    checker::check_buffered(history, &Vec::from_iter(history.events().iter().map(caller)))
+}
