@@ -1,0 +1,53 @@
+# Who may buffer writes
+
+## The problem
+
+"Visible after fsync" is not safe for parallel programs. ROMIO reads the gaps between its pieces and writes them back, and HDF5
+and PnetCDF write fill values from one node and data from another, with no sync between. So a mount buffers a file only while it is
+the only node that has it open, or while every open is write-only. This note is about how that rule is enforced.
+
+## One request for every change
+
+A permit can shrink (a second writer arrives), end (a reader arrives, here or elsewhere) or come back (the reader leaves). Each could
+have had its own message. Instead the client always stops buffering, drains, and commits one `Exchange`, which says how it uses the file now
+and returns whatever it may have. The client buffers nothing while the request is out, so a permit that has left the tables has no
+buffer behind it. There is no committed "being recalled" state: a permit is recalled exactly while the file's holds conflict with it, which
+a new leader can see for itself. That left no rule beyond those of locks (a fence at a lapse, and no attempt to write without a
+standing lease), so there is no new model. The simulator has a sabotage switch for each rule.
+
+The cost is that a node writes unbuffered for one round trip when an exclusive permit becomes write-only.
+
+## Options that were only reasoned about
+
+- **Granting only at the open.** Closes are sent up to 100 ms late. A rank that creates the file read-write and closes it would then
+  leave the whole job unbuffered. So clients that were denied list the file in their long poll, and get an offer.
+- **Letting a write-only truncate pass the other writers' buffers.** `> file` would then bring old bytes back. A round of flushes
+  before the truncate would fix that, but an exclusive holder also caches the size. So the service refuses a truncate while another client has
+  a permit, and the truncating client takes a reader's hold until its cut is complete. Truncates that arrive together share one recall.
+- **Saying `--disjoint` with the open,** in a spare flag. The kernel strips unknown flags, and the others mean something. The preload library
+  sends an ioctl after the open instead. Each such open therefore recalls the permits for a moment.
+- **Counting every write-only open as write-only.** An unbuffered node would then have to tell the service when it opens the file again to
+  read. So a node that does not buffer the file counts as a reader. It pays nothing, and keeps every promise.
+
+## Numbers
+
+On simulated machines, 256 clients open one file twice each, write-only, while a read-write close is on its way
+(`node/tests/service/permits.rs`). Opens, exchanges, waits and polls came to 1,537 requests, and all buffered after 41 ms. With `O_TRUNC` on every open
+it was 3,072 requests and 217 ms.
+
+## What went wrong
+
+- A wait for a recall first had the mount's deadline. A seed with a deadline of 2 s failed an open on a healthy node, because a dead one
+  still had its lease. The wait now outlasts a lease.
+- An offer that crossed a grant made the client believe that it had yet to ask, while it held the permit. Its next open for writing then waited
+  for an answer that nobody was getting. The simulator found that in 6 of 600 buffered seeds.
+- A seed that allows one fault at a time, and 20 s for a call, had an open of 24 s. A client had died, and 4 s later so did the leader, whose
+  successor gave the dead lease its full time again. Those are two faults at once, so in buffered seeds a client's death now lasts until its lease has run out.
+- The first fault tests held the buffered descriptor in the test's process, and hung. Every child inherits the descriptor and closes it
+  at `exec`, and a close waits for the buffer. So the command that was to mend the network waited for the network. The tests now write from a
+  process of their own. A real program that starts another pays the same flush.
+
+## Known gap
+
+A node whose lease has lapsed goes on reading and writing its open files, because those calls must not depend on the service. The service no longer
+counts it, so another node may get an exclusive permit. Closing that gap would stall all I/O on buffered files whenever the service is down.
