@@ -54,9 +54,14 @@ inference alone costs the write path nothing. Its price is that a file cannot be
   superseded it, and no leader was left. The id now starts from the clock, where that is above every known id. A wrong clock costs one more `recover`.
 - A backup can hold a truncate that is queued behind another. A truncate after the restore was merged with it, and so would have cut off what was
   written since. This was found by reading. A queued cut of an earlier era is no longer merged.
+- A file was deleted, only three servers heard of it, and they were lost with the service. After `recover` the file was back, and a job rewrote and synced it. When
+  those servers returned, their tombstone freed it everywhere. Ignoring such a tombstone is not enough, because its server would refuse the file and keep no
+  fragment of it. Taking the tombstone back would make that server an old disk for the file, and several may return at once. So a restored service notes which
+  files are opened, and keeps such a server out until the file has been copied or deleted. It costs one row for each file opened after a restore.
 
 ## What is left
 
+- At 1+2 a write can complete before its group is confirmed, and a tombstone that arrives in that time is still obeyed.
 - An old disk of the lone voter still serves if the only servers that it can reach have been down since before the recovery.
 - Between a restore by hand and the first word from a server that was up after the copy, the service does not know that it has gone back. If such servers
   are all down, it can serve for that long in the old era. File ids are safe even then, and so are the shards of the servers that are down.

@@ -101,7 +101,9 @@ pub(crate) fn apply(tables: &mut Tables, command: Command) -> Result<Stamp, Erro
             let forgotten = forgotten_era(tables, seen.as_slice())?;
             move_past(tables, forgotten.max(cluster::forgotten_era(tables, &groups)?))?;
             count_groups(tables, seen.map_or(0, |seen| seen.groups))?;
-            cluster::learn(tables, groups, &graves)?;
+            if cluster::in_use_again(tables, seen, &graves)?.is_none() {
+                cluster::learn(tables, groups, &graves)?;
+            }
         }
     }
     stamp(tables)

@@ -132,8 +132,11 @@ impl Recovery {
             Some(named) => Some(named),
             None => best_copy(dir, link, &own, &others, &mut unreadable).await,
         };
+        // The voter of an earlier recovery keeps its files for good, so it must not stand in the way of a named backup.
+        let latest = others.directory.as_ref().map(|directory| directory.recovery).unwrap_or_default();
         let better_voter = others
             .best_voter()
+            .filter(|(_, it)| !is_named || it.progress.recovery >= latest)
             .filter(|(_, it)| chosen.as_ref().is_none_or(|own| it.progress > own.0.progress));
         if let Some((address, _)) = better_voter {
             return Err(Refusal::BetterCopy(address.into()));

@@ -22,7 +22,7 @@ crate::calls! {
         GetStatus => Status,
         ReportFaults => (),
         Retire => Result<(), Objection>,
-        Remind => Stamp,
+        Remind => Result<Stamp, FileId>,
         ListGroups => GroupList,
     }
 }
@@ -64,7 +64,8 @@ pub struct Registered {
 }
 
 /// Tells a service that has gone back what a storage server remembers. A long list of tombstones takes several of
-/// these. The reply to the last is the stamp to register with.
+/// these. The reply to the last is the stamp to register with. An error names a file that one of the tombstones covers,
+/// but that is in use again. The server must stay out until that file is deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Remind {
     /// The last stamp that the server was given.

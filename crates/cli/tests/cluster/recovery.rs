@@ -321,6 +321,32 @@ fn a_write_through_an_old_descriptor_is_refused_or_shows_in_lost_and_found() {
 }
 
 #[test]
+fn a_late_servers_tombstone_does_not_free_a_file_that_was_rewritten_after_the_restore() {
+    let cluster = launch(plan(7, "4+3", "1h"));
+    let (voters, others) = await_voters(&cluster);
+    let id = write(&cluster, "file", 0, &bytes(1, MIB));
+    let backup = back_up(&cluster);
+    // Only three servers hear of the deletion. Two of them then lose their disks, and the third is slow to return.
+    let (late, wiped, unaware) = (voters[0], &voters[1..3], [&voters[3..], &others[..]].concat());
+    cluster.kill_all(unaware.iter().copied()).unwrap();
+    with_client(&cluster, async |client| client.remove_path("file").await.unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.kill_all([META, late, wiped[0], wiped[1]]).unwrap();
+    wiped.iter().for_each(|&node| cluster.wipe(node).unwrap());
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    start_all(&cluster, daemons(7).into_iter().filter(|&node| node != late));
+    await_status(&cluster, "a leader", |it| it["leader"].is_string());
+    write(&cluster, "file", 0, &bytes(2, MIB));
+
+    cluster.start(late).unwrap();
+    let reason = format!("inode number {id} was deleted");
+    wait_until("the late server to be kept out", || Ok(cluster.log(late).contains(&reason))).unwrap();
+    assert_holds(&cluster, "file", &bytes(2, MIB));
+    with_client(&cluster, async |client| client.remove_path("file").await.unwrap());
+    await_status(&cluster, "the late server to join", |it| it["health"] == "ok");
+}
+
+#[test]
 fn with_every_voter_gone_recover_finds_a_backup_that_nobody_asked_for() {
     let cluster = launch(plan(8, "4+2", "1h"));
     let (voters, others) = await_voters(&cluster);

@@ -49,7 +49,7 @@ pub use command::{Command, apply};
 pub use cuts::{generation, pending as pending_cut, truncate};
 pub use graves::{bury, is_buried};
 pub use layouts::choose_layout;
-pub use restore::{addresses, begin_era, forgotten_era, learn};
+pub use restore::{addresses, begin_era, forgotten_era, in_use_again, learn};
 pub use service::Service;
 
 /// Settings that take effect while this node leads.

@@ -16,19 +16,24 @@ use layout::GroupId;
 use protocol::cluster::{Grave, GroupList, Register, Remind};
 use protocol::history::{Era, Stamp};
 use protocol::quorum::{Standing, read_quorum};
-use protocol::{Boot, Epoch, Group, ServerId};
+use protocol::{Boot, Epoch, FileId, Group, ServerId};
 use vault::{Error, Tables};
 
 use super::survey::Survey;
 use super::tables::{self, CHARTER, Charter, Duty, SERVERS, Server};
 use super::{Command, Service, graves};
-use crate::{Deposed, history};
+use crate::{Deposed, history, namespace};
 
 impl Service {
     /// Takes in what a server remembers. If that begins an era, this leadership ends and the server asks the next.
-    pub(super) async fn remind(&self, mut request: Remind) -> Result<Stamp, Deposed> {
+    pub(super) async fn remind(&self, mut request: Remind) -> Result<Result<Stamp, FileId>, Deposed> {
         // Every server sends much the same tombstones, and the log need not hold them all.
         request.graves = self.leader.peek(|tables| graves::unknown(tables, &request.graves))?;
+        let (seen, graves) = (request.seen, request.graves.clone());
+        let in_use_again = || self.leader.peek(|tables| in_use_again(tables, seen, &graves));
+        if let Some(file) = in_use_again()? {
+            return Ok(Err(file));
+        }
         let leader = self.leader.clone();
         // Not dropped with the caller, because the leadership must end if the command begins an era.
         let (reply, replied) = tokio::sync::oneshot::channel();
@@ -41,8 +46,26 @@ impl Service {
         });
         let stamp = replied.await.map_err(|_| Deposed)??;
         self.summons.send_replace(());
-        Ok(stamp)
+        // A file may have been opened while the command was on its way.
+        Ok(in_use_again()?.map_or(Ok(stamp), Err))
     }
+}
+
+/// A file that one of a server's tombstones covers, but that may have been written since the restore.
+///
+/// Such a server is kept out, because it would refuse the file and keep no fragment of it. An open alone is not enough:
+/// until one of the file's groups is confirmed, most servers may have the tombstone and just be slow to say so.
+pub fn in_use_again(tables: &Tables, seen: Option<Stamp>, graves: &[Grave]) -> Result<Option<FileId>, Error> {
+    let era = history::era(tables)?;
+    for &grave in graves {
+        for (file, groups) in namespace::reopened_after(tables, grave, seen.unwrap_or_default().era)? {
+            let may_be_written = tables::groups(tables, &groups)?.iter().any(|it| is_confirmed(it, era));
+            if may_be_written && !graves::is_buried(tables, file)? {
+                return Ok(Some(file));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Whether a server may know something that the tables lack.

@@ -12,7 +12,7 @@ use protocol::{FileId, Timestamp};
 use vault::Tables;
 
 use super::schema::{HOLDERS, HOLDS, INODES, LEASES, Node};
-use super::{Edit, Stop, attributes, permits, remove, require};
+use super::{Edit, Stop, attributes, permits, remove, reopened, require};
 use crate::cluster;
 
 pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
@@ -28,6 +28,7 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
         let hold = Hold { lease, id };
         let is_file = edit.tables.get(INODES, &file.0)?.is_some_and(|node| node.layout().is_ok());
         if is_file && is_unused(edit.tables, hold)? {
+            reopened::note(edit.tables, file)?;
             take(edit.tables, hold, file, false);
         }
     }
@@ -60,6 +61,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     } else {
         node.report(edit.tables)?
     };
+    reopened::note(edit.tables, id)?;
     take(edit.tables, hold, id, usage.write_only);
     // A permit's holder must not be surprised by a cut. A client that truncates waits for all cuts up to its own.
     let is_cut_pending =

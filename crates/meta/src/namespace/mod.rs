@@ -18,6 +18,7 @@ mod permits;
 mod recalls;
 mod remove;
 mod rename;
+mod reopened;
 mod salvage;
 mod schema;
 mod service;
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 use vault::Tables;
 
 pub use holds::begin_era;
+pub use reopened::reopened_after;
 pub use service::Service;
 
 /// A change to the namespace, as the log holds it.

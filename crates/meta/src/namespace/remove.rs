@@ -4,7 +4,7 @@ use protocol::namespace::{Place, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
 use vault::Tables;
 
-use super::schema::{self, Child, INODES, LISTINGS, Node};
+use super::schema::{self, Child, INODES, LISTINGS, Node, REOPENED};
 use super::{Edit, Stop, holds, limbo, require, xattr};
 use crate::cluster;
 
@@ -50,6 +50,9 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     }
     xattr::remove_all(tables, id)?;
     tables.delete(INODES, &id.0);
+    if tables.get(REOPENED, &id.0)?.is_some() {
+        tables.delete(REOPENED, &id.0);
+    }
     schema::count(tables, |counts| counts.live_inodes -= 1)?;
     Ok(cluster::bury(tables, id)?)
 }

@@ -1,6 +1,7 @@
 //! The namespace's tables, and the rows of inodes and directory entries.
 
 use layout::Layout;
+use protocol::history::Era;
 use protocol::namespace::{
     Attributes, Body, Contents, Cookie, Entry, Inode, Kind, Permit, PermitId, Refusal, Striping,
 };
@@ -30,6 +31,8 @@ pub const HOLDERS: Table<(u64, bool, u64, u64), ()> = Table::new(55);
 pub const LIMBO: Table<u64, ()> = Table::new(56);
 /// By file, lease and hold.
 pub const PERMITS: Table<(u64, u64, u64), (PermitId, Permit)> = Table::new(57);
+/// By inode: the latest era in which it was opened, unless that is the first. See `reopened`.
+pub const REOPENED: Table<u64, Era> = Table::new(60);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {

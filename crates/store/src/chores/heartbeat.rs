@@ -15,6 +15,8 @@ use crate::seats::Member;
 use crate::server::Server;
 
 const RETRY: Duration = Duration::from_secs(1);
+/// How long a server that was kept out waits before it asks again.
+const REMIND_AGAIN: Duration = Duration::from_secs(4);
 /// The most runs of tombstones in one [`Remind`].
 const REMIND_PAGE: usize = 4096;
 /// How long a heartbeat may wait for the disk. Much longer, and a slow server would be taken for a dead one.
@@ -79,7 +81,7 @@ async fn outlast_read_leases(server: &Server) {
 }
 
 /// Tells a service that has gone back all that this server remembers. Returns the stamp to register with, unless a
-/// call failed.
+/// call failed or was refused.
 async fn remind(server: &Server) -> Result<Option<Stamp>> {
     tracing::warn!(
         rare = "service reminded",
@@ -91,8 +93,16 @@ async fn remind(server: &Server) -> Result<Option<Stamp>> {
         let next = graves.get(REMIND_PAGE - 1).and_then(|grave| grave.last.0.checked_add(1));
         let groups = book::descriptors(&server.vault.lock())?;
         match (meta.call(Remind { seen: meta.stamp(), groups, graves }).await, next) {
-            (Ok(_), Some(next)) => from = FileId(next),
-            (Ok(stamp), None) => return Ok(Some(stamp)),
+            (Ok(Ok(_)), Some(next)) => from = FileId(next),
+            (Ok(Ok(stamp)), None) => return Ok(Some(stamp)),
+            (Ok(Err(file)), _) => {
+                tracing::error!(
+                    "this server stays out: it knows that the file with inode number {file} was deleted before the \
+                     metadata was restored, but that file is in use again; copy it, and rename the copy over it"
+                );
+                sleep(REMIND_AGAIN).await;
+                return Ok(None);
+            }
             (Err(error), _) => {
                 tracing::warn!("cannot tell the metadata service this server's groups: {error}");
                 return Ok(None);
