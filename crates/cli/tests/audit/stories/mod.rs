@@ -7,6 +7,7 @@
 mod bytes;
 mod names;
 mod sizes;
+mod streams;
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -64,6 +65,7 @@ impl Window<'_> {
 pub fn begin_all(site: &Site) -> Result<Vec<Box<dyn Story>>> {
     let mut stories: Vec<_> = bytes::stories(site)?.into_iter().chain(names::stories(site)?).collect();
     stories.push(Box::new(sizes::Leaflets::new(site)?));
+    stories.push(Box::new(streams::Stream));
     stories.iter().try_for_each(|story| story.advance(site, 0))?;
     Ok(stories)
 }
