@@ -8,6 +8,7 @@
 //! | blobs | the reserve |
 //! | rows that the owner may refuse | three quarters of it |
 //! | such rows, into pages that deleted rows have left free | half of it |
+//! | urgent blobs, which finish a write that was begun | half of it |
 //! | a copy of another vault's tables | a quarter of it |
 //! | all other changes | nothing, and then the ballast is dropped |
 

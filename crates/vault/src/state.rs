@@ -243,12 +243,19 @@ impl Shared {
     }
 
     pub(crate) fn usage(&self, state: &State) -> Usage {
+        self.usage_keeping(state, self.options.reserve_bytes.min(self.directory.space().total / 8))
+    }
+
+    /// The room for a blob without which a file could not be deleted. See [`crate::headroom`].
+    pub(crate) fn room_for_urgent_blobs(&self, state: &State) -> u64 {
+        self.usage_keeping(state, self.options.reserve_bytes.min(self.directory.space().total / 8) / 2).free
+    }
+
+    fn usage_keeping(&self, state: &State, reserve: u64) -> Usage {
         let space = self.directory.space();
         let used = state.head().live_bytes + state.index.summary.row_bytes;
         let total = self.options.capacity.map_or(space.total, |capacity| capacity.min(space.total));
-        let spoken_for = self.options.reserve_bytes.min(space.total / 8)
-            + self.uncommitted_bytes(state)
-            + self.row_log_reserve(state);
+        let spoken_for = reserve + self.uncommitted_bytes(state) + self.row_log_reserve(state);
         Usage { used, total, free: space.free.saturating_sub(spoken_for).min(total.saturating_sub(used)) }
     }
 

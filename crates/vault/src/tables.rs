@@ -155,11 +155,21 @@ impl<'a> Tables<'a> {
 
     /// Stores bytes until they are freed. [`Error::Full`] leaves room for table changes.
     pub fn append_blob(&mut self, bytes: Bytes) -> Result<Blob> {
+        self.append_blob_within(bytes, |shared, state| shared.usage(state).free)
+    }
+
+    /// Like [`Self::append_blob`], but may use half of the reserve. It is for the few bytes that must be stored before
+    /// others can be deleted.
+    pub fn append_urgent_blob(&mut self, bytes: Bytes) -> Result<Blob> {
+        self.append_blob_within(bytes, Shared::room_for_urgent_blobs)
+    }
+
+    fn append_blob_within(&mut self, bytes: Bytes, room: impl Fn(&Shared, &State) -> u64) -> Result<Blob> {
         self.shared.directory.check()?;
         if bytes.is_empty() {
             return Ok(Blob { at: Position::default(), len: 0 });
         }
-        let fits = || bytes.len() as u64 <= self.shared.usage(&self.state).free;
+        let fits = || bytes.len() as u64 <= room(self.shared, &self.state);
         if !fits() {
             self.shared.directory.measure();
             if !fits() {

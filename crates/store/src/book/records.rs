@@ -138,7 +138,12 @@ impl Book<'_, '_> {
         self.sweep_under(header)?;
         let mut entry = Entry { lack: Lack::Inherited, ..known.clone().unwrap_or_else(|| bare(header)) };
         if entry.fragment.is_none() {
-            entry = entry.with_fragment(self.tables.append_blob(fragment)?);
+            // Until the settler has filled a record in, its file cannot be measured, and so not opened or truncated.
+            // Writes that met a full disk leave such records, so a fill must succeed where the write did not.
+            entry = entry.with_fragment(match if_unknown {
+                Arrival::Supplied => self.tables.append_urgent_blob(fragment)?,
+                _ => self.tables.append_blob(fragment)?,
+            });
         }
         if !entry.is_marked() {
             self.effects.arrival = Some(if known.is_none() { if_unknown } else { Arrival::Supplied });

@@ -176,3 +176,26 @@ fn a_full_cluster_gives_enospc_and_deleting_frees_space_as_root() -> Result<()> 
     trial.conclude()?;
     only_lacked_space(&trial)
 }
+
+/// The last write reaches only the k servers with room. After a restart it can no longer be shown to be absent.
+#[test]
+fn a_file_whose_last_write_met_full_disks_can_be_truncated_after_a_restart_as_root() -> Result<()> {
+    let hardware = Hardware { disks: Some(160 * MIB), ..PLAIN };
+    let trial = Trial::idle(binary(), Plan { servers: 6, ..plan(&[PATIENT]) }, hardware)?;
+    let fuller = [Node::Store(0), Node::Store(1)];
+    for node in fuller {
+        let mut filler = File::create(trial.cluster.home(node).join("filler"))?;
+        std::io::copy(&mut std::io::Read::take(std::io::repeat(1), 70 * MIB), &mut filler)?;
+        filler.sync_all()?;
+    }
+    let (path, block) = (trial.dir(0).join("large"), vec![7; MIB as usize]);
+    let file = File::create(&path)?;
+    let refusal = (0..1024).find_map(|nth| file.write_all_at(&block, nth * MIB).err());
+    ensure!(refusal.is_some_and(|error| error.to_string().contains(NO_SPACE)), "1 GiB cannot fit");
+    trial.cluster.kill(fuller[0])?;
+    trial.cluster.start(fuller[0])?;
+
+    ensure!(fs::metadata(trial.dir(1).join("large"))?.len() > 0);
+    File::options().write(true).open(trial.dir(1).join("large"))?.set_len(0)?;
+    Ok(wait_until("space to come back", || Ok(file.write_all_at(&block, 0).is_ok()))?)
+}
