@@ -145,6 +145,9 @@ pub struct SeatReport {
     pub wanted: u64,
     /// The size of those fragments.
     pub wanted_bytes: u64,
+    /// How many of those records guests wrote after the member took its seat. No former ever had those fragments,
+    /// and a hostile guest can keep this above zero for ever, by never sending this member its fragment.
+    pub withheld: u64,
     /// Fragments with a bad block, which it keeps until they are healed.
     pub damaged: u64,
     /// Unmarked records that it inherited, or that their writer seems to have abandoned.
@@ -166,17 +169,29 @@ pub struct SeatReport {
 }
 
 impl SeatReport {
-    /// Whether the member has all that it should, so that the seat's formers are no longer needed.
+    /// Whether the member has all that it should.
     pub fn is_healed(&self) -> bool {
+        self.is_ready_for_handoff() && self.withheld == 0
+    }
+
+    /// Whether it has all but [withheld](Self::withheld) fragments. Its formers are then no longer needed, and another
+    /// seat of its group can be drained. Each withheld record is on k + 1 other members, which a drain does not reduce.
+    pub fn is_ready_for_handoff(&self) -> bool {
         self.standing == Standing::CaughtUp
             && self.undecided == 0
-            && self.lacks_nothing()
+            && self.lacks_only_withheld()
             && !self.lacks_compaction
     }
 
     /// Whether it has every fragment that it, or any former of its seat, knows of, unmarked compactions aside.
     pub fn lacks_nothing(&self) -> bool {
-        self.standing >= Standing::Joining && !self.fenced && self.wanted == 0 && !self.leans_on_formers
+        self.lacks_only_withheld() && self.withheld == 0
+    }
+
+    /// As [`Self::lacks_nothing`], but it may lack [withheld](Self::withheld) fragments.
+    pub fn lacks_only_withheld(&self) -> bool {
+        let has_the_rest = self.wanted == self.withheld && !self.leans_on_formers;
+        self.standing >= Standing::Joining && !self.fenced && has_the_rest
     }
 }
 

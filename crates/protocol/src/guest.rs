@@ -149,6 +149,11 @@ impl Header {
         let digest = blake3::hash(&wire::encode(&rest));
         WriterId(u128::from_le_bytes(std::array::from_fn(|at| digest.as_bytes()[at])))
     }
+
+    /// Whether a guest wrote the record. A guest cannot hide that, because servers check its writer id.
+    pub fn is_by_guest(&self) -> bool {
+        self.version.writer == self.guest_writer()
+    }
 }
 
 /// The first 64 bits of a digest.

@@ -21,6 +21,9 @@ pub enum Limit {
     /// A guest asked for something that its capability does not allow.
     #[error("requests that its capability does not allow")]
     Denied,
+    /// A server keeps having to heal the user's new writes. An honest guest also skips a server that is slow.
+    #[error("writes that keep leaving out a server, which is either slow or being starved on purpose")]
+    Withheld,
     /// Writes to one chunk wait until it has been compacted.
     #[error("too many overlapping writes in one chunk, which waits to be compacted")]
     Overlaps,

@@ -48,6 +48,8 @@ const THROTTLED_REST_FACTOR: u32 = 9;
 const DISK_WINDOW: usize = 4 << 20;
 /// The least that one write or read counts for in that window.
 const DISK_COST_MIN: usize = 4 << 10;
+/// `status` names a user once the server has been healing that user's new writes for this long, with no gap as long.
+const WITHHELD_NOTABLE_AFTER: Duration = Duration::from_secs(10);
 /// The most users that one heartbeat names.
 const MOST_REPORTED: usize = 64;
 
@@ -79,6 +81,8 @@ struct Account {
     /// Time that the user must rest, because of long steps or throttling.
     rest: Duration,
     throttled_until: Option<Instant>,
+    /// When the server began healing the user's new writes, and when it last healed one.
+    withheld: Option<(Instant, Instant)>,
     /// Since the last heartbeat.
     load: UserLoad,
 }
@@ -86,6 +90,14 @@ struct Account {
 impl Account {
     fn is_throttled(&self) -> bool {
         self.throttled_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    fn withholding_since(&self) -> Option<Instant> {
+        self.withheld.filter(|(_, last)| last.elapsed() < WITHHELD_NOTABLE_AFTER).map(|(first, _)| first)
+    }
+
+    fn is_worth_keeping(&self) -> bool {
+        self.is_throttled() || self.withholding_since().is_some()
     }
 }
 
@@ -129,7 +141,7 @@ impl Shares {
             let load =
                 Some(std::mem::take(&mut share.account.lock().load)).filter(|it| *it != UserLoad::default());
             loads.extend(load.map(|load| (user, load)));
-            load.is_some() || Arc::strong_count(share) > 1 || share.account.lock().is_throttled()
+            load.is_some() || Arc::strong_count(share) > 1 || share.account.lock().is_worth_keeping()
         });
         loads.sort_by_key(|(_, load)| Reverse((load.hit.is_some(), load.busy_micros)));
         loads.truncate(MOST_REPORTED);
@@ -206,6 +218,15 @@ impl Share {
     /// Throttles the user for a while.
     pub(crate) fn throttle(&self) {
         self.account.lock().throttled_until = Some(Instant::now() + THROTTLED_FOR);
+    }
+
+    /// Notes that the server had to heal a fragment which the user's guest did not send it.
+    pub(crate) fn note_withheld(&self, file: FileId) {
+        let since = self.account.lock().withholding_since().unwrap_or_else(Instant::now);
+        self.account.lock().withheld = Some((since, Instant::now()));
+        if since.elapsed() >= WITHHELD_NOTABLE_AFTER {
+            self.note_limit(Limit::Withheld, Some(file));
+        }
     }
 
     /// Has `status` name the user and the file.

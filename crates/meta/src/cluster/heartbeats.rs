@@ -64,7 +64,7 @@ impl Attendance {
             tracing::info!(server = %report.server, "a storage server's disk answers again");
         }
         let pulse = self.pulses.entry(report.server).or_insert_with(|| Pulse::new(report.clone(), now));
-        let gist = |seat: &SeatReport| (seat.at, seat.is_healed());
+        let gist = |seat: &SeatReport| (seat.at, seat.is_healed(), seat.is_ready_for_handoff());
         let news = pulse.starting || !pulse.report.seats.iter().map(gist).eq(report.seats.iter().map(gist));
         pulse.update(report, now, tuning);
         news

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - A seat changes hands only while the members that stay can unfence the newcomer and tell it of every
 //!   complete record. With more servers down than that, waiting is the only thing that can help.
-//! - A Move starts only when all the group's other seats are whole.
+//! - A Move starts only when all the group's other seats are whole. Fragments that guests have withheld do not hold
+//!   up a server that must leave, because a hostile guest can keep withholding more.
 //! - A former is let go only when its successor has all that it had, or is lost and no other seat lacks anything.
 
 use std::collections::BTreeMap;
@@ -90,9 +91,11 @@ impl Steward {
             // A full or failing server may never heal its seat. That is why it is leaving.
             let leaver = sites.iter().find(|site| site.id == group.member(seat).server)?;
             let must_leave = matches!(leaver.appetite, Appetite::Shedding | Appetite::Nothing);
-            let fit = others_whole(survey, group, seat)
-                && (survey.is_whole(group, seat) || must_leave && survey.standing(group, seat).is_some())
-                && !survey.has_leftovers(to, group);
+            let is_group_ready = match must_leave {
+                true => others_ready(survey, group, seat) && survey.standing(group, seat).is_some(),
+                false => group.code.seats().all(|seat| survey.is_whole(group, seat)),
+            };
+            let fit = is_group_ready && !survey.has_leftovers(to, group);
             fit.then(|| (group.id, survey.amendment(group, vec![(seat, to)])))
         };
         firsts.into_values().filter_map(start).collect()
@@ -195,9 +198,10 @@ fn heir(survey: &Survey, group: &Group, seat: Seat) -> Heir {
     }
 }
 
-/// Lets go of the formers of seats that are healed.
+/// Lets go of the formers of seats that have all that those could give.
 fn release(survey: &Survey, group: &Group) -> Option<Amendment> {
-    let done = |&seat: &Seat| !group.member(seat).formers.is_empty() && survey.is_healed(group, seat);
+    let done =
+        |&seat: &Seat| !group.member(seat).formers.is_empty() && survey.is_ready_for_handoff(group, seat);
     let released: Seats = group.code.seats().filter(done).collect();
     (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
 }
@@ -240,8 +244,10 @@ fn growth(survey: &Survey) -> Option<Command> {
     Some(Command::Grow { first: GroupId(charter.groups), groups })
 }
 
-fn others_whole(survey: &Survey, group: &Group, seat: Seat) -> bool {
-    group.code.seats().all(|other| other == seat || survey.is_whole(group, other))
+fn others_ready(survey: &Survey, group: &Group, seat: Seat) -> bool {
+    let is_ready =
+        |other| survey.is_ready_for_handoff(group, other) && group.member(other).formers.is_empty();
+    group.code.seats().all(|other| other == seat || is_ready(other))
 }
 
 fn all_members_up(survey: &Survey) -> bool {

@@ -104,6 +104,12 @@ impl Survey {
         self.report(group, seat).is_some_and(|report| report.at == group.at() && report.is_healed())
     }
 
+    /// As [`Self::is_healed`], but whatever guests have withheld from the member is left out.
+    pub fn is_ready_for_handoff(&self, group: &Group, seat: Seat) -> bool {
+        self.report(group, seat)
+            .is_some_and(|report| report.at == group.at() && report.is_ready_for_handoff())
+    }
+
     /// Whether a seat is healed, and has no formers.
     pub fn is_whole(&self, group: &Group, seat: Seat) -> bool {
         self.is_healed(group, seat) && group.member(seat).formers.is_empty()

@@ -9,11 +9,10 @@ use std::ops::Bound;
 use layout::MAX_SEATS;
 use protocol::store::{Cursor, News};
 use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
-use serde::de::DeserializeOwned;
-use vault::{Table, Tables};
+use vault::Tables;
 
 use super::schema::{
-    CURSORS, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, UNMARKED, Unmarked, WANTED, log_key,
+    CURSORS, HealQueue, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, UNMARKED, Unmarked, WANTED, log_key,
 };
 use super::{Book, Entry, Result, Tenure, is_buried, ledger};
 
@@ -79,7 +78,8 @@ impl Book<'_, '_> {
 
     /// A page of the unmarked records, after one of them.
     pub(crate) fn unmarked(&self, after: Option<&Header>) -> Result<Vec<Entry>> {
-        self.page_of(UNMARKED, after)
+        let (start, end) = self.keys_after(after);
+        self.page_of(self.tables.range(UNMARKED, (start, end)).map(|row| row.map(|(key, _)| key)))
     }
 
     /// Whether a file has an unmarked write from this epoch or an earlier one. A compaction changes no byte.
@@ -101,9 +101,23 @@ impl Book<'_, '_> {
         count(self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, 0..=u64::MAX)))
     }
 
-    /// A page of the marked records whose fragments are missing, after one of them.
-    pub(crate) fn wanted(&self, after: Option<&Header>) -> Result<Vec<Entry>> {
-        self.page_of(WANTED, after)
+    /// A page of one queue's marked records whose fragments are missing, after one of them.
+    pub(crate) fn wanted(&self, queue: HealQueue, after: Option<&Header>) -> Result<Vec<Entry>> {
+        let ((start, end), in_queue) = (self.keys_after(after), |key| (self.tenure, queue, key));
+        let rows = self.tables.range(WANTED, (start.map(in_queue), end.map(in_queue)));
+        self.page_of(rows.map(|row| row.map(|((.., key), ())| key)))
+    }
+
+    /// The queues that are not empty.
+    pub(crate) fn heal_queues(&self) -> Result<Vec<HealQueue>> {
+        let all = RecordKey::of_files(self.tenure, 0..=u64::MAX);
+        let last = (self.tenure, HealQueue { user: u32::MAX, is_withheld: true }, all.end);
+        let (mut queues, mut from) = (Vec::new(), (self.tenure, HealQueue::default(), all.start));
+        while let Some(((_, queue, _), ())) = self.tables.range(WANTED, from..=last).next().transpose()? {
+            queues.push(queue);
+            from = (self.tenure, queue, all.end);
+        }
+        Ok(queues)
     }
 
     /// Whether more may follow these.
@@ -167,15 +181,15 @@ impl Book<'_, '_> {
         self.tables.delete(LOG, &log_key(self.tenure, cursor));
     }
 
-    fn page_of<V: DeserializeOwned>(
-        &self,
-        keys: Table<RecordKey, V>,
-        after: Option<&Header>,
-    ) -> Result<Vec<Entry>> {
+    fn keys_after(&self, after: Option<&Header>) -> (Bound<RecordKey>, Bound<RecordKey>) {
         let all = RecordKey::of_files(self.tenure, 0..=u64::MAX);
         let start = after
             .map_or(Bound::Included(all.start), |header| Bound::Excluded(RecordKey::of(self.tenure, header)));
-        let page = self.tables.range(keys, (start, Bound::Excluded(all.end))).take(self.tuning.page_limit);
-        page.filter_map(|row| row.and_then(|(key, _)| self.tables.get(RECORDS, &key)).transpose()).collect()
+        (start, Bound::Excluded(all.end))
+    }
+
+    fn page_of(&self, keys: impl Iterator<Item = Result<RecordKey>>) -> Result<Vec<Entry>> {
+        let page = keys.take(self.tuning.page_limit);
+        page.filter_map(|key| key.and_then(|key| self.tables.get(RECORDS, &key)).transpose()).collect()
     }
 }

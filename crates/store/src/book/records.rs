@@ -21,8 +21,8 @@ use protocol::{Fact, Header, Ranges, Sabotage, Seats, Version, overlap, sabotage
 use vault::Blob;
 
 use super::schema::{
-    CHUNKS, CLASSES, COMPACTIONS, ChunkKey, Entry, LEDGERS, Lack, RECORDS, RecordKey, Summary, UNMARKED,
-    UNRECLAIMED, UNTIDY, Unmarked, WANTED,
+    CHUNKS, CLASSES, COMPACTIONS, ChunkKey, Entry, HealQueue, LEDGERS, Lack, RECORDS, RecordKey, Summary,
+    UNMARKED, UNRECLAIMED, UNTIDY, Unmarked, WANTED,
 };
 use super::{Arrival, Book, Result, ledger};
 
@@ -445,13 +445,15 @@ impl Book<'_, '_> {
         let mut ledger = ledger(self.tables, self.tenure)?;
         self.count(&mut ledger.wanted, wanted, 1)?;
         self.count(&mut ledger.wanted_bytes, wanted, header.stripe.sealed_len(self.tenure.seat) as u64)?;
+        let queue = HealQueue::of(self.tenure, header);
+        self.count(&mut ledger.withheld, wanted, queue.is_withheld.into())?;
         self.assert(ledger.wanted > 0 || ledger.wanted_bytes == 0, "no bytes are wanted if no record is")?;
         self.tables.put(LEDGERS, &self.tenure, &ledger);
         if wanted {
-            self.tables.put(WANTED, &key, &());
+            self.tables.put(WANTED, &(self.tenure, queue, key), &());
             self.effects.wanted = true;
         } else {
-            self.tables.delete(WANTED, &key);
+            self.tables.delete(WANTED, &(self.tenure, queue, key));
         }
         Ok(())
     }

@@ -28,8 +28,8 @@ pub(super) const CHUNKS: Table<ChunkKey, Summary> = Table::new(7);
 pub(super) const RECORDS: Table<RecordKey, Entry> = Table::new(8);
 
 pub(super) const UNMARKED: Table<RecordKey, Unmarked> = Table::new(9);
-/// Marked records whose fragment is missing.
-pub(super) const WANTED: Table<RecordKey, ()> = Table::new(10);
+/// Marked records whose fragment is missing, by the queue in which they wait to be healed.
+pub(super) const WANTED: Table<(Tenure, HealQueue, RecordKey), ()> = Table::new(10);
 /// Chunks to compact, and whether each has been left alone since the compactor last looked.
 pub(super) const UNTIDY: Table<ChunkKey, bool> = Table::new(11);
 /// Chunks that may hold covered records, and whether nothing has queued each again since its pass began.
@@ -67,6 +67,31 @@ impl Key for Tenure {
     fn decode(input: &mut &[u8]) -> Option<Self> {
         let (group, since, seat) = Key::decode(input)?;
         Some(Self { group: GroupId(group), since: Epoch(since), seat: Seat(seat) })
+    }
+}
+
+/// Missing fragments wait in queues that take turns, so that no user's backlog can starve another's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct HealQueue {
+    pub(crate) user: u32,
+    /// Whether a guest wrote the records after this member took its seat. They have a queue of their own, or a user
+    /// could delay a drain by keeping her older records behind them.
+    pub(crate) is_withheld: bool,
+}
+
+impl HealQueue {
+    pub(crate) fn of(tenure: Tenure, header: &Header) -> Self {
+        Self { user: header.user, is_withheld: header.epoch >= tenure.since && header.is_by_guest() }
+    }
+}
+
+impl Key for HealQueue {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.user, self.is_withheld).encode(out);
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        Key::decode(input).map(|(user, is_withheld)| Self { user, is_withheld })
     }
 }
 
@@ -180,6 +205,8 @@ pub(crate) struct Ledger {
     pub(crate) head: Cursor,
     pub(crate) wanted: u64,
     pub(crate) wanted_bytes: u64,
+    /// How many of the wanted records are [withheld](HealQueue::is_withheld).
+    pub(crate) withheld: u64,
     /// How many entries have a damaged fragment.
     pub(crate) damaged: u64,
 }

@@ -109,9 +109,12 @@ pub(super) async fn run(post: Post) {
         let (heard, open) = count_holders(&post, due).await;
         let offenders = repeat_offenders(&post, &users);
         // A record that is absent puts no data at risk. If a repeat offender's counted, that user could keep the group
-        // degraded for ever, and no seat in it could move.
-        let counts =
-            |it: &&Finding| it.verdict != Some(Verdict::Absent) || !offenders.contains(&it.header.user);
+        // degraded for ever, and no seat in it could move. So could a guest who covers each record before it is blamed.
+        let counts = |it: &&Finding| match it.verdict {
+            Some(Verdict::Absent) => !offenders.contains(&it.header.user) && !it.header.is_by_guest(),
+            None => !it.header.is_by_guest(),
+            Some(_) => true,
+        };
         let undecided = open.iter().filter(counts).count().max(inherited) as u64;
         let stranded = open.iter().any(|finding| finding.is_stranded(heard));
         post.update(|member| {

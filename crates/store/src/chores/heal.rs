@@ -5,7 +5,9 @@
 //!
 //! What is least protected goes first. The records that one more loss would destroy have passes of their own.
 //! Those are *rescues*, and every server that they touch holds all other healing back for them.
+//! Within a pass, users take turns.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::ready;
 use std::sync::atomic::AtomicBool;
@@ -23,7 +25,7 @@ use transport::Caller;
 
 use super::decide::poll;
 use super::{Post, is_sound};
-use crate::book;
+use crate::book::{self, Book, HealQueue};
 use crate::server::{DECODING, Server};
 
 /// The most fragments, and bytes of them, that one seat asks for at a time.
@@ -33,6 +35,8 @@ const BYTES: usize = 3 << 20;
 const COST_OF_COUNTING: usize = 1024;
 /// Before going over those that could not be healed.
 const RETRY: Duration = Duration::from_millis(500);
+/// The same, while another queue keeps the pass going.
+const REVISIT_AFTER: Duration = Duration::from_secs(10);
 /// After a pass that found nothing of its priority, it rests for this many times as long as the pass took.
 const REST_FACTOR: u32 = 4;
 /// Long enough for a peer that serves clients first.
@@ -77,13 +81,49 @@ async fn heal_all(post: &Post, priority: Priority) {
 
 /// One pass over the records whose fragments are missing.
 fn wanted(post: &Post, pass: &Pass) -> impl futures::Stream<Item = Rebuild> {
-    let pages = stream::unfold(None, async |after: Option<Header>| {
-        let page = post.step(|_, book| book.wanted(after.as_ref())).ok()?;
-        let headers: Vec<_> = page.into_iter().map(|entry| entry.header).collect();
-        let last = headers.last()?.clone();
-        Some((stream::iter(triage(post, headers, pass).await), Some(last)))
+    let pages = stream::unfold(Turns::default(), async |mut turns| {
+        let headers = post.step(|_, book| turns.next_page(book)).ok()??;
+        Some((stream::iter(triage(post, headers, pass).await), turns))
     });
     pages.flatten()
+}
+
+/// How far a pass has got in each [`HealQueue`]. The queues take turns, a page at a time.
+///
+/// A user who adds records faster than they are healed makes the pass endless. So a queue that has been read to its end
+/// starts again after [`REVISIT_AFTER`], if the pass is still going on.
+#[derive(Default)]
+struct Turns {
+    /// The queues that have yet to have their turn in this round.
+    round: Vec<HealQueue>,
+    /// The last record that each queue gave.
+    cursors: BTreeMap<HealQueue, Header>,
+    /// When each queue was last read to its end.
+    finished: BTreeMap<HealQueue, Instant>,
+}
+
+impl Turns {
+    /// `None` once every queue has been read to its end.
+    fn next_page(&mut self, book: &Book) -> book::Result<Option<Vec<Header>>> {
+        loop {
+            let Some(queue) = self.round.pop() else {
+                self.round = book.heal_queues()?;
+                if self.round.iter().all(|queue| self.finished.contains_key(queue)) {
+                    return Ok(None);
+                }
+                continue;
+            };
+            if self.finished.get(&queue).is_some_and(|when| when.elapsed() < REVISIT_AFTER) {
+                continue;
+            }
+            let page = book.wanted(queue, self.cursors.remove(&queue).as_ref())?;
+            if let Some(last) = page.last() {
+                self.cursors.insert(queue, last.header.clone());
+                return Ok(Some(page.into_iter().map(|entry| entry.header).collect()));
+            }
+            self.finished.insert(queue, Instant::now());
+        }
+    }
 }
 
 /// Finds out who holds each record. With fewer than k fragments in sight, haste would be of no use, and
@@ -137,6 +177,9 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
         tracing::debug!(rare = "healed a fragment", group = %post.group.id, ?header);
         if rebuild.priority == Priority::Rescue {
             tracing::debug!(rare = "rescued a record");
+        }
+        if header.epoch == post.group.epoch && header.is_by_guest() {
+            server.shares.of(header.user).note_withheld(header.file);
         }
         let mut traffic = server.traffic.lock();
         traffic.healed += 1;

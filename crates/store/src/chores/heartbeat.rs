@@ -159,7 +159,11 @@ async fn vouch(server: &Server) -> Result<Heartbeat> {
     let mut ready: Vec<_> = {
         let mut seats = server.seats.lock();
         let mut succeeds = |group| seats.member(group).is_some_and(|member| member.has_formers());
-        heartbeat.seats.iter_mut().filter(|seat| seat.lacks_nothing() && succeeds(seat.at.group)).collect()
+        heartbeat
+            .seats
+            .iter_mut()
+            .filter(|seat| seat.lacks_only_withheld() && succeeds(seat.at.group))
+            .collect()
     };
     if !ready.is_empty() && !matches!(timeout(DISK_PATIENCE, server.vault.durable(lsn)).await, Ok(Ok(()))) {
         ready.iter_mut().for_each(|seat| seat.leans_on_formers = true);
@@ -204,6 +208,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         fenced: member.fenced,
         wanted: ledger.wanted,
         wanted_bytes: ledger.wanted_bytes,
+        withheld: ledger.withheld,
         damaged: ledger.damaged,
         undecided: member.undecided,
         stranded: member.stranded,

@@ -117,6 +117,7 @@ impl Cluster {
             standing: Standing::CaughtUp,
             fenced: false,
             wanted,
+            withheld: 0,
             damaged: 0,
             wanted_bytes: wanted,
             undecided: 0,

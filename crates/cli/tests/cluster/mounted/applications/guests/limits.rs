@@ -141,6 +141,16 @@ impl User {
         self.call(seat, write, fragment).await
     }
 
+    /// Writes a record to these members, and then tells every member that it is complete.
+    async fn complete(&self, header: Header, holders: protocol::Seats) {
+        let acks = join_all(holders.iter().map(|seat| self.write(seat, &header, 7))).await;
+        if acks.iter().all(Result::is_ok) {
+            let receipts = acks.iter().flatten().fold(Receipt::default(), |all, ack| all ^ ack.receipt);
+            let marks = Marks(vec![Mark { group: self.group.id, header, holders, receipts }]);
+            join_all(self.group.code.seats().map(|seat| self.call(seat, marks.clone(), Bytes::new()))).await;
+        }
+    }
+
     /// Leaves an unfinished record at each offset, on one member. Returns how many it took, and how many met the limit.
     async fn pile(&self, seat: Seat, offsets: impl Iterator<Item = u64>) -> (usize, usize) {
         let write = async |offset| self.write(seat, &self.header(offset, |_| {}), 7).await;
@@ -295,6 +305,77 @@ fn a_user_who_keeps_abandoning_records_cannot_keep_fencing_a_group_nor_block_a_d
                 _ = runtime.block_on(timeout(Duration::from_millis(100), &mut abandon));
             }
         })
+    });
+}
+
+/// Runs `observe` while the attacker repeats `step`, whose argument counts the steps.
+fn during<F>(
+    runtime: &tokio::runtime::Runtime,
+    attacker: &mut User,
+    observe: impl FnOnce() + Send,
+    mut step: F,
+) where
+    F: AsyncFnMut(&User, usize),
+{
+    std::thread::scope(|scope| {
+        let observer = scope.spawn(observe);
+        for nth in (0..).take_while(|_| !observer.is_finished()) {
+            runtime.block_on(async {
+                attacker.refresh().await;
+                step(attacker, nth).await;
+            });
+        }
+    });
+}
+
+#[test]
+fn a_guest_who_keeps_withholding_a_members_fragments_is_named_and_cannot_block_a_drain() {
+    let (site, runtime) = (Site::new(), runtime());
+    let _entered = runtime.enter();
+    let mut attacker = User::new(&site, ATTACKER, "bait", Right::Write);
+    let (path, bytes) = (site.mount(1).join("checkpoint"), noise(24 << 20));
+    fs::write(&path, &bytes).unwrap();
+    let (file, drained) = (attacker.id(), attacker.group.member(Seat(0)).server);
+    let observe = || {
+        await_blame(&site, "withheld", file);
+        site.cluster.run(&["server", "drain", &drained.to_string()]).unwrap();
+    };
+    // Both the drained seat's successor and a member that stays are left out, in turn.
+    during(&runtime, &mut attacker, observe, async |attacker, nth| {
+        for skipped in [0, 3] {
+            let header = attacker.header(((nth * 4 + skipped) * 10) as u64, |_| {});
+            let seats = attacker.group.code.seats().filter(|seat| seat.index() != skipped);
+            attacker.complete(header, seats.collect()).await;
+        }
+        sleep(Duration::from_millis(5)).await;
+    });
+    site.cluster.wait_healthy().unwrap();
+    assert!(fs::read(&path).unwrap() == bytes);
+}
+
+#[test]
+fn a_guest_who_covers_each_abandoned_record_in_time_cannot_block_a_drain() {
+    let (site, runtime) = (Site::new(), runtime());
+    let _entered = runtime.enter();
+    let mut attacker = User::new(&site, ATTACKER, "bait", Right::Write);
+    let (drained, (started, has_started)) =
+        (attacker.group.member(Seat(0)).server, std::sync::mpsc::channel());
+    let site = &site;
+    let observe = move || {
+        has_started.recv().unwrap();
+        site.cluster.run(&["server", "drain", &drained.to_string()]).unwrap();
+    };
+    // A record counts as undecided after two seconds, and is held against its writer after six.
+    let mut abandoned = std::collections::VecDeque::new();
+    during(&runtime, &mut attacker, observe, async |attacker, nth| {
+        _ = attacker.write(Seat(3), &attacker.header(nth as u64 * 10, |_| {}), 7).await;
+        abandoned.push_back((nth as u64 * 10, std::time::Instant::now()));
+        while let Some(&(offset, _)) = abandoned.front().filter(|(_, when)| when.elapsed().as_secs() >= 5) {
+            attacker.complete(attacker.header(offset, |_| {}), attacker.group.code.seats().collect()).await;
+            abandoned.pop_front();
+            _ = started.send(());
+        }
+        sleep(Duration::from_millis(100)).await;
     });
 }
 
