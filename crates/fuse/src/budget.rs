@@ -2,6 +2,9 @@
 //!
 //! A request borrows from its user's share first, and only then from the whole. So one user's backlog waits in that
 //! user's own queue, and requests that never finish hold no more than one share.
+//!
+//! All users' requests share the mount's connections, in order. Whatever one user has in flight is therefore a queue in
+//! front of the others, so shares shrink while users compete.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -11,6 +14,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
+
+use crate::recent_users::RecentUsers;
+
+/// Users compete for this long after two of them have borrowed.
+const COMPETING_FOR: Duration = Duration::from_secs(2);
+/// Meanwhile, each request counts this many times against its user's share.
+const COMPETING_COST_FACTOR: usize = 4;
 
 /// What even the smallest request costs: its task, its headers and its messages.
 const OVERHEAD: usize = 32 << 10;
@@ -23,10 +33,14 @@ pub(crate) struct Budget {
     free: Arc<Semaphore>,
     per_user: usize,
     shares: Mutex<BTreeMap<u32, Arc<Share>>>,
+    /// `None` if shares never shrink.
+    borrowers: Option<RecentUsers>,
 }
 
 struct Share {
     free: Arc<Semaphore>,
+    /// Waiters line up here, so that each one's cost is decided when its turn comes.
+    queue: tokio::sync::Mutex<()>,
     last_lent: Mutex<Instant>,
 }
 
@@ -39,21 +53,30 @@ pub(crate) struct Loan {
 impl Budget {
     /// Lends `per_user` bytes to each user, and `shares` times as much in all.
     pub(crate) fn new(per_user: usize, shares: usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(per_user * shares)), per_user, shares: Mutex::default() }
+        let free = Arc::new(Semaphore::new(per_user * shares));
+        Self { free, per_user, shares: Mutex::default(), borrowers: None }
+    }
+
+    /// The same, for requests that go to the servers.
+    pub(crate) fn shrinking(per_user: usize, shares: usize) -> Self {
+        Self { borrowers: Some(RecentUsers::default()), ..Self::new(per_user, shares) }
     }
 
     /// Borrows at once, if nobody is waiting and there is room.
     pub(crate) fn try_borrow(&self, user: u32, bytes: usize) -> Option<Loan> {
         let share = self.share(user);
-        let take = |free: &Arc<Semaphore>| free.clone().try_acquire_many_owned(self.cost(bytes)).ok();
-        let permits = [take(&share.free)?, take(&self.free)?];
+        let take = |free: &Arc<Semaphore>, cost| free.clone().try_acquire_many_owned(cost).ok();
+        let permits = [take(&share.free, self.cost_to_user(bytes))?, take(&self.free, self.cost(bytes))?];
         Some(share.lend(permits))
     }
 
     /// Waits for room.
     pub(crate) async fn borrow(&self, user: u32, bytes: usize) -> Loan {
         let (share, cost) = (self.share(user), self.cost(bytes));
-        let own = share.free.clone().acquire_many_owned(cost).await;
+        let own = {
+            let _first_in_queue = share.queue.lock().await;
+            share.free.clone().acquire_many_owned(self.cost_to_user(bytes)).await
+        };
         let common = self.free.clone().acquire_many_owned(cost).await;
         share.lend([own, common].map(|permit| permit.expect("a budget is never closed")))
     }
@@ -72,14 +95,23 @@ impl Budget {
     }
 
     fn share(&self, user: u32) -> Arc<Share> {
+        self.borrowers.iter().for_each(|borrowers| borrowers.note(user));
         let mut shares = self.shares.lock();
         if !shares.contains_key(&user) {
             // Every loan and every waiter holds a reference, so this forgets only idle users.
             shares.retain(|_, share| Arc::strong_count(share) > 1);
         }
-        let new =
-            || Share { free: Arc::new(Semaphore::new(self.per_user)), last_lent: Mutex::new(Instant::now()) };
+        let new = || Share {
+            free: Arc::new(Semaphore::new(self.per_user)),
+            queue: Default::default(),
+            last_lent: Mutex::new(Instant::now()),
+        };
         shares.entry(user).or_insert_with(|| Arc::new(new())).clone()
+    }
+
+    fn cost_to_user(&self, bytes: usize) -> u32 {
+        let is_competing = self.borrowers.as_ref().is_some_and(|users| users.are_several(COMPETING_FOR));
+        self.cost(if is_competing { bytes * COMPETING_COST_FACTOR } else { bytes })
     }
 
     fn cost(&self, bytes: usize) -> u32 {
@@ -111,5 +143,14 @@ mod tests {
         assert!(budget.try_borrow(3, 0).is_none(), "the whole is bounded too");
         drop(first);
         assert!(backlog.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_user_gets_less_in_flight_once_another_competes() {
+        let budget = Budget::shrinking(72 << 20, 3);
+        let count_loans = || Vec::from_iter(std::iter::from_fn(|| budget.try_borrow(1, 1 << 20))).len();
+        let alone = count_loans();
+        let _competitor = budget.borrow(2, 0).await;
+        assert_eq!((alone, count_loans()), (69, 17));
     }
 }

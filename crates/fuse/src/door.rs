@@ -66,6 +66,10 @@ impl Door {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let caller = self.volume.trails.caller(request);
+        // The kernel's own requests come as root's, and so do those of any monitor. Only root's writes count.
+        if caller.uid != protocol::users::ROOT {
+            self.volume.recent_users.note(caller.uid);
+        }
         let (work, give_up) = (work(self.volume.clone(), caller), self.on_death(request, &caller));
         let volume = self.volume.clone();
         Box::pin(async move {
@@ -92,6 +96,7 @@ impl Door {
         let _entered = self.runtime.enter();
         let (file, length) = (write.file.clone(), write.length as u32);
         let caller = self.volume.trails.caller(request);
+        self.volume.recent_users.note(file.user);
         match self.volume.try_buffer(&write, bytes) {
             Ok(false) => {}
             Ok(true) => return reply.written(length),

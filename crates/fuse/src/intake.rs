@@ -4,12 +4,15 @@
 //! requests stay in the kernel. But readers must not wait for a cluster that is stuck: even a killed process
 //! needs its closes answered before it can end. So once the budget has stopped moving, writes wait in
 //! nameless local files. They are not answered until they are on the servers, so nothing is lost with those.
+//! The kernel has one queue for all users, so a reader that waits for one user's budget makes everyone wait. While
+//! several users are active, readers therefore never wait, and every write beyond its user's budget goes to such a file.
 //! Those files have a budget too, and a write that finds no room in it fails with `ENOBUFS`.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
 use futures::FutureExt;
@@ -22,14 +25,19 @@ use crate::volume::{Result, Volume};
 
 /// A parked write counts for at least this much, because it also takes one of the mount's descriptors.
 const LEAST_PARKED: usize = 1 << 20;
+/// The mount counts as shared for this long after a second user's request.
+const SHARED_FOR: Duration = Duration::from_secs(60);
 
 impl Volume {
     /// Returns the rest of the work. It may block, so it must not be called from a task.
     pub(crate) fn take_in(self: &Arc<Self>, write: Write, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
         let (runtime, user, cost) = (Handle::current(), write.file.user, write.cost());
         let at_once = self.writes.try_borrow(user, cost);
-        if let Some(loan) = at_once.or_else(|| runtime.block_on(self.writes.borrow_unless_stuck(user, cost)))
-        {
+        let after_waiting = || match self.recent_users.are_several(SHARED_FOR) {
+            true => None,
+            false => runtime.block_on(self.writes.borrow_unless_stuck(user, cost)),
+        };
+        if let Some(loan) = at_once.or_else(after_waiting) {
             return holding(loan, self.start_write(&write, bytes));
         }
         let Some(room) = self.parked.try_borrow(user, bytes.len().max(LEAST_PARKED)) else {

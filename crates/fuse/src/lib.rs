@@ -36,6 +36,7 @@ mod mount;
 mod names;
 mod page_limit;
 mod patience;
+mod recent_users;
 mod replies;
 mod requests;
 mod resizes;

@@ -12,6 +12,7 @@ use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::lanes::Lanes;
 use crate::patience::Patience;
+use crate::recent_users::RecentUsers;
 use crate::resizes::Resizes;
 use crate::routes::Routes;
 use crate::set_id::SetIdFiles;
@@ -44,6 +45,7 @@ pub(crate) struct Volume {
     pub resizes: Resizes,
     pub patience: Patience,
     pub trails: Trails,
+    pub recent_users: RecentUsers,
     pub routes: Routes,
     pub told: Told,
     pub set_id: SetIdFiles,
@@ -65,11 +67,12 @@ impl Volume {
             resizes: Resizes::default(),
             patience: Patience::default(),
             trails: Trails::default(),
+            recent_users: RecentUsers::default(),
             routes: Routes::new(mount_point),
             told: Told::default(),
             set_id: SetIdFiles::default(),
-            writes: Budget::new(WRITE_BUDGET, FULL_SHARES),
-            reads: Budget::new(READ_BUDGET, FULL_SHARES),
+            writes: Budget::shrinking(WRITE_BUDGET, FULL_SHARES),
+            reads: Budget::shrinking(READ_BUDGET, FULL_SHARES),
             parked: Budget::new(PARKED_BUDGET, 2),
         }
     }

@@ -110,6 +110,39 @@ fn parked_writes_are_bounded_by_user() {
 }
 
 #[test]
+fn a_user_with_many_writes_waiting_does_not_keep_another_users_calls_behind_them() {
+    const WRITERS: usize = 400;
+    let cluster = launch_for_users();
+    let directory = shared_directory(&cluster);
+    let victims = as_user(VICTIM, || open(&directory.join("victim")));
+    let (block, written, stop) = (vec![7; 1 << 20], AtomicUsize::new(0), AtomicUsize::new(0));
+    let write = |nth: usize| {
+        as_user(HOARDER, || {
+            let file = open(&directory.join(nth.to_string()));
+            while stop.load(Relaxed) == 0 {
+                file.write_all_at(&block, 0).unwrap();
+                written.fetch_add(1, Relaxed);
+            }
+        });
+    };
+    let mut overtaken_by = thread::scope(|scope| {
+        (0..WRITERS).for_each(|nth| drop(scope.spawn(move || write(nth))));
+        let is_crowded = wait_until("every writer to be at work", || Ok(written.load(Relaxed) > WRITERS));
+        let count_during_a_write = |_| {
+            let before = written.load(Relaxed);
+            as_user(VICTIM, || victims.write_all_at(b"slab", 0)).map(|()| written.load(Relaxed) - before)
+        };
+        let counts: std::io::Result<Vec<_>> = (0..9).map(count_during_a_write).collect();
+        stop.store(1, Relaxed);
+        is_crowded.unwrap();
+        counts.unwrap()
+    });
+    // In the kernel's queue, a call would wait for all the writes that the hoarder's budget has no room for.
+    overtaken_by.sort_unstable();
+    assert!(overtaken_by[4] < WRITERS / 2, "{overtaken_by:?}");
+}
+
+#[test]
 fn open_files_are_bounded_by_user() {
     const PROCESSES: usize = 16;
     let cluster = launch_for_users();

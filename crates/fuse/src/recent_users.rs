@@ -1,0 +1,24 @@
+//! Whether more than one user has lately been using the mount.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// The last two users to make a request, the latest first, and when they did.
+#[derive(Default)]
+pub(crate) struct RecentUsers(Mutex<[Option<(u32, Instant)>; 2]>);
+
+impl RecentUsers {
+    pub(crate) fn note(&self, user: u32) {
+        let mut users = self.0.lock();
+        if users[0].is_some_and(|(latest, _)| latest != user) {
+            users[1] = users[0];
+        }
+        users[0] = Some((user, Instant::now()));
+    }
+
+    /// Whether two users have made requests within this time.
+    pub(crate) fn are_several(&self, within: Duration) -> bool {
+        self.0.lock()[1].is_some_and(|(_, when)| when.elapsed() < within)
+    }
+}
