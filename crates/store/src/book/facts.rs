@@ -85,6 +85,41 @@ impl Book<'_, '_> {
         Ok(cuts)
     }
 
+    /// The longest prefix of `range` in which at most `lookup_limit` cuts begin. A file that is extended by one byte at a
+    /// time has a cut at every byte.
+    pub(super) fn page_of_cuts(&self, file: FileId, chunk: u64, range: Range<u32>) -> Result<Range<u32>> {
+        let (key, start) = (object_key(self.tenure, file), chunk + u64::from(range.start));
+        let mut within = self.tables.range(CUTS, (key, start)..(key, chunk + u64::from(range.end)));
+        let first_left_out = within.nth(self.tuning.lookup_limit.max(1)).transpose()?;
+        Ok(range.start..first_left_out.map_or(range.end, |((_, from), _)| (from - chunk) as u32))
+    }
+
+    /// The only cuts that matter to a record of `generation` in `range`: the latest, and the first that covers some of
+    /// the record. Generations rise with offsets, so bisection finds that one.
+    pub(super) fn cuts_over(
+        &self,
+        file: FileId,
+        chunk: u64,
+        range: &Range<u32>,
+        generation: Generation,
+    ) -> Result<Vec<Cut>> {
+        let key = object_key(self.tenure, file);
+        let latest_before = |end: u64| -> Result<Option<Cut>> {
+            let row = self.tables.range(CUTS, (key, 0)..(key, end)).next_back().transpose()?;
+            Ok(row.map(|(_, (cut, _))| cut))
+        };
+        let Some(latest) = latest_before(chunk + u64::from(range.end))? else { return Ok(Vec::new()) };
+        let (mut first, mut uncovered_until) = (latest, chunk + u64::from(range.start));
+        while first.generation > generation && uncovered_until < first.from {
+            let middle = uncovered_until.midpoint(first.from);
+            match latest_before(middle + 1)?.filter(|cut| cut.generation > generation) {
+                Some(cut) => first = cut,
+                None => uncovered_until = middle + 1,
+            }
+        }
+        Ok(vec![latest, first])
+    }
+
     /// A cut covers every earlier one that begins no sooner. So those that are kept rise in both.
     fn cut(&mut self, file: FileId, cut: Cut) -> Result<()> {
         let key = object_key(self.tenure, file);

@@ -5,6 +5,7 @@
 
 mod facts;
 mod garbage;
+mod heal_turns;
 mod history;
 mod invariants;
 mod log;
@@ -23,10 +24,11 @@ use vault::Tables;
 
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, graves, has_garbage, is_buried};
+pub(crate) use heal_turns::HealTurns;
 pub(crate) use history::{descriptors, keep_descriptor, keep_stamp, stamp, tombstones};
 pub(crate) use log::{count_unmarked, inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
-pub(crate) use schema::{ChunkKey, Entry, HealQueue, RecordKey, Tenure, Trust, entry};
+pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
 pub(crate) use scrub::{next_to_scrub, note_scrubbed};
 pub(crate) use view::{Blocks, SizeBudget};

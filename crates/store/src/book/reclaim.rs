@@ -28,6 +28,8 @@ pub(crate) struct Reclamation {
     chunk: ChunkKey,
     /// Where to read on from, until all are read.
     unread: Option<RecordKey>,
+    /// The cuts are read after the records, in the order of their offsets.
+    cuts_read_until: u32,
     /// 48 bytes for each record. Admission bounds their number.
     layers: BinaryHeap<Layer>,
     /// The bytes that no higher mark or cut has taken.
@@ -49,7 +51,7 @@ impl Reclamation {
     pub(crate) fn begin(tables: &mut Tables, chunk: ChunkKey) -> Self {
         tables.put(UNRECLAIMED, &chunk, &true);
         let (unread, uncovered) = (Some(RecordKey::first(chunk)), Ranges::new(0..MAX_CHUNK));
-        Self { chunk, unread, layers: BinaryHeap::new(), uncovered }
+        Self { chunk, unread, cuts_read_until: 0, layers: BinaryHeap::new(), uncovered }
     }
 
     /// Returns false once the pass is over.
@@ -58,6 +60,8 @@ impl Reclamation {
         let mut book = Book::new(tables, self.chunk.0.0, Epoch::default(), tuning);
         if let Some(from) = self.unread {
             self.read(&book, from)?;
+        } else if self.cuts_read_until < MAX_CHUNK {
+            self.read_cuts(&book)?;
         } else if !self.layers.is_empty() {
             self.drop_covered(&mut book)?;
         } else {
@@ -80,19 +84,23 @@ impl Reclamation {
             }
         }
         self.unread = rows.next().transpose()?.map(|(key, _)| key);
-        if self.unread.is_none() {
-            let ((_, file), offset) = self.chunk;
-            for cut in book.cuts(FileId(file), offset, &(0..MAX_CHUNK))? {
-                let (version, range) = (cut.version(), cut.range_in(offset));
-                self.layers.push(Layer {
-                    version,
-                    start: range.start,
-                    end: range.end,
-                    class: None,
-                    covers: true,
-                });
-            }
+        Ok(())
+    }
+
+    fn read_cuts(&mut self, book: &Book) -> Result<()> {
+        let ((_, file), offset) = self.chunk;
+        let page = book.page_of_cuts(FileId(file), offset, self.cuts_read_until..MAX_CHUNK)?;
+        for cut in book.cuts(FileId(file), offset, &page)? {
+            let (version, range) = (cut.version(), cut.range_in(offset));
+            self.layers.push(Layer {
+                version,
+                start: range.start,
+                end: range.end,
+                class: None,
+                covers: true,
+            });
         }
+        self.cuts_read_until = page.end;
         Ok(())
     }
 

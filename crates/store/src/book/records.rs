@@ -329,7 +329,11 @@ impl Book<'_, '_> {
         let generation = self.object(header.file)?.outline.generation;
         // Cuts of the record's own generation, or an earlier one, are below it.
         let was_cut = generation > header.version.generation;
-        let cuts = if was_cut { self.cuts(header.file, header.chunk(), &part)? } else { Vec::new() };
+        let cuts = if was_cut {
+            self.cuts_over(header.file, header.chunk(), &part, header.version.generation)?
+        } else {
+            Vec::new()
+        };
 
         let marks = overlapping
             .iter()

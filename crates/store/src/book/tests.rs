@@ -247,3 +247,63 @@ fn a_file_that_was_found_live_is_buried_by_a_later_tombstone() {
         }
     });
 }
+
+/// Extends the file by one byte at a time, so that generation `n` has a cut at offset `n`.
+fn cut_at_every_byte(book: &mut Book, cuts: u64) {
+    for from in 1..=cuts {
+        let cut = protocol::Cut { generation: protocol::Generation(from), from, size: from };
+        book.note(FILE, Fact::Cut(cut)).unwrap();
+    }
+}
+
+#[test]
+fn a_lookup_pages_through_a_chunk_that_has_many_cuts() {
+    with_book(|book| {
+        cut_at_every_byte(book, 5000);
+        let (at, columns) = (protocol::At { group: GroupId(0), epoch: Epoch::FIRST }, Seats::default());
+        let (mut start, mut seen) = (0, std::collections::BTreeSet::new());
+        while start < 1 << 20 {
+            let range = start..1 << 20;
+            let lookup = protocol::store::Lookup { at, file: FILE, chunk: 0, range, columns, floor: None };
+            let (found, _) = book.look_up(&lookup, Standing::CaughtUp).unwrap().unwrap();
+            assert!(found.cuts.len() <= book.tuning.lookup_limit + 1 && found.end > start);
+            seen.extend(found.cuts.iter().map(|cut| cut.from));
+            start = found.end;
+        }
+        assert_eq!(seen.len(), 5000);
+    });
+}
+
+#[test]
+fn two_cuts_stand_for_all_that_lie_over_a_record() {
+    with_book(|book| {
+        cut_at_every_byte(book, 40);
+        for (start, end, generation) in (0..45)
+            .flat_map(|start| (start + 1..45).flat_map(move |end| (0..45).map(move |it| (start, end, it))))
+        {
+            let generation = protocol::Generation(generation);
+            let gist = |cuts: Vec<protocol::Cut>| {
+                let covering = cuts.iter().filter(|cut| cut.generation > generation);
+                let covered_from = covering.map(|cut| cut.from.max(u64::from(start))).min();
+                (covered_from, cuts.iter().map(|cut| cut.generation).max())
+            };
+            let two = book.cuts_over(FILE, 0, &(start..end), generation).unwrap();
+            assert_eq!(gist(two), gist(book.cuts(FILE, 0, &(start..end)).unwrap()));
+        }
+    });
+}
+
+#[test]
+fn one_users_backlog_of_missing_fragments_does_not_come_before_all_of_anothers() {
+    with_book(|book| {
+        let pages = 3;
+        for (user, nth) in (1..=2).flat_map(|user| (0..pages * 1024).map(move |nth| (user, nth))) {
+            let header = Header { user, file: FileId(user.into()), ..header(1, nth..nth + 1) };
+            book.mark(&header, Seats::default()).unwrap();
+        }
+        let mut turns = super::HealTurns::default();
+        let served =
+            std::iter::from_fn(|| turns.next_page(book).unwrap()).map(|page| (page[0].user, page.len()));
+        assert_eq!(Vec::from_iter(served), [(2, 1024), (1, 1024)].repeat(pages as usize));
+    });
+}

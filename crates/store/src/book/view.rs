@@ -61,12 +61,16 @@ impl Book<'_, '_> {
         let may_be_littered =
             summary.marked > pile_limit as u64 && self.tables.get(UNRECLAIMED, &key)?.is_some();
         let mut budget = if may_be_littered { LOOKUP_PILES * pile_limit } else { usize::MAX };
+        let generation = self.object(file)?.outline.generation;
+        // Each cut has a generation of its own.
+        let has_few_cuts = generation.0 <= self.tuning.lookup_limit as u64;
+        let range = lookup.range.clone();
+        let range = if has_few_cuts { range } else { self.page_of_cuts(file, chunk, range)? };
         let Scan { mut entries, end, is_partial } =
-            self.overlapping(key, &summary, lookup.range.clone(), self.tuning.lookup_limit, &mut budget)?;
+            self.overlapping(key, &summary, range, self.tuning.lookup_limit, &mut budget)?;
         if is_partial {
             return Ok(Err(Refusal::NotReady));
         }
-        let generation = self.object(file)?.outline.generation;
         if let Some(floor) = floor {
             // A higher floor refuses its record. Under such a mark or cut, what it wants may have been reclaimed.
             if summary.floor.is_some_and(|(own, _)| own > floor)

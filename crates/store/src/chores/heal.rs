@@ -7,7 +7,6 @@
 //! Those are *rescues*, and every server that they touch holds all other healing back for them.
 //! Within a pass, users take turns.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::ready;
 use std::sync::atomic::AtomicBool;
@@ -25,7 +24,7 @@ use transport::Caller;
 
 use super::decide::poll;
 use super::{Post, is_sound};
-use crate::book::{self, Book, HealQueue};
+use crate::book::{self, HealTurns};
 use crate::server::{DECODING, Server};
 
 /// The most fragments, and bytes of them, that one seat asks for at a time.
@@ -35,8 +34,6 @@ const BYTES: usize = 3 << 20;
 const COST_OF_COUNTING: usize = 1024;
 /// Before going over those that could not be healed.
 const RETRY: Duration = Duration::from_millis(500);
-/// The same, while another queue keeps the pass going.
-const REVISIT_AFTER: Duration = Duration::from_secs(10);
 /// After a pass that found nothing of its priority, it rests for this many times as long as the pass took.
 const REST_FACTOR: u32 = 4;
 /// Long enough for a peer that serves clients first.
@@ -81,49 +78,11 @@ async fn heal_all(post: &Post, priority: Priority) {
 
 /// One pass over the records whose fragments are missing.
 fn wanted(post: &Post, pass: &Pass) -> impl futures::Stream<Item = Rebuild> {
-    let pages = stream::unfold(Turns::default(), async |mut turns| {
+    let pages = stream::unfold(HealTurns::default(), async |mut turns| {
         let headers = post.step(|_, book| turns.next_page(book)).ok()??;
         Some((stream::iter(triage(post, headers, pass).await), turns))
     });
     pages.flatten()
-}
-
-/// How far a pass has got in each [`HealQueue`]. The queues take turns, a page at a time.
-///
-/// A user who adds records faster than they are healed makes the pass endless. So a queue that has been read to its end
-/// starts again after [`REVISIT_AFTER`], if the pass is still going on.
-#[derive(Default)]
-struct Turns {
-    /// The queues that have yet to have their turn in this round.
-    round: Vec<HealQueue>,
-    /// The last record that each queue gave.
-    cursors: BTreeMap<HealQueue, Header>,
-    /// When each queue was last read to its end.
-    finished: BTreeMap<HealQueue, Instant>,
-}
-
-impl Turns {
-    /// `None` once every queue has been read to its end.
-    fn next_page(&mut self, book: &Book) -> book::Result<Option<Vec<Header>>> {
-        loop {
-            let Some(queue) = self.round.pop() else {
-                self.round = book.heal_queues()?;
-                if self.round.iter().all(|queue| self.finished.contains_key(queue)) {
-                    return Ok(None);
-                }
-                continue;
-            };
-            if self.finished.get(&queue).is_some_and(|when| when.elapsed() < REVISIT_AFTER) {
-                continue;
-            }
-            let page = book.wanted(queue, self.cursors.remove(&queue).as_ref())?;
-            if let Some(last) = page.last() {
-                self.cursors.insert(queue, last.header.clone());
-                return Ok(Some(page.into_iter().map(|entry| entry.header).collect()));
-            }
-            self.finished.insert(queue, Instant::now());
-        }
-    }
 }
 
 /// Finds out who holds each record. With fewer than k fragments in sight, haste would be of no use, and
