@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::cluster::Traffic;
 use protocol::users::{Limit, LimitHit, UserLoad};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -60,9 +60,13 @@ pub(crate) struct Shares {
     activity: Arc<Mutex<Activity>>,
 }
 
-/// The last two users to read or write, the latest first, and when they did.
 #[derive(Default)]
-struct Activity([Option<(u32, Instant)>; 2]);
+struct Activity {
+    /// The last two users to read or write, the latest first, and when they did.
+    latest: [Option<(u32, Instant)>; 2],
+    /// Notified when users begin to compete.
+    onset: Arc<Notify>,
+}
 
 /// One user's share.
 pub(crate) struct Share {
@@ -103,14 +107,21 @@ impl Account {
 
 impl Activity {
     fn note(&mut self, user: u32) {
-        if self.0[0].is_some_and(|(latest, _)| latest != user) {
-            self.0[1] = self.0[0];
+        if self.latest[0].is_some_and(|(latest, _)| latest != user) {
+            if !self.is_contended() {
+                self.onset.notify_one();
+            }
+            self.latest[1] = self.latest[0];
         }
-        self.0[0] = Some((user, Instant::now()));
+        self.latest[0] = Some((user, Instant::now()));
+    }
+
+    fn is_contended(&self) -> bool {
+        self.latest[1].is_some_and(|(_, when)| when.elapsed() < ACTIVE_FOR)
     }
 
     fn has_other_than(&self, user: u32) -> bool {
-        self.0.iter().flatten().any(|(other, when)| *other != user && when.elapsed() < ACTIVE_FOR)
+        self.latest.iter().flatten().any(|(other, when)| *other != user && when.elapsed() < ACTIVE_FOR)
     }
 }
 
@@ -131,7 +142,15 @@ impl Shares {
 
     /// Whether two users are reading or writing on this server.
     pub(crate) fn is_contended(&self) -> bool {
-        self.activity.lock().0[1].is_some_and(|(_, when)| when.elapsed() < ACTIVE_FOR)
+        self.activity.lock().is_contended()
+    }
+
+    /// Waits until two users are reading or writing on this server.
+    pub(crate) async fn await_contention(&self) {
+        let onset = self.activity.lock().onset.clone();
+        while !self.is_contended() {
+            onset.notified().await;
+        }
     }
 
     /// The users who ran into a limit, and the busiest. Counting then starts again, and idle users are forgotten.

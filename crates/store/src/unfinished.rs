@@ -90,9 +90,7 @@ pub(crate) async fn throttle_hoarders(server: Arc<Server>) {
     let limit = server.config.tuning.pile_limit;
     loop {
         sleep(RECOUNT_PERIOD).await;
-        if !server.shares.is_contended() {
-            continue;
-        }
+        server.shares.await_contention().await;
         let counts = match book::count_unmarked(&server.vault.lock(), 2 * limit) {
             Ok(counts) => by_user(counts),
             // The vault has stopped, and the server will be opened again.
