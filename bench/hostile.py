@@ -23,7 +23,7 @@ import time
 
 ATTACKER, VICTIM = 61001, 61002
 BY_HAND = ["pile", "piles", "lookups", "flood", "withhold", "stray", "drip"]
-REPEATS = 2
+REPEATS = 3
 
 
 def in_threads(count, work):
@@ -88,7 +88,33 @@ def cuts(path):
     in_threads(17, work)
 
 
-BY_SYSTEM_CALLS = {attack.__name__: attack for attack in (deep, locks, crowd, cuts)}
+def wedge(path):
+    """Has the mount look in /proc at an epoll descriptor that is waiting for the mount."""
+    print("attacking", flush=True)
+    while True:
+        with subprocess.Popen(["./hostile_callers", "epoll", os.path.dirname(path)], stderr=subprocess.PIPE) as calls:
+            calls.stderr.readline()
+            calls.kill()
+
+
+def leases(path):
+    """Reads the victim's checkpoint as it is written, so that the mount takes read leases ahead of the writers."""
+    directory = path.replace(f"/{ATTACKER}/file", f"/{VICTIM}")
+
+    def read(nth):
+        for name in (f"{directory}/attacked{count}" for count in range(REPEATS)):
+            while not os.path.exists(name):
+                time.sleep(0.01)
+            descriptor = os.open(name, os.O_RDONLY)
+            start = nth * (64 << 20) + (8 << 20)
+            while not os.path.exists(name[:-1] + str(int(name[-1]) + 1)):
+                for offset in range(start, start + (4 << 20), 64 << 10):
+                    os.pread(descriptor, 64 << 10, offset)
+
+    in_threads(16, read)
+
+
+BY_SYSTEM_CALLS = {attack.__name__: attack for attack in (deep, locks, crowd, cuts, wedge, leases)}
 
 
 def as_user(uid):
@@ -104,7 +130,7 @@ def measure(scratch, attack):
     for directory in cluster, f"{cluster}/mnt":
         os.chmod(directory, 0o755)
     for uid in ATTACKER, VICTIM:
-        os.mkdir(f"{cluster}/mnt/0/{uid}", 0o700)
+        os.mkdir(f"{cluster}/mnt/0/{uid}", 0o755)
         os.chown(f"{cluster}/mnt/0/{uid}", uid, uid)
     path = f"{cluster}/mnt/0/{ATTACKER}/file"
     subprocess.run(["touch", path], check=True, **as_user(ATTACKER))
@@ -127,7 +153,7 @@ def measure(scratch, attack):
     program = [f"{scratch}/hostile_guest"] if attack in BY_HAND else ["/usr/bin/python3", f"{scratch}/hostile.py", "--attack"]
     attacker = subprocess.Popen([*program, attack, path], stdout=subprocess.PIPE, **as_user(ATTACKER))
     attacker.stdout.readline()
-    time.sleep(float(os.getenv("HEAD_START", "2")))
+    time.sleep(3)  # By then the servers have forgotten the victim, who must start again as a newcomer.
     attacked = [checkpoint(f"attacked{nth}", "write") for nth in range(REPEATS)]
     named = f"status:{names('status')} top:{names('top')}"
     notes = "" if attacker.poll() is None else " THE ATTACK ENDED EARLY"
@@ -143,7 +169,8 @@ def main(build, *attacks):
         os.chmod(scratch, 0o755)
         for program in f"{build}/stripeline", f"{build}/examples/hostile_guest", __file__:
             shutil.copy(program, scratch)
-        subprocess.run(["cc", "-O3", "-pthread", "-o", f"{scratch}/ckpt", f"{here}/ckpt.c"], check=True)
+        for source in f"{here}/ckpt", f"{here}/../crates/cli/tests/cluster/mounted/hostile_callers":
+            subprocess.run(["cc", "-O3", "-pthread", "-o", os.path.basename(source), f"{source}.c"], cwd=scratch, check=True)
         for attack in attacks or [*BY_HAND, *BY_SYSTEM_CALLS]:
             namespaces = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
             subprocess.run([*namespaces, sys.executable, "hostile.py", "--measure", scratch, attack], cwd=scratch)
