@@ -85,6 +85,8 @@ enum Command {
     /// Take a storage server out of service
     #[command(subcommand)]
     Server(admin::server::Server),
+    /// Allow or forbid the preload library's direct path to the storage servers, for the whole cluster
+    Capabilities(admin::capabilities::Capabilities),
     /// Check names against objects, and fragments against checksums and parity; fill lost+found after a restore
     Fsck(admin::fsck::Fsck),
     /// Write a consistent copy of the metadata to a file
@@ -119,6 +121,7 @@ impl Command {
             Command::Df(df) => df.run(),
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),
+            Command::Capabilities(switch) => switch.run(),
             Command::Fsck(fsck) => fsck.run(),
             Command::Backup(backup) => backup.run(),
             Command::Recover(recover) => recover.run(),

@@ -24,6 +24,7 @@ crate::calls! {
         Retire => Result<(), Objection>,
         Remind => Result<Stamp, FileId>,
         ListGroups => GroupList,
+        SwitchCapabilities => (),
     }
 }
 
@@ -61,6 +62,15 @@ pub struct Registered {
     pub groups: Vec<Group>,
     /// For it to keep.
     pub stamp: Stamp,
+    /// See [`SwitchCapabilities`].
+    pub capabilities_off: bool,
+}
+
+/// Has every storage server refuse guests, or serve them again. Servers hear of it with their next heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SwitchCapabilities {
+    /// Whether to refuse them.
+    pub off: bool,
 }
 
 /// Tells a service that has gone back what a storage server remembers. A long list of tombstones takes several of
@@ -252,6 +262,8 @@ pub struct Orders {
     pub more: bool,
     /// For it to keep.
     pub stamp: Stamp,
+    /// See [`SwitchCapabilities`].
+    pub capabilities_off: bool,
 }
 
 /// The tombstones of a run of file ids.

@@ -3,6 +3,7 @@
 //! Each of its requests is checked here, in full, and is then served like anyone's.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use protocol::guest::{Capability, Need, Receipt, Terms, Visit, first_word};
 use protocol::store::{Announce, Answer, Learn, Marks, Measure, Refusal, Request, Write};
@@ -14,9 +15,13 @@ use crate::server::Server;
 const END_OF_TIME: u64 = 1 << 63;
 
 impl Server {
+    pub(crate) fn takes_capabilities(&self) -> bool {
+        self.config.tuning.takes_capabilities && !self.capabilities_off.load(Relaxed)
+    }
+
     /// The request, if the guest with this claim may make it.
     pub(crate) fn admit(&self, claim: &[u8], Visit { capability, request }: Visit) -> Answer<Request> {
-        if !self.config.tuning.takes_capabilities {
+        if !self.takes_capabilities() {
             return Err(Refusal::Denied);
         }
         let terms = capability.map(|capability| self.honour(claim, capability)).transpose()?;

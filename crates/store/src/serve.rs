@@ -126,7 +126,7 @@ impl Server {
                     self.clone().dispatch(caller.clone(), share.clone(), request, message.into_bulk()).await
                 }
                 Err(refusal) => {
-                    if refusal == Refusal::Denied && self.config.tuning.takes_capabilities {
+                    if refusal == Refusal::Denied && self.takes_capabilities() {
                         share.count_refusal(Limit::Denied, file);
                     }
                     refuse(refusal)

@@ -42,6 +42,8 @@ pub(crate) struct Server {
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,
     pub(crate) shares: Shares,
+    /// Whether an administrator has switched capabilities off for the whole cluster.
+    pub(crate) capabilities_off: std::sync::atomic::AtomicBool,
     pub(crate) disk_reads: Semaphore,
     pub(crate) decoding: Semaphore,
     /// Apart from `decoding`, which is held by the very work that gives way to a rescue.
@@ -73,6 +75,7 @@ impl Server {
             traffic: Mutex::default(),
             clients: Mutex::default(),
             shares: Shares::default(),
+            capabilities_off: false.into(),
             disk_reads: Semaphore::new(DISK_READS),
             decoding: Semaphore::new(DECODING),
             rescuing: Semaphore::new(DECODING),

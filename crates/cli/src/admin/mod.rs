@@ -1,6 +1,7 @@
 //! The commands that look after a running cluster. Each prints for people, or with `--json` for scripts.
 
 pub mod backup;
+pub mod capabilities;
 pub mod df;
 pub mod fsck;
 pub mod recover;

@@ -41,6 +41,8 @@ pub enum Command {
     Object(Objection),
     /// After a restore, these groups have the latest members, if that is still their last change.
     Confirm(Vec<(GroupId, (Era, Epoch))>),
+    /// See [`protocol::cluster::SwitchCapabilities`].
+    SwitchCapabilities { off: bool },
 }
 
 /// Only [`Command::Object`] tells anything. Whoever proposes another reads the tables afterwards.
@@ -82,6 +84,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
                 tables.put(SERVERS, &id.0, &Server { duty, ..server });
             }
         }
+        Command::SwitchCapabilities { off: true } => tables.put(tables::CAPABILITIES_OFF, &(), &()),
+        Command::SwitchCapabilities { off: false } => tables.delete(tables::CAPABILITIES_OFF, &()),
         Command::Forget(ids) => forget(tables, &ids)?,
         Command::Confirm(groups) => restore::confirm(tables, &groups)?,
     }

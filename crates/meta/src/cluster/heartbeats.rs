@@ -125,7 +125,8 @@ impl Service {
         let groups = roster.groups_of(server).chain(roster.former_groups_of(server)).chain(held);
         let groups =
             BTreeMap::from_iter(groups.map(|group| (group.id, group))).into_values().cloned().collect();
-        Ok(Ok(Some(Registered { groups, stamp: self.leader.peek(history::stamp)? })))
+        let stamp = self.leader.peek(history::stamp)?;
+        Ok(Ok(Some(Registered { groups, stamp, capabilities_off: roster.capabilities_off })))
     }
 
     /// Checks that a server is the only one with its directory and its address, and notes a refusal for `status`.
@@ -163,6 +164,7 @@ impl Service {
             if self.attendance.lock().may_reply(report.server, &groups, overdue) {
                 return Ok(Some(Orders {
                     groups,
+                    capabilities_off: self.roster()?.capabilities_off,
                     ..self.leader.peek(|tables| graves::after(tables, report.graves))?
                 }));
             }

@@ -15,6 +15,7 @@ pub struct Roster {
     pub era: Era,
     /// See [`protocol::cluster::GroupList::unreported`].
     pub unreported: u32,
+    pub capabilities_off: bool,
     pub charter: Option<Charter>,
     pub servers: BTreeMap<ServerId, Server>,
     /// In order of id.
@@ -29,6 +30,7 @@ impl Roster {
             revision: tables::revision(tables)?,
             era: crate::history::era(tables)?,
             unreported: super::restore::list_groups(tables)?.unreported,
+            capabilities_off: tables.get(tables::CAPABILITIES_OFF, &())?.is_some(),
             charter: tables.get(CHARTER, &())?,
             servers: tables::all_servers(tables)?.into_iter().map(|server| (server.id, server)).collect(),
             groups: tables::all_groups(tables)?,

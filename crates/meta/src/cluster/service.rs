@@ -97,6 +97,9 @@ impl Service {
             }
             Request::GetStatus(_) => encode(&self.status().await?),
             Request::Retire(request) => encode(&self.retire(id, request).await?),
+            Request::SwitchCapabilities(request) => {
+                encode(&self.propose(Some(id), Command::SwitchCapabilities { off: request.off }).await?)
+            }
             Request::Remind(request) => encode(&self.remind(request).await?),
             Request::ListGroups(_) => encode(&self.leader.read(super::restore::list_groups).await?),
         })

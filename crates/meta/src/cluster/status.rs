@@ -139,6 +139,9 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
     status.findings = findings::of(&status, survey, &chronicle.laggards);
     status.findings.splice(0..0, chronicle.faults.findings());
     status.findings.extend(chronicle.users.findings(&status.users, survey.now));
+    if survey.roster.capabilities_off {
+        status.findings.push("capabilities are switched off; `stripeline capabilities on` ends that".into());
+    }
     status.findings.extend(chronicle.refused.findings());
     status.findings.splice(0..0, super::restore::findings(survey));
     if survey.roster.unreported > 0 {

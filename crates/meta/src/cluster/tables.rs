@@ -27,6 +27,8 @@ pub const GRAVES: Table<u64, (u64, u64)> = Table::new(22);
 pub const GRAVE_LOG: Table<u64, Grave> = Table::new(23);
 /// The keys of [`GROUPS`], so that a create need not read every group. Each era counts from a base of its own.
 const GROUP_IDS: Table<(), Vec<GroupId>> = Table::new(40);
+/// Present while an administrator has switched capabilities off.
+pub const CAPABILITIES_OFF: Table<(), ()> = Table::new(41);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Registering with the metadata service, and then reporting to it. Its replies bring epochs and tombstones.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -60,6 +61,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
                     // A server that has lost its shards may have granted leases too.
                     outlast_read_leases(server).await;
                 }
+                server.capabilities_off.store(registered.capabilities_off, Relaxed);
                 return server.vault.durable(server.take_seats(registered.groups)?).await;
             }
             Ok(Ok(None)) => {
@@ -140,6 +142,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
 
 async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
     keep_stamp(server, orders.stamp)?;
+    server.capabilities_off.store(orders.capabilities_off, Relaxed);
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
     // Tombstones that are passed over now come again with the next reply.
     if timeout(DISK_PATIENCE, server.vault.room()).await.is_err() {

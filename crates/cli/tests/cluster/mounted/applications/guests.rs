@@ -184,6 +184,24 @@ async fn a_capability_is_no_good_to_another_guest_or_once_it_has_expired() {
 }
 
 #[tokio::test]
+async fn an_administrator_can_switch_capabilities_off_for_the_cluster_and_a_restart_does_not_undo_that() {
+    let guest = Guest::new(Right::Read);
+    let cluster = &guest.site.cluster;
+    cluster.run(&["capabilities", "off"]).unwrap();
+    assert_eq!(guest.refusal(guest.lookup(guest.file())).await, DENIED);
+    assert!(cluster.run(&["status"]).unwrap().contains("capabilities are switched off"));
+
+    let address = &guest.group.member(Seat(0)).address;
+    let server = (0..5).map(harness::Node::Store).find(|&node| cluster.address(node) == *address).unwrap();
+    cluster.kill(server).and_then(|()| cluster.start(server)).unwrap();
+    guest.assert_harmless();
+    assert_eq!(guest.refusal(guest.lookup(guest.file())).await, DENIED);
+
+    cluster.run(&["capabilities", "on"]).unwrap();
+    assert!(matches!(guest.refusal(guest.lookup(guest.file())).await, Some(Refusal::Ahead(_))));
+}
+
+#[tokio::test]
 async fn a_reader_can_change_nothing() {
     let mut guest = Guest::new(Right::Read);
     let header = guest.header(|_| {});

@@ -1,0 +1,30 @@
+//! `capabilities on` and `off`: whether users' processes may talk straight to the storage servers.
+
+use anyhow::Result;
+use protocol::cluster::{GetStatus, SwitchCapabilities};
+use serde_json::json;
+
+use super::Admin;
+use crate::process;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  stripeline capabilities off")]
+pub struct Capabilities {
+    /// With `off`, new programs go through the kernel, and running ones that use a capability get EACCES
+    #[arg(value_parser = ["on", "off"])]
+    state: String,
+    #[command(flatten)]
+    admin: Admin,
+}
+
+impl Capabilities {
+    pub fn run(self) -> Result<()> {
+        process::block_on(async {
+            let (link, state) = (self.admin.link()?, &self.state);
+            link.call(SwitchCapabilities { off: state == "off" }).await?;
+            // A status waits for a fresh heartbeat from each server, which first obeys the reply to its last.
+            link.call(GetStatus).await?;
+            self.admin.print(|| json!({ "capabilities": state }), || format!("Capabilities are {state}.\n"))
+        })
+    }
+}
