@@ -116,9 +116,11 @@ fn a_user_with_many_writes_waiting_does_not_keep_another_users_calls_behind_them
     let directory = shared_directory(&cluster);
     let victims = as_user(VICTIM, || open(&directory.join("victim")));
     let (block, written, stop) = (vec![7; 1 << 20], AtomicUsize::new(0), AtomicUsize::new(0));
+    let all_open = std::sync::Barrier::new(WRITERS);
     let write = |nth: usize| {
         as_user(HOARDER, || {
             let file = open(&directory.join(nth.to_string()));
+            all_open.wait();
             while stop.load(Relaxed) == 0 {
                 file.write_all_at(&block, 0).unwrap();
                 written.fetch_add(1, Relaxed);
