@@ -57,7 +57,7 @@ fn a_mounted_file_takes_its_layout_from_setstripe_or_from_its_directory() {
     std::fs::write(format!("{root}/dir/heir"), "bytes").unwrap();
     assert_eq!(shape("dir/heir"), (16_384, 9));
 
-    for flags in ["--unit 0", "--unit 1GiB"] {
+    for flags in ["--unit 0", "--unit 1", "--unit 1GiB"] {
         assert_refused(
             &mut command(&cluster, &format!("setstripe {root}/impossible {flags}")),
             1,

@@ -10,12 +10,19 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::tables::{self, CHARTER, Charter};
 
+/// The smallest stripe unit that a user may choose, unless the cluster's own is smaller. With a unit of one byte, a write
+/// takes seven times the processor time, on threads that a mount's users share.
+const USER_UNIT_MIN: u32 = 512;
+
 /// Why a file cannot have the layout that was asked for.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadLayout {
     /// There are no groups yet.
     #[error("the cluster is not formatted")]
     Unformatted,
+    /// The unit would be too costly.
+    #[error("the stripe unit must be at least {USER_UNIT_MIN} bytes")]
+    UnitTooSmall,
     /// The unit does not suit the code.
     #[error(transparent)]
     Impossible(#[from] layout::Error),
@@ -36,7 +43,10 @@ pub fn choose_layout(
     };
     let mut groups = some.map_or_else(|| tables::group_ids(tables), Ok)?;
     groups.truncate(MAX_GROUPS);
-    Ok(shape(&charter, unit, groups, seed).map_err(BadLayout::from))
+    Ok(match shape(&charter, unit, groups, seed) {
+        Ok(layout) if layout.unit < USER_UNIT_MIN.min(charter.unit) => Err(BadLayout::UnitTooSmall),
+        shaped => shaped.map_err(BadLayout::from),
+    })
 }
 
 /// Fills in the unit and the chunk size.
