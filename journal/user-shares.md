@@ -58,7 +58,4 @@ Honest load, as 512 threads of one user on two mounts, was never refused.
 | 100 bytes each, on one hot range | 370 writes a second, 49 ms of server CPU each | 2,046, and 4.8 ms |
 | Interleaved 16-byte records, four runs | 5,600 to 9,500 a second | 6,600 to 10,000 |
 
-## Left open
-
-A guest that withholds one member's fragment looks like an honest writer that skips a slow server. It can keep that member healing, and so delay a drain.
-Cuts in one chunk are not bounded, though each costs its sender a commit by the metadata service.
+Withheld fragments and unbounded cuts were left open here. [attacks.md](attacks.md) goes on from there.
