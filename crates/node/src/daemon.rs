@@ -61,6 +61,7 @@ impl Daemon {
             domain: domain.clone(),
             process: home.process().id,
             build: config.build.clone(),
+            lease_horizon: store::LeaseHorizon::after_start(),
             refusals,
             key: config.key.clone(),
             meta: link.clone(),

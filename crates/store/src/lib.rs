@@ -38,6 +38,7 @@ pub use vault::Error;
 use vault::Vault;
 
 pub use meter::Meter;
+pub use read_leases::LeaseHorizon;
 use server::Server;
 
 /// Who a storage server is, and where.
@@ -53,6 +54,8 @@ pub struct Config {
     pub domain: String,
     /// The process that it runs in.
     pub process: ProcessId,
+    /// Shared by every store that this process opens on the directory.
+    pub lease_horizon: LeaseHorizon,
     /// Which build it is.
     pub build: String,
     /// Where it reports that the metadata service has refused its address. It then tries again.

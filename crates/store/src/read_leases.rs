@@ -5,8 +5,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use protocol::read_lease::{CONTENTION_PAUSE, HolderId, READER_TERM, SERVER_TERM};
 use protocol::store::{Answer, Lookup, Refusal};
 use protocol::{Cut, FileId, Header, Sabotage, overlap, sabotaged};
@@ -26,9 +28,20 @@ struct Lease {
     range: Range<u32>,
 }
 
+/// When every lease that a server has ever granted will have ended. It lasts as long as the process, so that a store
+/// which is opened again after a disk error need not wait unless it has granted a lease lately.
+#[derive(Clone)]
+pub struct LeaseHorizon(Arc<Mutex<Instant>>);
+
+impl LeaseHorizon {
+    /// Call it once the process has the lock on its directory, so that no earlier process is still granting leases.
+    pub fn after_start() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now() + SERVER_TERM)))
+    }
+}
+
 pub(crate) struct ReadLeases {
-    /// When every lease that an earlier run of this server granted has ended.
-    forgotten_until: Instant,
+    horizon: LeaseHorizon,
     serial: u64,
     leases: Expiring<Key, Lease>,
     per_user: BTreeMap<u32, usize>,
@@ -39,11 +52,10 @@ pub(crate) struct ReadLeases {
 }
 
 impl ReadLeases {
-    /// Called once the server has the lock on its directory, so that no earlier run is still granting leases.
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(horizon: LeaseHorizon) -> Self {
         let term = if sabotaged(Sabotage::NoLeaseMargin) { READER_TERM } else { SERVER_TERM };
         Self {
-            forgotten_until: Instant::now() + SERVER_TERM,
+            horizon,
             serial: 0,
             leases: Expiring::new(term),
             per_user: BTreeMap::new(),
@@ -56,7 +68,7 @@ impl ReadLeases {
     /// disk may bring back a record that a leaseholder saw to be absent, and make it complete by reporting it.
     pub(crate) fn outlast_earlier_run(&self) -> impl Future<Output = ()> + use<> {
         let is_skipped = sabotaged(Sabotage::ForgetLeasesAtStart);
-        sleep_until(if is_skipped { Instant::now() } else { self.forgotten_until })
+        sleep_until(if is_skipped { Instant::now() } else { *self.horizon.0.lock() })
     }
 
     /// Grants the lease that a lookup asks for, or refuses the lookup.
@@ -73,6 +85,7 @@ impl ReadLeases {
             return if sabotaged(Sabotage::AnswerWithoutLease) { Ok(()) } else { Err(Refusal::NoLease) };
         }
         self.serial += 1;
+        *self.horizon.0.lock() = Instant::now() + SERVER_TERM;
         *self.per_user.entry(user).or_default() += 1;
         let lease = Lease { holder, user, range: lookup.range.clone() };
         self.leases.insert((lookup.file, lookup.chunk, self.serial), lease);
@@ -185,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_release_ends_one_holders_leases_and_denies_its_late_lookups() {
-        let mut leases = ReadLeases::new();
+        let mut leases = ReadLeases::new(LeaseHorizon::after_start());
         leases.grant(HolderId(1), 0, &lookup()).unwrap();
         leases.release(HolderId(1));
         assert_eq!(leases.grant(HolderId(1), 0, &lookup()), Err(Refusal::NoLease));
@@ -197,9 +210,22 @@ mod tests {
         assert_eq!(leases.admit_cut(FileId(7), &cut(1019)), Err(Refusal::Leased));
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_opens_again_waits_only_for_the_leases_that_it_granted() {
+        let horizon = LeaseHorizon::after_start();
+        let wait = async || {
+            let began = Instant::now();
+            ReadLeases::new(horizon.clone()).outlast_earlier_run().await;
+            began.elapsed()
+        };
+        assert_eq!((wait().await, wait().await), (SERVER_TERM, Duration::ZERO));
+        ReadLeases::new(horizon.clone()).grant(HolderId(1), 0, &lookup()).unwrap();
+        assert_eq!(wait().await, SERVER_TERM);
+    }
+
     #[test]
     fn one_user_cannot_take_all_the_leases() {
-        let mut leases = ReadLeases::new();
+        let mut leases = ReadLeases::new(LeaseHorizon::after_start());
         (0..LEASES_PER_USER_MAX).for_each(|_| leases.grant(HolderId(1), 1, &lookup()).unwrap());
         assert_eq!(leases.grant(HolderId(2), 1, &lookup()), Err(Refusal::NoLease));
         assert_eq!(leases.grant(HolderId(3), 2, &lookup()), Ok(()));

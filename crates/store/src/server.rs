@@ -68,7 +68,7 @@ impl Server {
             seats: Mutex::new(seats),
             vault,
             arrivals: Mutex::default(),
-            leases: Mutex::new(ReadLeases::new()),
+            leases: Mutex::new(ReadLeases::new(config.lease_horizon.clone())),
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
