@@ -160,7 +160,9 @@ impl Client {
                 reply => {
                     let reply = reply?;
                     if reply.grant == Grant::AfterRecall {
-                        self.session().await_recall(reply.inode.attributes.id).await?;
+                        self.session()
+                            .await_recall(reply.inode.attributes.id, self.credentials().uid)
+                            .await?;
                     }
                     return Ok(Committed { reservation, intent, reply });
                 }

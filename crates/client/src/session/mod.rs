@@ -31,7 +31,7 @@ use holdings::Holdings;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 
-use crate::{Error, File, MetaLink, Result};
+use crate::{Error, File, MetaLink, PerUser, Result};
 
 /// What a [`Client`](crate::Client), its handles and its background tasks share.
 pub(crate) struct Session {
@@ -51,6 +51,7 @@ pub(crate) struct Session {
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
+    recall_slots: PerUser,
 }
 
 struct State {
@@ -136,6 +137,7 @@ impl Session {
             claims_due: Notify::new(),
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),
+            recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),
         };
         session.take_lease(&session.meta).await?;
         Ok(Arc::new(session))

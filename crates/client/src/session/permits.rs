@@ -21,6 +21,10 @@ use super::keeper::PAUSE;
 use super::{Buffer, Buffering, Descriptor, Handle, OpenFile, Session, State};
 use crate::{Error, Result};
 
+/// How many opens of one user wait at the leader at once. They may wait for a whole lease, and must not fill the connection
+/// that carries other users' requests and the renewals.
+pub(super) const RECALLS_PER_USER_MAX: usize = 256;
+
 /// What the client knows about its permit on one buffered file.
 #[derive(Default)]
 pub(super) struct FilePermit {
@@ -133,9 +137,13 @@ impl Session {
     }
 
     /// Waits until the permits that this client's hold conflicts with have ended.
-    pub async fn await_recall(&self, file: FileId) -> Result<()> {
+    pub async fn await_recall(&self, file: FileId, user: u32) -> Result<()> {
         if !sabotaged(Sabotage::OpenWithoutRecall) {
-            self.despite_a_lapse(self.patient.call(AwaitRecall(file))).await??;
+            let recall = async {
+                let _slot = self.recall_slots.acquire(user).await;
+                self.patient.call(AwaitRecall(file)).await
+            };
+            self.despite_a_lapse(recall).await??;
         }
         Ok(())
     }
