@@ -312,7 +312,7 @@ impl File {
         let stripe =
             Stripe { code: self.shared.layout.code, chunk: piece.chunk, range: piece.range.clone(), salt };
         let fragments = stripe.encode_in(bytes, allocate);
-        Draft { user: self.user, group: piece.group, fragments, stripe, held_back: Mutex::default() }
+        Draft { user: self.user, group: piece.group, fragments, stripe, held_back: Default::default() }
     }
 
     /// Has the first group note that the file goes beyond it, unless it has already.
@@ -346,7 +346,7 @@ impl File {
             };
             writer.write(servers, draft, admit).await
         };
-        servers.in_time(write).await.map_err(|error| draft.explain(error))
+        draft.in_time(servers, write).await
     }
 
     pub(crate) async fn read_pieces(

@@ -1,7 +1,9 @@
 //! Writing one record: send every member its fragment, and wait for all but the slowest.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use layout::Stripe;
 use parking_lot::Mutex;
 use protocol::guest::Receipt;
 use protocol::quorum::{Standing, Tally};
+use protocol::read_lease::SERVER_TERM;
 use protocol::store::{Ack, Refusal, Write};
 use protocol::users::Limit;
 use protocol::{
@@ -55,16 +58,28 @@ pub(crate) struct Draft {
     pub(crate) held_back: HeldBack,
 }
 
-/// The limit for which a member refused a record, if any has.
-pub(crate) type HeldBack = Mutex<Option<Limit>>;
+/// Why members have refused a record for the time being.
+#[derive(Default)]
+pub(crate) struct HeldBack {
+    limit: Mutex<Option<Limit>>,
+    by_read_lease: AtomicBool,
+}
 
 impl Draft {
-    /// A write that ran out of time while it waited at a limit names the limit.
-    pub(crate) fn explain(&self, error: Error) -> Error {
-        match (error, *self.held_back.lock()) {
-            (Error::Unavailable, Some(limit)) => Error::OverLimit(limit),
-            (error, _) => error,
+    /// Runs the record's write until the deadline. Waiting for a reader's lease is no fault, so a write that has met
+    /// one gets that much longer. A write that ran out of time while it waited at a limit names the limit.
+    pub(crate) async fn in_time(
+        &self,
+        servers: &Servers,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let mut write = pin!(write);
+        let mut outcome = timeout(servers.options().deadline, &mut write).await;
+        if outcome.is_err() && self.held_back.by_read_lease.load(Relaxed) {
+            outcome = timeout(SERVER_TERM, write).await;
         }
+        outcome
+            .unwrap_or_else(|_| Err(self.held_back.limit.lock().map_or(Error::Unavailable, Error::OverLimit)))
     }
 }
 
@@ -204,8 +219,9 @@ impl Sending<'_> {
                 Event::Missed(seat, miss) => {
                     // The record is offered again at each tick, so a limit is back-pressure and no error.
                     if let Miss::Refused(Refusal::OverLimit(limit)) = miss {
-                        *held_back.lock() = Some(limit);
+                        *held_back.limit.lock() = Some(limit);
                     }
+                    held_back.by_read_lease.fetch_or(matches!(miss, Miss::Refused(Refusal::Leased)), Relaxed);
                     if matches!(miss, Miss::Refused(Refusal::Full)) {
                         full.insert(seat);
                     }
