@@ -121,8 +121,9 @@ def call_size_rows(results):
     shape = "one rank, 4 KiB calls"
     gain = runs("buffered", "write", results.median("unbuffered", "write", shape=shape), shape=shape)
     yield Row(f"buffered, {shape}, over unbuffered", gain, times, 10)
-    gain = runs("fortran", "write", results.median("fortran", "write", buffered=False), buffered=True)
-    yield Row("buffered, Fortran rows, over unbuffered", gain, times, 5)
+    # gfortran gathers these rows into calls of 128 KiB, so they have the bar of the nearest size.
+    rates = runs("fortran", "write", reference["write"], buffered=True)
+    yield Row("buffered, Fortran rows, of our 1 MiB rate", rates, times, BUFFERED_WRITE_BARS["64 KiB calls"])
 
 
 def table(results, baseline):
