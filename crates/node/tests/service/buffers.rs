@@ -1,5 +1,6 @@
 //! What one client sees of its own buffered writes, and when they reach the servers.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use client::namespace::{
@@ -7,7 +8,6 @@ use client::namespace::{
 };
 use client::{Buffering, Client, Handle, Options};
 use futures::FutureExt;
-use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::site::{Site, scenario, seconds};
@@ -86,34 +86,38 @@ fn any_series_of_calls_sees_what_it_would_on_a_local_file() {
 
 #[test]
 fn a_read_never_sees_half_of_a_concurrent_write() {
-    const LEN: usize = 6000;
+    // A large read asks for this part only after earlier parts have come, and so after the write has landed.
+    const FAR: usize = 40 << 20;
     scenario(async |site| {
-        let (client, dice) = (buffering_client(site).await, site.world.dice().fork());
-        let file = create(&client, "f").await;
-        file.write_through(0, &[0; LEN + 1]).await.unwrap();
-        let writer = async {
-            for value in 1..=200 {
-                match dice.chance(0.3) {
-                    true => file.write_through(0, &[value; LEN]).await.unwrap(),
-                    false => file.write(0, &[value; LEN]).await.unwrap(),
-                }
-                file.sync().await.unwrap();
-                // A read that begins now finds only this part in the buffer.
-                file.write(0, &[value; 100]).await.unwrap();
-                sleep(Duration::from_micros(dice.range(0..3000))).await;
-            }
-        };
-        let reader = async || {
-            loop {
-                let seen = file.read(0, LEN + 1).await.unwrap();
-                assert!(seen[..LEN].iter().all(|&byte| byte == seen[0]));
-                sleep(Duration::from_micros(dice.range(1..1000))).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = writer => {}
-            _ = join_all([reader(), reader()]) => {}
+        let file = create(&buffering_client(site).await, "f").await;
+        for is_buffered in [true, false] {
+            file.write(FAR as u64, &[1; 200]).await.unwrap();
+            file.sync().await.unwrap();
+            file.write(FAR as u64, &[1; 100]).await.unwrap();
+            let mut read = pin!(file.read(0, FAR + 200));
+            assert!(read.as_mut().now_or_never().is_none());
+            let write = if is_buffered { Handle::write } else { Handle::write_through };
+            write(&file, FAR as u64, &[2; 200]).await.unwrap();
+            file.sync().await.unwrap();
+            let seen = read.await.unwrap();
+            assert_eq!(seen[FAR], seen[FAR + 199]);
+        }
+    });
+}
+
+#[test]
+fn a_record_that_must_be_sent_again_does_not_undo_a_later_write() {
+    scenario(async |site| {
+        let file = create(&buffering_client(site).await, "f").await;
+        for _ in 0..20 {
+            file.write(0, b"older").await.unwrap();
+            assert!(file.sync().now_or_never().is_none());
+            sleep(Duration::from_micros(site.world.dice().range(0..2000))).await;
+            site.world.node("a").reset_connections(1.0);
+            sleep(site.world.dice().millis(0..=90)).await;
+            file.write(1, b"NEW").await.unwrap();
+            file.sync().await.unwrap();
+            assert_eq!(file.file().read(0, 5).await.unwrap(), &b"oNEWr"[..]);
         }
     });
 }

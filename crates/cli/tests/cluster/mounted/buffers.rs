@@ -4,11 +4,12 @@ use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::fd::IntoRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
+use std::thread;
 
 use harness::Node;
 
-use super::trouble::{can_be_killed_in, freeze, peak_memory, thaw};
+use super::trouble::{can_be_killed_in, freeze, peak_memory, servers, thaw};
 use super::{errno, launch, noise, on_both, open, shell};
 
 fn close(file: File) -> std::io::Result<()> {
@@ -86,15 +87,32 @@ fn killing_a_writer_and_stopping_its_mount_lose_nothing() {
     let mut writer = shell(script, &[&path]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     writer.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
     let [open_path, open_elsewhere] = on_both(&cluster, "open");
-    let still_open = open(&open_path);
+    // The file is not open in this process, because starting a server would then close a copy of it, and so wait.
+    let mut tee =
+        Command::new("tee").arg(open_path).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut relay = |bytes: &[u8]| {
+        tee.stdin.as_mut().unwrap().write_all(bytes).unwrap();
+        tee.stdout.as_mut().unwrap().read_exact(&mut vec![0; bytes.len()]).unwrap();
+    };
+    relay(b"also ");
     freeze(&cluster);
     drop(writer.stdin.take());
     assert!(can_be_killed_in(libc::SYS_close, writer));
-    thaw(&cluster);
-    still_open.write_all_at(b"also kept", 0).unwrap();
-    cluster.stop(Node::Mount(0)).unwrap();
+
+    // The servers return only after the mount has left its directory, and has nothing but its buffers to stay for.
+    cluster.kill_all(servers(&cluster)).unwrap();
+    relay(b"kept");
+    // Once this has come back, the write of the bytes before it has returned.
+    relay(b".");
+    thread::scope(|scope| {
+        scope.spawn(|| cluster.stop(Node::Mount(0)).unwrap());
+        let has_left = || Ok(cluster.log(Node::Mount(0)).contains("while it was in use"));
+        harness::wait_until("the mount to leave its directory", has_left).unwrap();
+        servers(&cluster).for_each(|server| cluster.start(server).unwrap());
+    });
     assert_eq!(fs::read(elsewhere).unwrap(), b"kept\n");
-    assert_eq!(fs::read(open_elsewhere).unwrap(), b"also kept");
+    assert!(fs::read(open_elsewhere).unwrap().starts_with(b"also kept"));
+    tee.wait().unwrap();
 }
 
 #[test]

@@ -13,7 +13,7 @@ use harness::{Cluster, Node};
 use super::syscalls::{this_thread, wait_until_in};
 use super::{errno, launch, noise, on_both, open, shell};
 
-fn servers(cluster: &Cluster) -> impl Iterator<Item = Node> {
+pub(super) fn servers(cluster: &Cluster) -> impl Iterator<Item = Node> {
     (0..cluster.plan().servers).map(Node::Store)
 }
 
