@@ -46,6 +46,25 @@ The variants are in the commit "Make small records cheaper in the tables, and tr
   its CPU, so this was removed.
 - **One worker in a mount** is cheaper, but would limit a mount with a fast link. `--threads 1` gives it to whoever wants it.
 
+## The result
+
+Another sitting, on a machine of the same kind. The last two rows had `mount --buffered`. Bytes were not read back in these runs.
+
+| | MiB/s | CPU | with fat link-time optimisation: MiB/s | CPU |
+|---|---|---|---|---|
+| 8 KiB | 88; 94 | 219; 204 | 92; 92 | 199; 192 |
+| 47,008 bytes | 405; 427 | 42.6; 40.5 | 421; 413 | 37.8; 37.0 |
+| 1 MiB | 2,030; 2,024 | 7.3; 6.7 | 2,023; 2,034 | 6.8; 6.7 |
+| buffered, 47,008 bytes | 1,096; 1,018 | 19.3; 22.3 | 1,075 | 19.2 |
+| buffered, 1 MiB | 2,040 | 8.6 | | |
+
+So small writes take 0.91 to 0.97 of the CPU that they took at `bee9bf8`, and interleaved records are 6 to 11% slower than they were then. Buffered interleaved records
+reach half the rate of large calls. Link-time optimisation saves 6 to 11% more CPU and no time, and the build took 222 s instead of 76, so it stays off.
+`CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` switches it on.
+
+Calls of 1 MiB took 6.0 and 6.2 at `bee9bf8`, at 1,998 and 2,195 MiB/s. All of the rise is user time: about 0.4 in the mounts and 0.3 in the servers. That would fit
+the authentication of fragments at both ends and the log's parity, but no profile of large writes was taken to show it.
+
 ## Not built
 
 - **Sending a small record only to the seats that hold its bytes or parity.** It would spare about half the messages of an 8 KiB write, but few or
