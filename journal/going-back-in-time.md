@@ -58,17 +58,16 @@ inference alone costs the write path nothing. Its price is that a file cannot be
   those servers returned, their tombstone freed it everywhere. Ignoring such a tombstone is not enough, because its server would refuse the file and keep no
   fragment of it. Taking the tombstone back would make that server an old disk for the file, and several may return at once. So a restored service notes which
   files are opened, and keeps such a server out until the file has been copied or deleted. It costs one row for each file opened after a restore.
+  At first that applied only once a group of the file was confirmed. But a write needs only k + 1 registered members, so that now suffices too.
 
 ## What is left
 
-- At 1+2 a write can complete before its group is confirmed, and a tombstone that arrives in that time is still obeyed.
 - An old disk of the lone voter still serves if the only servers that it can reach have been down since before the recovery.
 - Between a restore by hand and the first word from a server that was up after the copy, the service does not know that it has gone back. If such servers
   are all down, it can serve for that long in the old era. File ids are safe even then, and so are the shards of the servers that are down.
 - Old voters that still form a quorum, and can reach no node that has heard of the recovery, cannot be told from a partition. They serve new mounts until they
   hear of it.
-- An inferred layout may differ from the original where the file has holes. A program that still has the file open, and writes there after `fsck` has linked it,
-  puts chunks where readers do not look. `fsck` then reports them as misplaced.
+- A descriptor from before the restore still *reads* by the original layout, so it may miss what is later written through `lost+found`.
 
 ## A newer file that is still open
 

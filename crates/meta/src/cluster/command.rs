@@ -133,7 +133,16 @@ fn admit(tables: &Tables, request: Register) -> Result<Server, Error> {
     let Register { server: id, boot, build, address, domain, space, .. } = request;
     let draining = tables.get(SERVERS, &id.0)?.is_some_and(|known| known.duty == Duty::Drain);
     let duty = if draining { Duty::Drain } else { Duty::Serve };
-    Ok(Server { id, boot, build, address, domain, capacity: space.total, duty })
+    Ok(Server {
+        id,
+        boot,
+        era: crate::history::era(tables)?,
+        build,
+        address,
+        domain,
+        capacity: space.total,
+        duty,
+    })
 }
 
 /// Leaves `server` as the only one at its address. Requests name no server, so one process that was listed

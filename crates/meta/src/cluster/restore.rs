@@ -54,18 +54,32 @@ impl Service {
 /// A file that one of a server's tombstones covers, but that may have been written since the restore.
 ///
 /// Such a server is kept out, because it would refuse the file and keep no fragment of it. An open alone is not enough:
-/// until one of the file's groups is confirmed, most servers may have the tombstone and just be slow to say so.
+/// until one of the file's groups can take a write, most servers may have the tombstone and just be slow to say so.
 pub fn in_use_again(tables: &Tables, seen: Option<Stamp>, graves: &[Grave]) -> Result<Option<FileId>, Error> {
-    let era = history::era(tables)?;
     for &grave in graves {
         for (file, groups) in namespace::reopened_after(tables, grave, seen.unwrap_or_default().era)? {
-            let may_be_written = tables::groups(tables, &groups)?.iter().any(|it| is_confirmed(it, era));
-            if may_be_written && !graves::is_buried(tables, file)? {
+            if may_be_written(tables, &groups)? && !graves::is_buried(tables, file)? {
                 return Ok(Some(file));
             }
         }
     }
     Ok(None)
+}
+
+/// Whether one of these groups can have completed a write in this era. That takes k + 1 members that have registered,
+/// and need not wait for the group to be confirmed.
+pub(super) fn may_be_written(tables: &Tables, groups: &[GroupId]) -> Result<bool, Error> {
+    let era = history::era(tables)?;
+    for group in tables::groups(tables, groups)? {
+        let mut registered = 0;
+        for member in &group.members {
+            registered += usize::from(tables.get(SERVERS, &member.server.0)?.is_some_and(|it| it.era == era));
+        }
+        if is_confirmed(&group, era) || registered > group.code.k() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether a server may know something that the tables lack.
@@ -141,9 +155,10 @@ fn known_or_added(tables: &mut Tables, id: ServerId, address: &str) -> Result<Se
     }
     let capacity = tables.range(SERVERS, ..).next().transpose()?.map_or(1, |(_, other)| other.capacity);
     let server = Server {
-        build: String::new(),
         id,
         boot: Boot::default(),
+        era: Era::default(),
+        build: String::new(),
         address: address.into(),
         domain: id.to_string(),
         capacity,

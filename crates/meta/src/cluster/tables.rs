@@ -47,6 +47,8 @@ pub struct Charter {
 pub struct Server {
     pub id: ServerId,
     pub boot: Boot,
+    /// The era in which it last registered.
+    pub era: protocol::history::Era,
     pub build: String,
     pub address: String,
     pub domain: String,

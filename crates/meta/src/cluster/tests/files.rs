@@ -71,6 +71,19 @@ async fn a_truncate_after_a_restore_does_not_repeat_one_that_was_queued_in_the_b
 }
 
 #[tokio::test]
+async fn after_a_restore_a_group_may_be_written_as_soon_as_a_write_quorum_has_registered() {
+    let mut cluster = Cluster::formatted(3).await;
+    let (recovery, (stamps, announced)) = (protocol::history::RecoveryId(1), Default::default());
+    let restore = crate::history::Command::TakeOver { leadership: 7, recovery, stamps, announced };
+    crate::history::apply(&mut cluster.vault.lock(), restore).unwrap();
+    let after_each_registration = [0, 1].map(|server| {
+        cluster.start(server);
+        super::super::restore::may_be_written(&cluster.vault.lock(), &[layout::GroupId(0)]).unwrap()
+    });
+    assert_eq!(after_each_registration, [false, true]);
+}
+
+#[tokio::test]
 async fn a_server_that_follows_the_graves_learns_of_exactly_the_dead_ids_and_neighbours_merge() {
     let cluster = Cluster::formatted(3).await;
     let mut tables = cluster.vault.lock();
