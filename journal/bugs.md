@@ -525,3 +525,20 @@ That then [cut what the next holder had written](leases-and-locks.md#a-truncate-
 then called its disk old again, which left two blank members and a group that never answered. No answer was wrong. A peer's cursor
 into the lost part of its log stayed ahead of its head until it logged something new. Now catching up moves the head on. The seed itself was not replayed with the mend,
 but the staged case fails without it: `a_disk_that_went_back_once_is_not_called_old_at_its_next_restart`.
+
+## A voter that could have been repaired was set aside
+
+*Seeds 21000490 and 21014046 at `2596c84`.* A power cut spoilt one sector of a voter's index. (The failed writes in the first seed came later, while the node was off.) The vault
+opened, and the voter then met the bad page. The next opening would have rebuilt the index, but a leader's `Enlist` came first, and any corruption counted as beyond repair.
+A failure of an open vault's index no longer does: `a_voter_with_a_bad_page_in_its_index_is_repaired_even_if_it_is_enlisted_first`.
+
+## A metadata node's damaged voter was never replaced
+
+*Seeds 21015506 and 21000821 at `2596c84`.* A metadata node does not ask to vote for 30 s after its disk has failed. Each refused opening counted as such a failure, and one came
+every 15 s, so no leader ever asked for the new voter that sets the damaged one aside. Damage beyond repair no longer counts, though a failure to set it aside does:
+`a_metadata_nodes_voter_that_is_damaged_while_it_runs_is_replaced`.
+
+## A long run of bad sectors was reported with no file's name
+
+*Seeds 21005192 and 21010928 at `2596c84`.* A read that met more than 16 unreadable blocks returned the bare `EIO`, which looks like a passing fault. It is now `Unreadable` and names
+the file, as is a page of the index that cannot be read: `a_log_with_a_long_run_of_unreadable_blocks_is_named_and_refused_as_unreadable`.

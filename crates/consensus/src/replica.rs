@@ -252,11 +252,14 @@ impl Shared {
         while *self.wish.borrow() != Wish::Stop {
             let began = Instant::now();
             let Err(failure) = self.open_and_run().await else { continue };
-            self.pulse.stumble();
             tracing::error!(dir = %self.config.dir.display(), "the voter failed, and will start again: {failure}");
             self.fault.send_replace(Some(failure.to_string()));
             let is_damaged =
                 matches!(failure, Failure::Vault(vault::Error::Corrupt(_) | vault::Error::Unreadable(_)));
+            // A metadata node that has stumbled does not ask to vote, so no leader would replace its damaged voter.
+            if !is_damaged {
+                self.pulse.stumble();
+            }
             pause = if began.elapsed() > BACK_OFF.1 { BACK_OFF.0 } else { BACK_OFF.1.min(pause * 2) };
             let ends_pause = |wish| wish == Wish::Stop || is_damaged && wish == Wish::Enlist;
             if timeout(pause, self.wished(ends_pause)).await == Ok(Wish::Enlist) {
@@ -276,6 +279,7 @@ impl Shared {
             ),
             Err(error) => {
                 tracing::error!(dir = %dir.display(), "cannot set the {why} voter aside: {error}");
+                self.pulse.stumble();
                 sleep(BACK_OFF.0).await;
             }
         }
@@ -290,7 +294,10 @@ impl Shared {
         let vault = Vault::open(&self.host, &self.config.dir, self.config.tuning.vault.clone()).await?;
         self.fault.send_replace(None);
         *self.vault.lock() = Some(vault.clone());
-        let outcome = self.occupy(&vault).await;
+        let outcome = self.occupy(&vault).await.map_err(|failure| match failure {
+            Failure::Vault(error) if vault.has_index_failed() => Failure::Index(error),
+            failure => failure,
+        });
         *self.vault.lock() = None;
         drop(vault.close().await);
         match outcome? {

@@ -34,6 +34,9 @@ const HEARTBEAT_MILLIS: u64 = 300;
 pub(crate) enum Failure {
     #[error(transparent)]
     Vault(#[from] vault::Error),
+    /// The vault's index failed while it was open. The next opening rebuilds the index, or says why it cannot.
+    #[error(transparent)]
+    Index(vault::Error),
     #[error("Raft stopped: {0}")]
     Raft(String),
 }

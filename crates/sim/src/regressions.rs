@@ -4,6 +4,7 @@
 //! All end in the same calm, with the same demands, as any seed.
 
 use futures::future::{join, join_all};
+use protocol::namespace::{Permissions, ROOT};
 use protocol::status::Health;
 use simhost::{Dice, Latency, Node, Spoil, Tracing};
 use tokio::time::{sleep, timeout};
@@ -76,6 +77,37 @@ fn an_index_that_rots_under_a_stopped_server_is_rebuilt() {
             victim.kill();
             (0..3).for_each(|_| drop(victim.rot(|path| path.ends_with("records/index"))));
             sleep(SECOND * 2).await;
+            Ok(())
+        },
+    );
+}
+
+/// Seeds 21015506 and 21000821. Every failed opening counted against the disk, so the node never asked to vote again.
+#[test]
+fn a_metadata_nodes_voter_that_is_damaged_while_it_runs_is_replaced() {
+    passes(
+        2,
+        |dice| Plan::quiet(dice, "2+2", 5),
+        async |cluster, workload| {
+            fill(workload).await;
+            let daemon = &cluster.with_role(Role::Meta)[0];
+            daemon.rots.set(true);
+            let victim = &daemon.node;
+            let client = workload.worker(cluster).await.client;
+            victim.fail_writes(1.0);
+            // Only a change of metadata makes the voter write, and so fail.
+            client
+                .mkdir(ROOT, b"directory", Permissions::default())
+                .await
+                .expect("the other voters are a majority");
+            client.rmdir(ROOT, b"directory").await.expect("the other voters are a majority");
+            sleep(SECOND * 10).await;
+            for path in ["data/voter/format", "data/voter/format.spare"] {
+                victim.spoil(path, 0, Spoil::Garbage);
+            }
+            victim.fail_writes(0.0);
+            sleep(SECOND * 90).await;
+            assert_eq!(cluster.world.count_rare("damaged voter set aside"), 1);
             Ok(())
         },
     );

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use host::{BLOCK, DiskFile};
 
 use crate::aligned::AlignedBuffer;
-use crate::error::Result;
+use crate::error::{Error, Result};
 
 pub(crate) const BLOCK_BYTES: u64 = BLOCK as u64;
 /// A read that meets more unreadable blocks than this fails: the disk is at fault, and not a sector.
@@ -32,7 +32,9 @@ pub(crate) fn read_or_zeros(file: &dyn DiskFile, name: &str, range: Range<u64>) 
         for (offset, block) in (start..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
             let Err(error) = read(offset, block) else { continue };
             if unreadable.len() == UNREADABLE_MAX {
-                return Err(error.into());
+                let problem =
+                    format!("more than {UNREADABLE_MAX} blocks of `{name}` cannot be read: {error}");
+                return Err(Error::Unreadable(problem));
             }
             tracing::warn!(rare = "unreadable block", "cannot read `{name}` at offset {offset}: {error}");
             block.fill(0);

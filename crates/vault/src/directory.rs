@@ -56,10 +56,14 @@ impl Directory {
 
     /// Notes that the index could not be read or written, unless for want of room. Returns the error.
     pub(crate) fn blame_index(&self, error: Error) -> Error {
-        if matches!(error, Error::Corrupt(_) | Error::Io(_)) {
+        if matches!(error, Error::Corrupt(_) | Error::Unreadable(_) | Error::Io(_)) {
             self.index_failed.store(true, Ordering::SeqCst);
         }
         error
+    }
+
+    pub(crate) fn has_index_failed(&self) -> bool {
+        self.index_failed.load(Ordering::SeqCst)
     }
 
     /// Has the next opening rebuild the index, if it has failed: opening alone might not meet the damage. Returns

@@ -228,6 +228,11 @@ impl Vault {
         scrub::run(&self.shared).await
     }
 
+    /// Whether the index could not be read or written. If so, [`Vault::close`] has the next opening rebuild it.
+    pub fn has_index_failed(&self) -> bool {
+        self.shared.directory.has_index_failed()
+    }
+
     /// Commits everything, stops, and releases the directory, even if the vault has failed.
     pub async fn close(&self) -> Result<(), Error> {
         let mut workers = self.workers.lock().await;

@@ -113,7 +113,9 @@ impl PageFile {
 
     fn read_slots(&self, first: u64, length: usize) -> Result<Vec<u8>> {
         let mut slots = vec![0; length];
-        if self.file.read_at(slot_offset(first), &mut slots)? < length {
+        let unreadable =
+            |error| Error::Unreadable(format!("page {first} of `{}` cannot be read: {error}", index::FILE));
+        if self.file.read_at(slot_offset(first), &mut slots).map_err(unreadable)? < length {
             return Err(cut_short());
         }
         Ok(slots)

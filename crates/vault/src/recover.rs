@@ -120,7 +120,7 @@ fn load_index(
     match rows.ok_or_else(no_rows).and_then(|rows| rebuild(directory, identity, options, rows)) {
         Ok(index) => Ok((index, true)),
         // The index may have been blamed for a failure that has passed.
-        Err(error @ (Error::Corrupt(_) | Error::Full)) if exists && is_suspect => {
+        Err(error @ (Error::Corrupt(_) | Error::Unreadable(_) | Error::Full)) if exists && is_suspect => {
             tracing::warn!("cannot rebuild the index: {error}");
             open()
                 .and_then(read_through)

@@ -47,7 +47,7 @@ pub struct Cluster {
     pub processes: Vec<Process>,
 }
 
-async fn boot(machine: &Node) -> Process {
+pub async fn boot(machine: &Node) -> Process {
     let host = machine.boot();
     let (key, address) = (ClusterKey::from_bytes([1; 32]), format!("{}:1", machine.name()));
     let tuning = Tuning { vault: vault::Options::tiny(), snapshot_every: 32, message_bytes: 64 };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use protocol::meta::RequestId;
 use protocol::wire;
-use simhost::{Latency, Stop, World};
+use simhost::{Latency, Spoil, Stop, World};
 use stripeline_consensus::Deposed;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -223,6 +223,24 @@ fn an_old_disk_catches_up_with_a_leader_that_saw_it_further_on() {
             cluster.crown(0).await;
         }
     });
+}
+
+/// Simulator seeds 21000490 and 21014046. The damage is met after the vault has opened, here by the hourly scrub.
+#[test]
+fn a_voter_with_a_bad_page_in_its_index_is_repaired_even_if_it_is_enlisted_first() {
+    let run = simhost::run(0, simhost::Tracing::Off, async |world| {
+        let (machine, index) = (world.node("v0"), "/voter/index");
+        let process = cluster::boot(&machine).await;
+        let id = process.replica.enlist().await;
+        sleep(seconds(60)).await;
+        for offset in machine.used_blocks(index) {
+            machine.spoil(index, offset, Spoil::Garbage);
+        }
+        let mut fault = process.replica.fault();
+        assert!(timeout(seconds(7200), fault.wait_for(Option::is_some)).await.is_ok());
+        assert_eq!(process.replica.enlist().await, id);
+    });
+    run.outcome.expect("the scenario ran to its end");
 }
 
 #[test]

@@ -451,6 +451,22 @@ fn a_log_whose_end_cannot_be_read_is_not_cut_off() {
 }
 
 #[test]
+fn a_log_with_a_long_run_of_unreadable_blocks_is_named_and_refused_as_unreadable() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        vault.lock().append_blob(Bytes::from(vec![9; 20 * BLOCK])).unwrap();
+        commit(&vault).await.unwrap();
+        node.kill();
+        sync_every_file(&node);
+        for offset in node.used_blocks(&path(FIRST_SEGMENT)) {
+            node.spoil(&path(FIRST_SEGMENT), offset, Spoil::Unreadable);
+        }
+        assert!(matches!(open(&node).await, Err(Error::Unreadable(_))));
+        assert_refused_untouched(&node, FIRST_SEGMENT).await;
+    });
+}
+
+#[test]
 fn a_copy_of_a_batch_in_another_place_is_not_replayed() {
     simulate(0, async |node| {
         let vault = open(&node).await.unwrap();
