@@ -47,7 +47,14 @@ it was 3,072 requests and 217 ms.
   at `exec`, and a close waits for the buffer. So the command that was to mend the network waited for the network. The tests now write from a
   process of their own. A real program that starts another pays the same flush.
 
-## Known gap
+## An opener that the service has given up on
 
-A node whose lease has lapsed goes on reading and writing its open files, because those calls must not depend on the service. The service no longer
-counts it, so another node may get an exclusive permit. Closing that gap would stall all I/O on buffered files whenever the service is down.
+A client that is cut off from the service keeps reading and writing, as promise 6 requires, but loses its holds with its lease. Another node then got
+an exclusive permit, trusted its own idea of the size, and could append over bytes that the first had synced. At first that was only documented.
+
+| option | why not, or why |
+|---|---|
+| Stop I/O on a buffered file while the lease is in doubt | Every long outage of the service would stall checkpoints. And a plain mount cannot know that another will buffer. |
+| Never buffer that file again | After a node's crash, a job that rewrites the same checkpoint file would lose all its speed. |
+| Count the lapsed openers, and clear the count when they return | A dead node never returns, so it needs the next rule anyway. |
+| **Never grant an exclusive permit on that file again** | Write-only permits rest on no cached size or bytes, so checkpoints stay fast. Files opened for reading and writing too are unbuffered until they are made anew. |

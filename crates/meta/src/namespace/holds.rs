@@ -11,7 +11,7 @@ use protocol::namespace::{
 use protocol::{FileId, Timestamp};
 use vault::Tables;
 
-use super::schema::{HOLDERS, HOLDS, INODES, LEASES, Node};
+use super::schema::{ABANDONED, HOLDERS, HOLDS, INODES, LEASES, Node};
 use super::{Edit, Stop, attributes, permits, remove, reopened, require};
 use crate::cluster;
 
@@ -33,6 +33,13 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
         }
     }
     Ok(())
+}
+
+pub fn lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
+    let rows: Vec<_> =
+        edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
+    rows.into_iter().filter_map(|(_, file)| file).for_each(|file| edit.tables.put(ABANDONED, &file.0, &()));
+    end_lease(edit, lease)
 }
 
 pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {

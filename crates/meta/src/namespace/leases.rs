@@ -21,9 +21,7 @@ use futures::stream::FuturesUnordered;
 use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::FileId;
-use protocol::namespace::{
-    Declare, EndLease, LEASE_TIME, LeaseId, Patience, RenewLease, Setback, Term, Verdict,
-};
+use protocol::namespace::{Declare, LEASE_TIME, LeaseId, Patience, RenewLease, Setback, Term, Verdict};
 use tokio::sync::watch;
 use vault::Tables;
 
@@ -212,8 +210,7 @@ impl Leases {
         if !groups.is_empty() {
             self.cluster.fence(&groups).await?;
         }
-        let end =
-            |&lease| self.leader.propose(None, Command::new(&self.leader, Change::EndLease(EndLease(lease))));
+        let end = |&lease| self.leader.propose(None, Command::new(&self.leader, Change::LapseLease(lease)));
         try_join_all(leases.iter().map(end)).await?;
         leases.into_iter().for_each(|lease| self.forget(lease));
         Ok(())

@@ -66,6 +66,8 @@ enum Change {
     Close(Close),
     BeginLease(BeginLease),
     EndLease(EndLease),
+    /// Ends a lease that was not renewed. Its client may still be running.
+    LapseLease(protocol::namespace::LeaseId),
     LeaveLimbo(Vec<FileId>),
     /// Stands for a change that there is no room for. It goes through the log so that a retry of a request that
     /// has succeeded still gets its first answer.
@@ -140,6 +142,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::BeginLease(call) => encode(holds::begin_lease(edit, call)),
         Change::Retake(call) => encode(holds::retake(edit, call)),
         Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),
+        Change::LapseLease(lease) => encode(holds::lapse(edit, lease)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
         Change::LinkOrphan(call) => encode(salvage::link(edit, call)),
         Change::UnlinkDeleted(call) => encode(salvage::unlink_deleted(edit, &call.0)),

@@ -11,7 +11,7 @@ use protocol::namespace::{Exchange, Grant, Hold, HoldId, Intent, LeaseId, Permit
 use protocol::{FileId, Sabotage, sabotaged};
 use vault::{Error, Tables};
 
-use super::schema::{Detail, HOLDS, Node, PERMITS};
+use super::schema::{ABANDONED, Detail, HOLDS, Node, PERMITS};
 use super::{Edit, Stop, holds, require};
 
 /// A permit on some file.
@@ -65,7 +65,7 @@ pub fn id_of(tables: &Tables, file: FileId, hold: Hold) -> Result<Option<PermitI
 
 /// The permit that a client which has the file open would get.
 pub fn available(tables: &Tables, file: FileId, lease: LeaseId) -> Result<Option<Permit>, Error> {
-    if !holds::is_held_by_another(tables, file, lease)? {
+    if !holds::is_held_by_another(tables, file, lease)? && tables.get(ABANDONED, &file.0)?.is_none() {
         return Ok(Some(Permit::Exclusive));
     }
     let has_reader = holds::has_reader(tables, file)? && !sabotaged(Sabotage::BufferBesideReader);

@@ -4,7 +4,7 @@ use protocol::namespace::{Place, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
 use vault::Tables;
 
-use super::schema::{self, Child, INODES, LISTINGS, Node, REOPENED};
+use super::schema::{self, ABANDONED, Child, INODES, LISTINGS, Node, REOPENED};
 use super::{Edit, Stop, holds, limbo, require, xattr};
 use crate::cluster;
 
@@ -50,6 +50,9 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     }
     xattr::remove_all(tables, id)?;
     tables.delete(INODES, &id.0);
+    if tables.get(ABANDONED, &id.0)?.is_some() {
+        tables.delete(ABANDONED, &id.0);
+    }
     if tables.get(REOPENED, &id.0)?.is_some() {
         tables.delete(REOPENED, &id.0);
     }

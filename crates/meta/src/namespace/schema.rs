@@ -31,6 +31,9 @@ pub const HOLDERS: Table<(u64, bool, u64, u64), ()> = Table::new(55);
 pub const LIMBO: Table<u64, ()> = Table::new(56);
 /// By file, lease and hold.
 pub const PERMITS: Table<(u64, u64, u64), (PermitId, Permit)> = Table::new(57);
+/// By inode: the files that a client had open when its lease lapsed. It may be only cut off from the service, and go on
+/// reading and writing them, so no other client can ever be sure that it is their only user.
+pub const ABANDONED: Table<u64, ()> = Table::new(61);
 /// By inode: the latest era in which it was opened, unless that is the first. See `reopened`.
 pub const REOPENED: Table<u64, Era> = Table::new(60);
 

@@ -101,6 +101,24 @@ fn descriptors_that_are_declared_disjoint_count_as_write_only() {
 }
 
 #[test]
+fn an_append_does_not_overwrite_what_a_node_wrote_after_its_lease_had_lapsed() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let (appender, writer) = (open(&a, Access::READ_WRITE).await, open(&b, Access::READ_WRITE).await);
+        site.world.cut(&site.world.node("c1"), &site.world.node("m0"));
+        sleep(LEASE_TIME * 3).await;
+        assert_eq!(appender.append(b"one").await.unwrap(), 0);
+        appender.sync().await.unwrap();
+        writer.write(3, b"two").await.unwrap();
+        assert_eq!(appender.append(b"three").await.unwrap(), 6);
+        assert_eq!(appender.read(0, 100).await.unwrap(), "onetwothree");
+
+        drop(appender);
+        await_buffering(&open(&a, Access::WRITE).await, Buffering::WriteOnly).await;
+    });
+}
+
+#[test]
 fn a_truncate_comes_after_the_buffered_writes_of_other_nodes() {
     scenario(async |site| {
         let [a, b] = clients(site).await;
@@ -147,7 +165,9 @@ fn a_dead_holder_delays_only_the_opens_of_its_own_file() {
         };
         let (handles, ()) = futures::join!(stuck, other);
         assert!(began.elapsed() > LEASE_TIME / 2);
-        await_buffering(handles[0].as_ref().unwrap(), Buffering::Exclusive).await;
+        // The service cannot tell that the holder is dead, so from now on it grants only write-only permits.
+        assert!(handles.into_iter().all(|handle| handle.unwrap().buffering() == Buffering::None));
+        await_buffering(&open(&b, Access::WRITE).await, Buffering::WriteOnly).await;
     });
 }
 
