@@ -10,10 +10,7 @@ const MARKER: &str = concat!("rare", " = \"");
 /// The paths that drawn seeds reach too seldom for `./test` to demand it, each with the reason, and what tests it.
 const OUT_OF_REACH: &[(&str, &str)] = &[
     ("broken invariant", "only a bug reaches it"),
-    (
-        "buffer lost with its lease",
-        "needs an unsent write at a lapse; a cut-off client has sent them all long before",
-    ),
+    ("buffer lost with its lease", "needs an unsent write at a lapse; staged in the node's tests of buffers"),
     ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),
     ("filled in under a floor", "needs a failed write beneath a compaction: about 1 seed in 400"),
     ("group learnt", "drawn seeds restore no backup; staged in restores.rs"),

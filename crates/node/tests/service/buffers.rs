@@ -10,7 +10,7 @@ use client::{Buffering, Client, Handle, Options};
 use futures::FutureExt;
 use tokio::time::sleep;
 
-use crate::site::{Site, scenario, seconds};
+use crate::site::{Site, await_leader, scenario, seconds};
 
 const SERVERS: &str = "s0 s1 s2 s3 s4";
 
@@ -100,7 +100,7 @@ fn a_read_never_sees_half_of_a_concurrent_write() {
             write(&file, FAR as u64, &[2; 200]).await.unwrap();
             file.sync().await.unwrap();
             let seen = read.await.unwrap();
-            assert_eq!(seen[FAR], seen[FAR + 199]);
+            assert!(seen[FAR..] == [1; 200] || seen[FAR..] == [2; 200], "{:?}", &seen[FAR..]);
         }
     });
 }
@@ -193,6 +193,45 @@ fn a_loss_fails_every_open_descriptor_or_else_the_next_one() {
         client.open_path("open").await.unwrap().sync().await.expect("the loss has been reported");
         assert!(client.open_path("closed").await.unwrap().sync().await.is_err());
         client.open_path("closed").await.unwrap().sync().await.expect("the loss has been reported");
+    });
+}
+
+#[test]
+fn writes_that_are_unsent_when_the_lease_lapses_are_reported_lost_and_never_land() {
+    scenario(async |site| {
+        await_leader(&site.cluster(5).await, "m0").await;
+        let options = Options { buffered: true, deadline: seconds(600), ..Options::default() };
+        let client = site.client_with("a", options).await;
+        let (file, second) = (create(&client, "f").await, client.open_path("f").await.unwrap());
+        file.write(0, b"synced").await.unwrap();
+        file.sync().await.unwrap();
+
+        let (machine, leader) = (site.world.node("a"), site.world.node("m0"));
+        let servers = Vec::from_iter(SERVERS.split(' ').map(|name| site.world.node(name)));
+        servers.iter().chain([&leader]).for_each(|daemon| site.world.cut(&machine, daemon));
+        file.write(0, b"in flight").await.unwrap();
+        sleep(seconds(1)).await;
+        // This write stays unsent, because it overlaps a record that is in flight.
+        file.write(0, b"never sent at all").await.unwrap();
+
+        // This open returns once the lease has lapsed.
+        let other = site.client("b").await.open_path("f").await.unwrap();
+        other.write(0, b"S").await.unwrap();
+        // The client hears of the lapse before its record in flight can fail.
+        site.world.mend(&machine, &leader);
+        sleep(seconds(30)).await;
+        assert_eq!(site.world.count_rare("buffer lost with its lease"), 1);
+        servers.iter().for_each(|server| site.world.mend(&machine, server));
+
+        // The mount calls `sync` both for `fsync` and for `close`.
+        for descriptor in [&file, &file, &second] {
+            assert!(descriptor.sync().await.is_err());
+        }
+        drop((file, second));
+        sleep(seconds(60)).await;
+        assert_eq!(client.open_path("f").await.unwrap().read(0, 100).await.unwrap(), "Synced");
+        client.shutdown().await;
+        assert_eq!(other.read(0, 100).await.unwrap(), "Synced");
     });
 }
 

@@ -111,7 +111,9 @@ fn killing_a_writer_and_stopping_its_mount_lose_nothing() {
         servers(&cluster).for_each(|server| cluster.start(server).unwrap());
     });
     assert_eq!(fs::read(elsewhere).unwrap(), b"kept\n");
-    assert!(fs::read(open_elsewhere).unwrap().starts_with(b"also kept"));
+    // The write of the full stop may have come too late for the mount.
+    let kept = fs::read(open_elsewhere).unwrap();
+    assert!(kept == b"also kept" || kept == b"also kept.", "{kept:?}");
     tee.wait().unwrap();
 }
 

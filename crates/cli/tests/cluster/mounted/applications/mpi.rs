@@ -171,14 +171,23 @@ fn the_ocean_restarts_with_another_rank_count_to_the_same_bits() {
 fn the_ocean_restarts_to_the_same_bits_when_a_server_is_killed_during_its_checkpoint() {
     let site = Site::new();
     let (model, reference) = site.ocean("4");
+    site.build(
+        "mpicc -O2 -ffp-contract=off -o held -I$2/examples/ocean $2/examples/ocean/*.c $1/held_checkpoint.c \
+         -Wl,--wrap=ncmpi_put_vara_all -lpnetcdf -lm",
+    );
+    let [held_model, hold] = ["held", "hold"].map(|name| site.workshop.path().join(name));
     for (victim, way) in [(Node::Store(0), WAYS[0]), (Node::Store(1), WAYS[2])] {
         site.cluster.up().unwrap();
         let (first, second) = (way.name("first"), way.name("second"));
-        let job = Running::start(site.mpirun(way, 8, &model).args([GRID, "2", &first]));
+        // The job writes three of its four variables at full speed, and the last only after the kill.
+        fs::write(&hold, "").unwrap();
+        let job =
+            Running::start(site.mpirun(way, 8, &held_model).env("HOLD", &hold).args([GRID, "2", &first]));
         let size = || fs::metadata(site.mount(0).join(&first)).map_or(0, |file| file.len() as usize);
         wait_until("the first variable", || Ok(size() > 1 << 20)).unwrap();
         site.cluster.kill(victim).unwrap();
         assert!(size() < reference.len(), "the checkpoint was over before the kill");
+        fs::remove_file(&hold).unwrap();
         let ended = job.finish();
         assert_eq!(ended.status, Some(0), "{ended:#?}");
 
