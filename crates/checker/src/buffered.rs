@@ -1,14 +1,15 @@
 //! The contract of buffered writes, as changes to a history that is then judged by the strict rules.
 //!
-//! Each change is one thing that the user gives up, and nothing else is relaxed. In particular, a descriptor that can
-//! read sees every write that has returned, on any node, whether or not that write has been synced yet.
+//! Each change is one thing that the user gives up. A descriptor that can read must see every write that has returned,
+//! on any node, even before that write is synced. But a history does not say why a write was never synced, so the first
+//! row is wider than the contract: such a write may be missed, or take effect late, even if its node is healthy.
 //!
 //! | what is given up | how the history changes |
 //! |---|---|
 //! | A write may be lost unless its descriptor's next sync succeeds. | The write never returned. |
 //! | Another node's `stat` need not cover a write until it is synced. | The `stat` began before the write. |
 //! | Write-only nodes may overwrite each other in any order until they sync. | The first write lasted until the second began. |
-//! | A node without its lease and a node that buffers may miss each other's writes. | As in the two rows above. |
+//! | A node without its lease may miss what other nodes have not synced. | As in the two rows above. |
 
 use crate::{Call, Event, History, Outcome};
 
@@ -32,8 +33,8 @@ pub enum View {
     WriteOnly,
     /// It has not opened the file, and comes after none.
     ByName,
-    /// Its lease may have lapsed, so it comes after none. Other nodes may miss its own writes until this time.
-    CutOff(u64),
+    /// Its lease may have lapsed, so it comes after none.
+    CutOff,
 }
 
 impl Caller {
@@ -42,7 +43,7 @@ impl Caller {
             && match self.view {
                 View::Reading => false,
                 View::WriteOnly => writer.view != View::Reading,
-                View::ByName | View::CutOff(_) => true,
+                View::ByName | View::CutOff => true,
             }
     }
 }
@@ -54,10 +55,6 @@ pub(crate) fn relax(history: &History, callers: &[Caller]) -> History {
     calls.sort_by_key(|(event, _)| event.start);
     let mut relaxed: Vec<Event> = calls.iter().map(|&(event, _)| event.clone()).collect();
     for (index, &(change, writer)) in calls.iter().enumerate() {
-        if let (View::CutOff(until), Call::Write { .. } | Call::Allocate { .. }) = (writer.view, &change.call)
-        {
-            relaxed[index].end = change.end.max(until);
-        }
         let (Call::Write { file, .. }, Outcome::Done) = (&change.call, &change.outcome) else { continue };
         let later = || {
             let later = calls.iter().enumerate().skip(index + 1);

@@ -271,6 +271,20 @@ fn only_another_node_that_cannot_read_may_miss_a_write_before_its_sync() {
 }
 
 #[test]
+fn a_node_without_its_lease_may_miss_unsynced_writes_but_no_reader_may_miss_its_own() {
+    let with = |writer, view, time| {
+        buffered_verdict(&[
+            (0, writer, write(1..2, 0..100, 1)),
+            (1, view, stat(time, 0)),
+            (0, writer, sync(5..6, Outcome::Done)),
+        ])
+    };
+    assert_eq!(with(View::Reading, View::CutOff, 3..4), None);
+    assert_eq!(with(View::Reading, View::CutOff, 7..8), Some(Kind::TooShort));
+    assert_eq!(with(View::CutOff, View::Reading, 3..4), Some(Kind::TooShort));
+}
+
+#[test]
 fn write_only_nodes_overwrite_each_other_in_order_only_after_a_sync() {
     let with = |first_sync| {
         buffered_verdict(&[

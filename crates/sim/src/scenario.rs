@@ -145,7 +145,6 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
         faults::lose_two(cluster).await?;
     }
     let mut worker = demand(cluster, "a new client", workload.worker(cluster)).await?;
-    workload.note_calm();
     for name in workload.names_in_use() {
         use_up(cluster, &mut worker, &name).await?;
     }

@@ -89,8 +89,6 @@ struct Ledger {
     /// One for each event in the history.
     callers: Vec<Caller>,
     descriptors: u64,
-    /// When the last faults and the workers had ended.
-    calm_since: Option<u64>,
     /// The machine of each client that there has been, by its number in the history.
     clients: Vec<Arc<str>>,
     stamps: u64,
@@ -202,10 +200,6 @@ impl Workload {
     #[cfg(test)]
     pub(crate) fn history(&self) -> History {
         self.0.ledger.lock().history.clone()
-    }
-
-    pub(crate) fn note_calm(&self) {
-        self.0.ledger.lock().calm_since = Some(self.now());
     }
 
     pub(crate) fn complaint(&self) -> Option<String> {

@@ -15,15 +15,14 @@ pub(crate) fn is_write_only(client: u32) -> bool {
 /// next, so it counts as one descriptor too.
 pub fn check_buffered(history: &History, cut_off: &[RangeInclusive<u64>]) -> Result<Summary, Violation> {
     let caller = |event: &Event| {
-        let window =
-            cut_off.iter().rfind(|window| event.start <= *window.end() && *window.start() <= event.end);
-        let view = match window {
-            Some(window) => View::CutOff(*window.end()),
-            None if is_write_only(event.client) && !matches!(event.call, Call::Read { .. }) => {
+        let view =
+            if cut_off.iter().any(|window| event.start <= *window.end() && *window.start() <= event.end) {
+                View::CutOff
+            } else if is_write_only(event.client) && !matches!(event.call, Call::Read { .. }) {
                 View::WriteOnly
-            }
-            None => View::Reading,
-        };
+            } else {
+                View::Reading
+            };
         Caller { node: event.client, descriptor: 0, view }
     };
     checker::check_buffered(history, &Vec::from_iter(history.events().iter().map(caller)))

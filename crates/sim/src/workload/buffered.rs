@@ -19,12 +19,7 @@ impl Workload {
         if !self.0.plan.buffered {
             return checker::check(&ledger.history);
         }
-        let calm = ledger.calm_since.unwrap_or(self.now());
-        let until_calm = |caller: &Caller| match caller.view {
-            View::CutOff(_) => Caller { view: View::CutOff(calm), ..*caller },
-            _ => *caller,
-        };
-        checker::check_buffered(&ledger.history, &Vec::from_iter(ledger.callers.iter().map(until_calm)))
+        checker::check_buffered(&ledger.history, &ledger.callers)
     }
 }
 
@@ -90,7 +85,7 @@ impl Worker {
     pub(super) fn caller(&self, machine: &std::sync::Arc<str>) -> Caller {
         let view =
             if self.workload.excuses().may_have_lapsed(machine, self.opened.saturating_sub(LEASELESS_MAX)) {
-                View::CutOff(0)
+                View::CutOff
             } else if self.access == Access::WRITE {
                 View::WriteOnly
             } else {
