@@ -124,6 +124,12 @@ impl Server {
         }
     }
 
+    /// Whether a fragment was freed while it was being read, as happens when its seat has moved away.
+    fn is_freed(&self, tenure: Tenure, header: &Header, fragment: Blob) -> bool {
+        let entry = book::entry(&self.vault.lock(), tenure, header);
+        entry.is_ok_and(|entry| entry.and_then(|entry| entry.fragment) != Some(fragment))
+    }
+
     /// Marks the fragment for healing, unless that has been done, or it was freed while it was being read.
     fn report_damage(
         &self,
@@ -136,6 +142,7 @@ impl Server {
         match self.in_group(group, |_, book| book.lose(header, fragment)).map(|lost| lost.value) {
             Ok(true) => {}
             Ok(false) => return,
+            Err(_) if self.is_freed(tenure, header, fragment) => return,
             Err(refusal) => {
                 return tracing::warn!(%group, %file, %refusal, "a fragment is damaged, in a group where this server has no seat now");
             }
