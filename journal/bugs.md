@@ -542,3 +542,11 @@ every 15 s, so no leader ever asked for the new voter that sets the damaged one 
 
 *Seeds 21005192 and 21010928 at `2596c84`.* A read that met more than 16 unreadable blocks returned the bare `EIO`, which looks like a passing fault. It is now `Unreadable` and names
 the file, as is a page of the index that cannot be read: `a_log_with_a_long_run_of_unreadable_blocks_is_named_and_refused_as_unreadable`.
+
+## A node read buffered bytes that another node had overwritten
+
+*Seed 22074615 at `c5f6033`.* Two nodes buffered one file under write-only permits. The first sent a record, which one server was slow to acknowledge. The second overwrote
+part of it and synced. The first then read its own bytes from its buffer, though every later reader saw the second's. A program can only do that under `--disjoint`, and only by
+breaking its promise. The simulator does it because its scans read through write-only handles. We could have excused it in the checker, but chose to keep promise 4: without an
+exclusive permit, a read that overlaps the buffer now drains it and asks the servers. The cost, which we did not measure, falls on `--disjoint` programs that read back unsynced
+bytes on several nodes: `a_disjoint_descriptor_does_not_read_buffered_bytes_that_another_node_has_overwritten`.

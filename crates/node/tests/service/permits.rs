@@ -101,6 +101,32 @@ fn descriptors_that_are_declared_disjoint_count_as_write_only() {
 }
 
 #[test]
+fn a_disjoint_descriptor_does_not_read_buffered_bytes_that_another_node_has_overwritten() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let (first, second) = (open(&a, Access::READ_WRITE).await, open(&b, Access::WRITE).await);
+        first.declare_disjoint().await.unwrap();
+        await_buffering(&first, Buffering::WriteOnly).await;
+        buffer(&first, 0, b"0000");
+        first.sync().await.unwrap();
+
+        // The first node's record reaches the servers, but stays in its buffer, because their answers are held up.
+        let machine = site.world.node("c0");
+        let servers = Vec::from_iter((0..5).map(|number| site.world.node(&format!("s{number}"))));
+        servers.iter().for_each(|server| site.world.cut(server, &machine));
+        buffer(&first, 0, b"aaaa");
+        sleep(seconds(1)).await;
+        second.write(0, b"bbbb").await.unwrap();
+        second.sync().await.unwrap();
+        servers.iter().for_each(|server| site.world.mend(server, &machine));
+
+        assert_eq!(first.read(0, 4).await.unwrap(), "bbbb");
+        first.sync().await.unwrap();
+        assert_eq!(first.read(0, 4).await.unwrap(), "bbbb");
+    });
+}
+
+#[test]
 fn an_append_does_not_overwrite_what_a_node_wrote_after_its_lease_had_lapsed() {
     scenario(async |site| {
         let [a, b] = clients(site).await;

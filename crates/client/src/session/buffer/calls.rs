@@ -132,6 +132,9 @@ impl Handle {
             return self.file().read_into(offset, out).await;
         }
         let range = span(offset, out.len());
+        if self.has_contestable_bytes(&range) {
+            return self.read_around_buffer(range, out).await;
+        }
         let mut snapshot = self.snapshot(range.clone());
         if let Some(window) = self.window_to_cache(&range, &snapshot) {
             self.cache(window).await?;
@@ -223,6 +226,15 @@ impl Handle {
     fn is_unbuffered(&self) -> bool {
         let state = self.buffer().state.lock();
         state.buffering == Buffering::None && state.runs.is_empty()
+    }
+
+    /// Whether `range` has buffered bytes that may lose to another node's write, so that no read may return them yet.
+    ///
+    /// For example, this node's record is sent but not yet acknowledged, and another write-only node overwrites it and
+    /// syncs. A read from the buffer would return bytes that no other reader will ever see.
+    fn has_contestable_bytes(&self, range: &Range<u64>) -> bool {
+        let state = self.buffer().state.lock();
+        state.buffering != Buffering::Exclusive && !state.runs.parts(range.clone()).is_empty()
     }
 
     /// Waits for room. Returns the write's offset, or `None` if it may not be buffered.
