@@ -570,3 +570,9 @@ part of it and synced. The first then read its own bytes from its buffer, though
 breaking its promise. The simulator does it because its scans read through write-only handles. We could have excused it in the checker, but chose to keep promise 4: without an
 exclusive permit, a read that overlaps the buffer now drains it and asks the servers. The cost, which we did not measure, falls on `--disjoint` programs that read back unsynced
 bytes on several nodes: `a_disjoint_descriptor_does_not_read_buffered_bytes_that_another_node_has_overwritten`.
+
+## A read that outlasted its permit gave zeros in place of truncated bytes
+
+*Seed 22045529 at `c5f6033`.* A read began under an exclusive permit, and noted the size. While it was at the servers, the permit was recalled and another node truncated the file.
+The servers rightly returned nothing, and the client padded that with zeros up to the noted size. A read that would be padded now starts again without the buffer if the permit
+or the lease has ended meanwhile: `a_read_that_outlasts_its_permit_does_not_pad_a_truncated_file_with_zeros`.

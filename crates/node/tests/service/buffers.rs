@@ -106,6 +106,23 @@ fn a_read_never_sees_half_of_a_concurrent_write() {
 }
 
 #[test]
+fn a_read_that_outlasts_its_permit_does_not_pad_a_truncated_file_with_zeros() {
+    // A large read asks for this part only after earlier parts have come, and so after the truncate.
+    const FAR: usize = 40 << 20;
+    scenario(async |site| {
+        let file = create(&buffering_client(site).await, "f").await;
+        let other = site.client_with("b", Options::default()).await;
+        file.write(FAR as u64, &[1; 200]).await.unwrap();
+        file.sync().await.unwrap();
+        assert_eq!(file.measure().await.unwrap().size, FAR as u64 + 200);
+        let mut read = pin!(file.read(0, FAR + 200));
+        assert!(read.as_mut().now_or_never().is_none());
+        other.truncate(file.id(), 100).await.unwrap();
+        assert_eq!(read.await.unwrap().len(), 100);
+    });
+}
+
+#[test]
 fn a_record_that_must_be_sent_again_does_not_undo_a_later_write() {
     scenario(async |site| {
         let file = create(&buffering_client(site).await, "f").await;

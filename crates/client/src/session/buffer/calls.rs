@@ -141,7 +141,8 @@ impl Handle {
             snapshot = self.snapshot(range.clone());
         }
         let (stored, len) = self.read_under(&snapshot, offset, out).await?;
-        if snapshot.stored_len > 0 && snapshot.is_outdated() {
+        let has_stale_size = stored < len && self.may_be_truncated_since(&snapshot);
+        if snapshot.stored_len > 0 && (snapshot.is_outdated() || has_stale_size) {
             tracing::debug!(rare = "read raced a buffered write", file = %self.id());
             return self.read_around_buffer(range, out).await;
         }
@@ -150,6 +151,15 @@ impl Handle {
             self.measure().await?;
         }
         Ok(len)
+    }
+
+    /// A recall does not wait for reads. So another node may truncate the file while a read is at the servers, and the
+    /// snapshot's size would then pad the read with zeros in place of the bytes that were cut off.
+    fn may_be_truncated_since(&self, snapshot: &Snapshot) -> bool {
+        let has_lease = self.0.watch.session.standing_lease().is_some();
+        let state = self.buffer().state.lock();
+        let has_permit = has_lease && state.buffering != Buffering::None;
+        state.size.epoch != snapshot.size_epoch || (snapshot.has_lease && !has_permit)
     }
 
     /// Reads from the servers, and lays the snapshot over that. Returns the length before and after.
@@ -325,6 +335,8 @@ impl Handle {
             buffer: self.buffer(),
             stored_len: if is_covered { 0 } else { stored_len },
             len_min: len_below(known_size.unwrap_or(state.runs.end())),
+            size_epoch: state.size.epoch,
+            has_lease,
             parts,
             number: state
                 .begin_call(range, if is_changing { CallKind::OutdatedRead } else { CallKind::Read }),
@@ -342,6 +354,10 @@ struct Snapshot<'a> {
     stored_len: usize,
     /// How much of the range is certainly inside the file.
     len_min: usize,
+    /// See [`super::StoredSize::epoch`].
+    size_epoch: u64,
+    /// Whether the lease was known to stand.
+    has_lease: bool,
 }
 
 impl Snapshot<'_> {
