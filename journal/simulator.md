@@ -52,3 +52,9 @@ reached three times each became rarer still.
 
 Running 300 seeds for each switch would take over an hour of one core. Stopping at the first catch took 190 s for 21 switches, the last at its 34th seed.
 No seed is pinned, because any change to the code changes them all. For the same reason the demand for rare paths runs more seeds until it is met.
+
+## Staged scenarios can go blind
+
+Read leases made a restarted server wait 2.2 s. Two staged scenarios expected it back within 2 s, so they stopped reaching the state that they were
+written for, and went on passing. Only the sabotage showed it: `WaitForNoFormer` and `FillUnderCompaction` were caught by none of 100 seeds. With that
+wait added to the scenarios, 31 and 4 of 48 seeds catch them.

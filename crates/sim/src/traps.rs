@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join3};
 use protocol::Sabotage;
+use protocol::read_lease::SERVER_TERM;
 use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
@@ -127,7 +128,8 @@ pub(crate) async fn forget_while(
     let faults = async {
         sleep(SECOND).await;
         traitor[0].restore(image);
-        sleep(SECOND * 2).await;
+        // A server that starts first waits for its read leases to end.
+        sleep(SERVER_TERM + SECOND * 2).await;
         set_paths(cluster, false, &client, keepers);
         set_paths(cluster, true, absent, &[traitor, spare, &client].concat());
         set_paths(cluster, true, traitor, spare);
@@ -201,7 +203,7 @@ pub(crate) async fn fill_in_late(cluster: &Cluster, workload: &Workload) -> Resu
     own.into_iter().for_each(|(server, image)| server.restore(image));
     writer.set_clock_error(-HOUR_MILLIS * 2);
     assert!(
-        timeout(world.dice().millis(1000..=2000), late.write(0, 40)).await.is_err(),
+        timeout(SERVER_TERM + world.dice().millis(1000..=2000), late.write(0, 40)).await.is_err(),
         "it reaches one member"
     );
     writer.reset_connections(1.0);
