@@ -20,7 +20,7 @@ pub struct Format {
     /// Wait for this many storage servers. More can join later
     #[arg(long, value_name = "N")]
     servers: u32,
-    /// Data and parity fragments [default: the widest of 1+2, 2+2, 4+2 and 8+2 that leaves a spare]
+    /// Data and parity fragments [default: the widest usual code that leaves a failure domain spare]
     #[arg(long, value_name = "K+M")]
     code: Option<Code>,
     #[command(flatten)]
@@ -67,6 +67,11 @@ fn describe_code(status: &Status) {
     println!("A write that has returned survives the loss of any one domain.");
     println!("Once it is on all its servers, normally within a second, it survives the loss of any {m}.");
     println!("Writes go on while {} of the domains {} down.", m - 1, if m == 2 { "is" } else { "are" });
+    if m > 2 {
+        println!(
+            "But opens and names need the metadata service, which stops if three of its voters are down."
+        );
+    }
     if domains < servers {
         println!("Some servers share a host or a --domain, and so count as one domain.");
     }

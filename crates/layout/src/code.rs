@@ -12,6 +12,9 @@ use crate::Error;
 /// The most members that a group can have.
 pub const MAX_SEATS: usize = 32;
 
+/// The codes that `format` chooses from, as (k, m), narrowest first. `journal/wide-codes.md` says why these.
+const DEFAULT_CODES: [(usize, usize); 5] = [(2, 2), (4, 2), (8, 2), (12, 3), (16, 4)];
+
 /// A position in a group's list of members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat(pub u8);
@@ -53,12 +56,10 @@ impl Code {
 
     /// The widest usual code that leaves a failure domain spare for rebuilding. Three get copies.
     pub fn default_for(domains: usize) -> Result<Code, Error> {
-        match domains {
-            0..3 => Err(Error::TooFewDomains(domains)),
-            3..5 => Ok(Code::COPIES),
-            5..7 => Code::new(2, 2),
-            7..11 => Code::new(4, 2),
-            11.. => Code::new(8, 2),
+        match DEFAULT_CODES.into_iter().rfind(|(k, m)| k + m < domains) {
+            Some((k, m)) => Code::new(k, m),
+            None if domains >= Code::COPIES.n() => Ok(Code::COPIES),
+            None => Err(Error::TooFewDomains(domains)),
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::Host;
+use layout::Code;
 use protocol::cluster::{Heartbeat, Register, SeatReport, Space, Traffic};
 use protocol::quorum::Standing;
 use protocol::status::Status;
@@ -44,7 +45,12 @@ struct Cluster {
 }
 
 impl Cluster {
+    /// With the default code, but none wider than 8+2.
     async fn formatted(servers: u64) -> Self {
+        Self::with_code(servers, Code::default_for(servers.min(11) as usize).unwrap()).await
+    }
+
+    async fn with_code(servers: u64, code: Code) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut cluster = Self {
             vault: Vault::open(&Host::real(), directory.path(), vault::Options::default()).await.unwrap(),
@@ -62,7 +68,7 @@ impl Cluster {
         };
         (0..servers).for_each(|server| cluster.start(server));
         cluster.pass(1);
-        cluster.apply(founding::command(&cluster.survey(), None).unwrap());
+        cluster.apply(founding::command(&cluster.survey(), Some(code)).unwrap());
         cluster.pass(20);
         cluster
     }
