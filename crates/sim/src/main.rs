@@ -7,8 +7,9 @@ mod sweep;
 use std::process::ExitCode;
 
 use clap::{ArgAction, Parser};
+use layout::Code;
 use protocol::Sabotage;
-use simhost::Tracing;
+use simhost::{Dice, Tracing};
 use stripeline_sim::Plan;
 
 use crate::sweep::Sweep;
@@ -35,6 +36,9 @@ struct Options {
     /// Buffer the files in every seed, and not only in a fifth of them.
     #[arg(long, conflicts_with_all = ["sabotage", "bent"])]
     buffered: bool,
+    /// Use this code in every seed.
+    #[arg(long, value_name = "K+M", conflicts_with_all = ["sabotage", "bent", "buffered"])]
+    code: Option<Code>,
     /// Replay the first seed alone, and print what happens. Twice for more.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -52,10 +56,11 @@ struct Options {
 fn main() -> ExitCode {
     let options = Options::parse();
     let jobs = options.jobs.or(std::thread::available_parallelism().map(usize::from).ok()).unwrap_or(1);
-    let plan = match options {
-        Options { bent: true, .. } => Plan::draw_bent,
-        Options { buffered: true, .. } => Plan::draw_buffered,
-        _ => Plan::draw,
+    let plan = &move |dice: &Dice| match options.code {
+        Some(code) => Plan::draw_with_code(dice, Some(code)),
+        None if options.bent => Plan::draw_bent(dice),
+        None if options.buffered => Plan::draw_buffered(dice),
+        None => Plan::draw(dice),
     };
     let sweep =
         Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };

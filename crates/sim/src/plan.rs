@@ -15,6 +15,10 @@ pub(crate) const AGES: Duration = Duration::from_secs(600);
 /// Shorter than most outages.
 pub(crate) const IMPATIENCE: Duration = Duration::from_secs(2);
 
+/// The codes of large clusters. A seed with one of these takes several times as long, so only some have one.
+const WIDE_CODES: [(u32, &str); 4] = [(2, "8+3"), (2, "12+3"), (1, "12+4"), (2, "16+4")];
+const WIDE_SHARE: f64 = 0.06;
+
 /// The shape of one run.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -60,7 +64,7 @@ pub struct Plan {
     pub(crate) gentle: bool,
     /// See [`crate::bent`].
     pub(crate) bent: bool,
-    /// Whether two servers are lost together once all has healed, if the cluster should survive that.
+    /// Whether m servers are lost together once all has healed, if the cluster should survive that.
     pub(crate) twin_loss: bool,
     /// Whether files are buffered, except the one that is used under a lock.
     pub(crate) buffered: bool,
@@ -69,11 +73,34 @@ pub struct Plan {
 impl Plan {
     /// Any plan at all.
     pub fn draw(dice: &Dice) -> Self {
+        let wide = dice.chance(WIDE_SHARE).then(|| dice.weighted(&WIDE_CODES).parse().expect("a valid code"));
+        Self::draw_with_code(dice, wide)
+    }
+
+    /// Any plan with this code, or else with a narrow one.
+    pub fn draw_with_code(dice: &Dice, code: Option<Code>) -> Self {
         let plan = Self::draw_stormy(dice);
+        let plan = if let Some(code) = code { plan.with_code(code, dice) } else { plan };
         let has_slack = plan.code.m() > 1 && plan.servers > plan.code.n();
-        let plan = if has_slack && dice.chance(0.15) { plan.gentled() } else { plan };
+        let plan = if has_slack && dice.chance(if plan.code.m() > 2 { 0.35 } else { 0.15 }) {
+            plan.gentled()
+        } else {
+            plan
+        };
         let plan = if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers();
         Self { buffered: dice.chance(0.2), ..plan }
+    }
+
+    /// The same spares and rows in a chunk, for another code. The faults use any parity beyond two.
+    fn with_code(mut self, code: Code, dice: &Dice) -> Self {
+        let spares = self.servers - self.code.n().max(MIN_DOMAINS);
+        let scale = |bytes: u64| (bytes / self.code.k() as u64).max(1) * code.k() as u64;
+        if code.m() > 2 {
+            self.faults.push((8, Fault::Silence));
+            self.twin_loss |= dice.chance(0.4);
+        }
+        let (chunk, span) = (scale(self.chunk.into()) as u32, scale(self.span));
+        Self { code, servers: code.n().max(MIN_DOMAINS) + spares, chunk, span, ..self }
     }
 
     /// Any plan in which files are buffered.

@@ -55,7 +55,7 @@ pub struct Report {
 }
 
 /// Runs one seed, on this thread.
-pub fn simulate(seed: u64, tracing: Tracing, plan: fn(&Dice) -> Plan) -> Report {
+pub fn simulate(seed: u64, tracing: Tracing, plan: impl FnOnce(&Dice) -> Plan) -> Report {
     play(seed, tracing, plan, storms)
 }
 
@@ -142,7 +142,7 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     inspection::await_health(cluster).await?;
 
     if cluster.plan.twin_loss {
-        faults::lose_two(cluster).await?;
+        faults::lose_several(cluster).await?;
     }
     let mut worker = demand(cluster, "a new client", workload.worker(cluster)).await?;
     for name in workload.names_in_use() {

@@ -15,10 +15,10 @@ use crate::rare::RarePaths;
 use crate::sabotage::break_rule;
 
 #[derive(Clone)]
-pub struct Sweep {
+pub struct Sweep<'a> {
     pub seeds: Range<u64>,
     pub jobs: usize,
-    pub plan: fn(&Dice) -> Plan,
+    pub plan: &'a (dyn Fn(&Dice) -> Plan + Sync),
     pub sabotage: Option<Sabotage>,
 }
 
@@ -33,7 +33,7 @@ pub struct Totals {
     real: Duration,
 }
 
-impl Sweep {
+impl Sweep<'_> {
     pub fn run(&self) -> Totals {
         self.run_until(Totals::default(), |_| false)
     }

@@ -12,6 +12,9 @@ pub(crate) enum Fault {
     /// A blackout that also spoils one sector on most daemons. Nothing may be lost by it, so it is no loss.
     BadSectors,
     Pause,
+    /// As many storage servers as a write can do without, m - 1, are paused, cut off or powered off together.
+    /// Only plans with m > 2 have it.
+    Silence,
     /// One machine is cut off from all others, one way or both. If for long, it is replaced and lives on.
     Isolation,
     /// The machines fall into two sides, or some paths between them are cut.

@@ -155,6 +155,7 @@ impl<'a> Faults<'a> {
                 self.black_out().await;
             }
             Fault::Pause => during(fault, &machine, time, Node::pause, Node::resume).await,
+            Fault::Silence => self.silence(time).await,
             Fault::Isolation => self.isolate(&machine).await,
             Fault::Partition => self.partition().await,
             Fault::BlindSpot => {
@@ -233,6 +234,23 @@ impl<'a> Faults<'a> {
         self.cluster.hold_down(daemon, time).await;
         sleep(NOTICE).await;
         daemon.node.reprieve();
+    }
+
+    async fn silence(&self, time: Duration) {
+        let mut servers = self.cluster.with_role(Role::Store);
+        servers.sort_by_cached_key(|_| self.dice.word());
+        let voters = inspection::status(self.cluster).await.map(|status| status.voters).unwrap_or_default();
+        let victims = sparing_a_majority(servers, &voters, self.cluster.plan.code.m() - 1);
+        tracing::debug!(rare = "several servers silent");
+        let silence = async |victim: &Rc<Daemon>| match self.dice.range(0..3) {
+            0 => during(Fault::Silence, &victim.node, time, Node::pause, Node::resume).await,
+            1 => self.cut_off(std::slice::from_ref(&victim.node), time).await,
+            _ => {
+                announce(Fault::Silence, &victim.node).power_off();
+                self.cluster.hold_down(victim, time).await;
+            }
+        };
+        join_all(victims.iter().map(silence)).await;
     }
 
     async fn black_out(&self) {
@@ -416,9 +434,17 @@ impl<'a> Faults<'a> {
     }
 }
 
-/// With no client writing and all healed, two servers may be lost together, given six voters. If it can, this strikes in the
+/// The first `count` of these servers, but with no more voters among them than the metadata service can do without.
+fn sparing_a_majority(servers: Vec<Rc<Daemon>>, voters: &[String], count: usize) -> Vec<Rc<Daemon>> {
+    let mut dispensable = 0..voters.len().saturating_sub(1) / 2;
+    let may_go = |server: &Rc<Daemon>| !voters.contains(&server.address()) || dispensable.next().is_some();
+    servers.into_iter().filter(may_go).take(count).collect()
+}
+
+/// With no client writing and all healed, m servers may be lost together, given six voters of which at most two are among
+/// them. The survivors must be a witness set, so no more than k may be lost either. If it can, this strikes in the
 /// middle of a compaction.
-pub(crate) async fn lose_two(cluster: &Cluster) -> Result<(), Failure> {
+pub(crate) async fn lose_several(cluster: &Cluster) -> Result<(), Failure> {
     let (plan, dice, mut servers) = (&cluster.plan, cluster.world.dice(), cluster.with_role(Role::Store));
     if plan.code.k() < 2 || plan.code.m() < 2 || plan.has(Fault::Rot) {
         return Ok(());
@@ -426,14 +452,19 @@ pub(crate) async fn lose_two(cluster: &Cluster) -> Result<(), Failure> {
     // Members take a record for abandoned, and see to it, only after a while.
     sleep(NOTICE * 2).await;
     inspection::await_health(cluster).await?;
-    if inspection::status(cluster).await.is_ok_and(|status| status.voters.len() < 6) {
+    let voters = inspection::status(cluster).await.map_err(Failure::Error)?.voters;
+    if voters.len() < 6 {
         return Ok(());
     }
     let compactor = timeout(NOTICE * 3, cluster.world.next_rare("compaction sent")).await.ok().flatten();
     servers.sort_by_cached_key(|server| (Some(&server.node) != compactor.as_ref(), dice.word()));
     sleep(dice.millis(0..=2)).await;
-    tracing::debug!(rare = "two servers lost");
-    for server in &servers[..2] {
+    let victims = sparing_a_majority(servers, &voters, plan.code.m().min(plan.code.k()));
+    match victims.len() {
+        2 => tracing::debug!(rare = "two servers lost"),
+        _ => tracing::debug!(rare = "more than two servers lost"),
+    }
+    for server in victims {
         announce(Fault::Wipe, &server.node).power_off();
         server.node.wipe();
     }
