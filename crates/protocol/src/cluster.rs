@@ -164,6 +164,10 @@ pub struct SeatReport {
     pub undecided: u64,
     /// Whether one of those is beyond decoding, though all the members together cannot rule it out.
     pub stranded: bool,
+    /// Whether one of those can be neither filled in nor ruled out without the word of a former.
+    pub needs_a_former: bool,
+    /// Whether it has marked every write of an earlier epoch that it knows of. It looks only while the group has formers.
+    pub has_marked_earlier: bool,
     /// Whether it has a complete record that follows a truncate of which it has no cut.
     pub lacks_cut: bool,
     /// Whether a former may have its fragment of an unmarked record, of which it has only the header; or the rest
@@ -328,7 +332,7 @@ pub struct Retire {
 pub enum Retirement {
     /// It is up: move everything off it, and give it no more.
     Drain,
-    /// It is down: rebuild what it held without waiting for it, and then forget it.
+    /// It is down, and its data is lost: stop waiting for it, rebuild what it held, and then forget it.
     Remove,
     /// Use it again.
     Cancel,

@@ -30,7 +30,7 @@ pub struct Group {
 pub struct Member {
     /// Who it is.
     pub server: ServerId,
-    /// Where it listens. Empty once another server has taken that address.
+    /// Where it listens. Empty once it is known to be lost: see [`Former::is_lost`].
     pub address: String,
     /// The run that last registered. No other run of that server may act in this seat.
     pub boot: Boot,
@@ -49,6 +49,13 @@ pub struct Former {
     pub server: ServerId,
     /// Where it listens.
     pub address: String,
+}
+
+impl Former {
+    /// Whether an administrator has removed it, or a new server has taken its address. Silence, however long, is no loss.
+    pub fn is_lost(&self) -> bool {
+        self.address.is_empty()
+    }
 }
 
 impl Group {

@@ -3,16 +3,11 @@
 //! Each counts only answers given in one and the same epoch; the caller sees to that. `model/` checks them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use layout::{Code, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::{Group, Header, Holding, Sabotage, Seats, Sighting, Version, sabotaged};
-
-/// A server that has left its seat, or is to leave it, counts as a loss only once it has been silent for this long.
-/// Until then it may hold the last word on a write that an old disk has forgotten.
-pub const LOST_AFTER: Duration = Duration::from_secs(60);
 
 /// How far a member's word can be trusted, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -185,6 +180,11 @@ impl Evidence {
         code.m() == 1 || is_known_to_all && (self.inherited_waiting.is_empty() || lackers == 1)
     }
 
+    /// Whether a member lacks the record that a former of its seat may have held.
+    pub fn hangs_on_a_former(&self) -> bool {
+        !self.inherited_waiting.is_empty()
+    }
+
     /// Judges the record. `heard` has every member that answered, whether or not it knows the record.
     ///
     /// A member that has reclaimed the record is no evidence of absence. It reports the marks that cover
@@ -202,7 +202,7 @@ impl Evidence {
             // Had all n ever held it, k would hold it still.
             holders < code.k() || lacking.has_witnesses(1)
         } else {
-            // Here time alone can make a successor blank, so no seat that may have a mark is left unheard.
+            // A successor that has copied it counts as blank with no loss, so no seat that may have a mark is left unheard.
             lacking.blank = 0;
             lacking.has_witnesses(1)
         };

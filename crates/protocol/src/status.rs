@@ -93,6 +93,8 @@ pub struct ServerStatus {
     pub seats: usize,
     /// The groups that it has left, and is still a source for.
     pub former_seats: usize,
+    /// Whether it is down, and some group cannot recover until it returns or `server remove` declares it lost.
+    pub awaited: bool,
     /// Whether it votes in the metadata service.
     pub votes: bool,
     /// Its disk, when it last reported.
@@ -113,6 +115,15 @@ pub struct ServerStatus {
     pub rates: Rates,
     /// What it has done since it started.
     pub traffic: Traffic,
+}
+
+/// What `status`, `fsck` and the log say of an [awaited](ServerStatus::awaited) server.
+pub fn awaited_advice(id: ServerId, address: &str) -> String {
+    format!(
+        "server {id} ({address}) is awaited: it may have the only proof that a write was acknowledged, so some calls or \
+         repairs wait for it. Start it again with its disk, or if that is lost for good run `stripeline server remove \
+         {id}`. Removing it can lose acknowledged writes if another server's disk was also lost or put back to an older copy"
+    )
 }
 
 /// What a storage server is doing.

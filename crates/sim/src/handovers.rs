@@ -112,6 +112,37 @@ fn an_old_disk_loses_no_write_though_a_third_member_is_long_silent_while_a_seat_
     forget_unmarked(SECOND * 30, SECOND * 300);
 }
 
+/// A write is on an old disk and on k keepers, which are then off for ten minutes. Their successors know nothing.
+#[test]
+fn an_old_disk_loses_no_write_however_long_the_other_holders_are_silent() {
+    for (code, count) in [("2+2", 6), ("1+2", 5)] {
+        let plan = |dice: &Dice| Plan { span: 256, deadline: SECOND * 900, ..Plan::quiet(dice, code, count) };
+        passes(3, plan, async |cluster, workload| {
+            let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
+            worker.create("a", false).await.expect("all is well");
+            worker.write(0, span).await.expect("all is well");
+            let (client, all) = ([cluster.world.node("admin")], members_then_spares(cluster, &worker));
+            let (traitor, absent, keepers) = (&all[..1], &all[1..2], &all[2..cluster.plan.code.n()]);
+            sleep(SECOND * 30).await;
+
+            let (image, informers) = (traitor[0].snapshot(), [traitor, keepers, &client].concat());
+            set_paths(cluster, false, absent, &informers);
+            worker.write(0, span).await.expect("one server may be silent");
+            client[0].reset_connections(1.0);
+            absent[0].reset_connections(1.0);
+            keepers.iter().for_each(Node::power_off);
+            traitor[0].restore(image);
+            set_paths(cluster, true, absent, &informers);
+
+            let daemons = cluster.daemons();
+            let keepers = daemons.iter().filter(|daemon| keepers.contains(&daemon.node));
+            let outage = join_all(keepers.map(|keeper| cluster.hold_down(keeper, SECOND * 600)));
+            join(outage, worker.read(0, span)).await.1.expect("it outwaits the outage");
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_former_can_follow_a_lost_member_though_it_alone_holds_a_record() {
     let plan = |dice: &Dice| Plan { span: 512, ..Plan::quiet(dice, "2+2", 5) };

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use protocol::store::{Answer, Refusal};
 use protocol::{Header, Sabotage, sabotaged};
 use vault::Blob;
 
@@ -46,21 +47,23 @@ impl Server {
         self.read_and_report(tenure, header, fragment, blocks).await.ok()
     }
 
-    /// The blocks, with zeros in place of the bad ones. `None` if all are bad.
+    /// The blocks, with zeros in place of the bad ones. [`Refusal::Missing`] means that all are bad. A successor takes
+    /// that as proof of a loss, so a trouble that may pass gets another refusal.
     pub(crate) async fn read_sound_part(
         &self,
         tenure: Tenure,
         header: &Header,
         fragment: Blob,
         blocks: Range<u32>,
-    ) -> Option<Bytes> {
+    ) -> Answer<Bytes> {
         let mut sealed = match self.read_and_report(tenure, header, fragment, blocks.clone()).await {
-            Ok(sealed) => return Some(sealed),
+            Ok(sealed) => return Ok(sealed),
             Err(ReadError::Checksum(sealed)) => sealed.to_vec(),
             Err(ReadError::Unreadable(_)) => self.read_singly(tenure, header, fragment, blocks.clone()).await,
-            Err(ReadError::Unavailable) => return None,
+            Err(ReadError::Unavailable) => return Err(Refusal::NotReady),
         };
-        (header.stripe.blank_damaged_blocks(tenure.seat, blocks, &mut sealed) > 0).then(|| sealed.into())
+        let sound = header.stripe.blank_damaged_blocks(tenure.seat, blocks, &mut sealed);
+        if sound > 0 { Ok(sealed.into()) } else { Err(Refusal::Missing) }
     }
 
     /// One bad sector fails a whole read, so this reads each block by itself. Bisecting would take fewer reads, but

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use host::Task;
-use protocol::quorum::{LOST_AFTER, Standing};
+use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Refusal};
-use protocol::{At, Epoch, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
+use protocol::{At, Epoch, Former, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use vault::Tables;
@@ -54,14 +54,16 @@ pub(crate) struct Member {
     pub(crate) heir: bool,
     /// How many of its formers, the latest first, this run has no more to learn from.
     pub(crate) formers_read: usize,
-    /// When this run took up the seat, or a former last gave it something that it needed.
-    pub(crate) waiting_since: Instant,
+    /// The formers that have no fragment left for it to copy. None is listed until their books have all been read.
+    pub(crate) formers_copied: BTreeSet<ServerId>,
     /// The first epoch of this run, and where the log then ended. No peer can have read anything between.
     pub(crate) started: (Epoch, Cursor),
     /// Unmarked records that were inherited or abandoned, at the last count.
     pub(crate) undecided: u64,
     /// Whether any of those was stranded.
     pub(crate) stranded: bool,
+    /// Whether any of those needs the word of a former.
+    pub(crate) needs_a_former: bool,
     /// Records that readers wait for. They outlast the epoch, since it takes a later one to settle them.
     pub(crate) demanded: Vec<Header>,
     pub(crate) unfinished: Unfinished,
@@ -246,12 +248,14 @@ impl Member {
         }
     }
 
-    /// Whether nothing that the seat held is known to be lost. A former whose address was taken is gone for good.
+    /// Whether a former may still have something that this member lacks. Only evidence ends the wait, never time: a
+    /// former is lost, or all have handed over what they have.
     pub(crate) fn awaits_formers(&self) -> bool {
         let formers = &self.group.member(self.tenure.seat).formers;
-        let may_answer = !formers.is_empty() && formers.iter().all(|former| !former.address.is_empty());
-        let is_patient = self.waiting_since.elapsed() < LOST_AFTER && !sabotaged(Sabotage::WaitForNoFormer);
-        self.heir && may_answer && is_patient
+        self.heir
+            && !formers.iter().any(Former::is_lost)
+            && formers.iter().any(|former| !self.formers_copied.contains(&former.server))
+            && !sabotaged(Sabotage::WaitForNoFormer)
     }
 
     pub(crate) fn trust(&self) -> Trust {
@@ -409,11 +413,12 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         earlier_leases_end: None,
         heir: trust.heir,
         formers_read: 0,
-        waiting_since: Instant::now(),
+        formers_copied: BTreeSet::new(),
         live_files: None,
         started,
         undecided: 0,
         stranded: false,
+        needs_a_former: false,
         demanded: Vec::new(),
         unfinished: Unfinished::default(),
         term,

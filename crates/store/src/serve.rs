@@ -236,6 +236,9 @@ impl Server {
     }
 
     /// Marks hold in any epoch, and nobody waits for them to reach the disk.
+    ///
+    /// A compaction's mark is the exception, and holds only in the compaction's own epoch. The settler of a later one
+    /// may drop a compaction that no member has marked, and a late mark would then reclaim the only other copy.
     async fn mark(&self, share: &Share, marks: &[Mark]) -> Answer<()> {
         self.vault.room().await;
         for (nth, Mark { group, header, holders, .. }) in marks.iter().enumerate() {
@@ -243,7 +246,8 @@ impl Server {
                 share.pause().await;
             }
             let _not_our_group = self.in_group(*group, |member, book| {
-                if member.check(header).is_ok() { book.mark(header, *holders) } else { Ok(()) }
+                let is_late = header.compacted && header.epoch != member.group.epoch;
+                if member.check(header).is_ok() && !is_late { book.mark(header, *holders) } else { Ok(()) }
             });
         }
         Ok(())
@@ -308,8 +312,7 @@ impl Server {
         }
         let sealed = self
             .read_sound_part(tenure, &fetch.header, fragment, fetch.blocks)
-            .await
-            .ok_or(Refusal::Missing)?;
+            .await?;
         if fetch.priority == Priority::Client {
             self.count_read(caller, share, bytes, began);
         }

@@ -82,6 +82,9 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
         Command::Assign(id, duty) => {
             if let Some(server) = tables.get(SERVERS, &id.0)? {
                 tables.put(SERVERS, &id.0, &Server { duty, ..server });
+                if duty == Duty::Gone {
+                    declare_lost(tables, id)?;
+                }
             }
         }
         Command::SwitchCapabilities { off: true } => tables.put(tables::CAPABILITIES_OFF, &(), &()),
@@ -159,6 +162,23 @@ fn readdress(group: &mut Group, server: &Server, vacated: &str) {
         update(member.server, &mut member.address);
         member.formers.iter_mut().for_each(|former| update(former.server, &mut former.address));
     }
+}
+
+/// Tells a server's groups that it is gone for good, so that its successors stop waiting for it.
+fn declare_lost(tables: &mut Tables, id: ServerId) -> Result<(), Error> {
+    for before in tables::all_groups(tables)? {
+        let mut group = before.clone();
+        for member in &mut group.members {
+            if member.server == id {
+                member.address.clear();
+            }
+            member.formers.iter_mut().filter(|it| it.server == id).for_each(|former| former.address.clear());
+        }
+        if group != before {
+            tables::put_group(tables, Group { epoch: group.epoch.next(), ..group });
+        }
+    }
+    Ok(())
 }
 
 fn add_groups(tables: &mut Tables, charter: Charter, lists: &[Vec<ServerId>]) -> Result<(), Error> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use protocol::ServerId;
 use protocol::meta::MIN_DOMAINS;
-use protocol::status::{Rates, ServerState, ServerStatus, Status};
+use protocol::status::{Rates, ServerState, ServerStatus, Status, awaited_advice};
 use tokio::time::Instant;
 
 use super::misconfiguration::crowded_groups;
@@ -109,6 +109,7 @@ fn slow_servers(survey: &Survey) -> BTreeMap<ServerId, Slowness> {
 /// What an administrator should know, worst first.
 pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> {
     let mut findings = Vec::new();
+    findings.extend(status.servers.iter().filter(|it| it.awaited).map(|it| awaited_advice(it.id, &it.address)));
     if status.unavailable_groups > 0 {
         let (count, groups) = (status.unavailable_groups, status.groups);
         findings.push(format!(
@@ -188,7 +189,7 @@ const FAILING: &str =
     "is failing: it keeps restarting, falling behind or finding damage, so its data is moved off";
 
 fn stranded(survey: &Survey) -> Option<String> {
-    let says_so = |group, seat| survey.report(group, seat).is_some_and(|report| report.stranded);
+    let says_so = |group, seat| survey.report(group, seat).is_some_and(|report| report.stranded && !report.needs_a_former);
     let groups =
         survey.roster.groups.iter().filter(|group| group.code.seats().any(|seat| says_so(group, seat)));
     let (count, all) = (groups.count(), survey.roster.groups.len());

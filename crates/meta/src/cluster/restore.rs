@@ -136,11 +136,12 @@ pub fn learn(tables: &mut Tables, reported: Vec<Group>, buried: &[Grave]) -> Res
 fn adopt(tables: &mut Tables, mut group: Group, own: Epoch) -> Result<(), Error> {
     tracing::info!(rare = "group learnt", group = %group.id, "learnt a group's members from a storage server");
     group.epoch = group.epoch.max(own).next().max(history::era(tables)?.first_epoch());
+    let address = |server: Server| if server.duty == Duty::Gone { String::new() } else { server.address };
     for member in &mut group.members {
         let server = known_or_added(tables, member.server, &member.address)?;
-        (member.address, member.boot, member.joined) = (server.address, server.boot, group.epoch);
+        (member.boot, member.joined, member.address) = (server.boot, group.epoch, address(server));
         for former in &mut member.formers {
-            former.address = known_or_added(tables, former.server, &former.address)?.address;
+            former.address = address(known_or_added(tables, former.server, &former.address)?);
         }
     }
     tables::list_groups(tables, [group.id])?;

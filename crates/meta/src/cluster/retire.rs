@@ -4,12 +4,14 @@
 //! may have changed, so only the log can say which answer came first.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use protocol::cluster::{Objection, Retire, Retirement};
 use protocol::meta::{MIN_DOMAINS, RequestId};
 use protocol::quorum::{Standing, fence_quorum};
 use protocol::{Group, ServerId};
 
+use super::steward::can_replace;
 use super::survey::Survey;
 use super::tables::{Duty, Server};
 use super::{Command, Service};
@@ -48,7 +50,10 @@ pub fn new_duty(survey: &Survey, request: &Retire) -> Result<Duty, Objection> {
     };
     if duty != server.duty {
         for group in survey.roster.groups_of(server.id) {
-            check_sources(survey, group, server.id)?;
+            // The others may be unable to catch up until this one is replaced, and that may wait for its removal.
+            if duty == Duty::Drain || !can_replace(survey, group, Duration::ZERO) {
+                check_sources(survey, group, server.id)?;
+            }
             check_spare(survey, group, server)?;
         }
         check_room(survey, server.id)?;

@@ -108,8 +108,10 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
     let groups_that_are = |health| healths.iter().filter(|&&other| other == health).count();
     let moving = if plan.is_empty() { Health::Ok } else { Health::Degraded };
 
-    let row = |server: &Server| {
-        server_status(survey, server, voters.contains(&server.id), chronicle.laggards.is_slow(server.id))
+    let awaited = super::steward::awaited(survey);
+    let row = |server: &Server| ServerStatus {
+        awaited: awaited.contains(&server.id),
+        ..server_status(survey, server, voters.contains(&server.id), chronicle.laggards.is_slow(server.id))
     };
     let mut servers: Vec<ServerStatus> = survey.roster.servers.values().map(row).collect();
     servers.sort_by(|a, b| (a.address.len(), &a.address).cmp(&(b.address.len(), &b.address)));
@@ -161,6 +163,7 @@ fn server_status(survey: &Survey, server: &Server, votes: bool, slow: bool) -> S
         state: state(survey, server, votes),
         seats: survey.roster.groups_of(server.id).len(),
         former_seats: survey.roster.former_groups_of(server.id).len(),
+        awaited: false,
         votes,
         space,
         full: space.percent_full() >= NEARLY_FULL,

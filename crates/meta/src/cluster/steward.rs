@@ -5,14 +5,14 @@
 //!   complete record. With more servers down than that, waiting is the only thing that can help.
 //! - A Move starts only when all the group's other seats are whole. Fragments that guests have withheld do not hold
 //!   up a server that must leave, because a hostile guest can keep withholding more.
-//! - A former is let go only when its successor has all that it had, or is lost and no other seat lacks anything.
+//! - A former is let go only when its successor has all that it had, or is down and no other seat needs the former.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use layout::{GroupId, Seat};
-use protocol::quorum::{LOST_AFTER, Standing, Tally, fence_quorum};
-use protocol::{Group, Seats, ServerId};
+use protocol::quorum::{Standing, Tally, fence_quorum};
+use protocol::{Former, Group, Seats, ServerId};
 use tokio::time::Instant;
 
 use super::command::{Amendment, Command};
@@ -140,7 +140,7 @@ impl Steward {
 }
 
 /// Whether the members that have been up for this long could take in a replacement.
-fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
+pub fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
     let steady = group.code.seats().filter(|&seat| survey.is_steady(group.member(seat).server, span));
     let mut tally: Tally = steady.filter_map(|seat| survey.standing(group, seat)).collect();
     let unfences = tally.size() >= fence_quorum(group.code);
@@ -221,13 +221,53 @@ fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
             .is_some_and(|report| report.lacks_nothing() && (spares_compactions || !report.lacks_compaction))
     };
     let others_sound = group.code.seats().all(|seat| seat == lost || lacks_nothing(seat));
-    // Those of the lost seat may hold what an old disk has forgotten, so they are kept if it is only out of reach.
-    let server = group.member(lost).server;
-    let is_loss =
-        survey.is_gone(server) || survey.is_failing(server) || survey.is_overdue(server, LOST_AFTER);
-    let is_spare = |seat| if seat == lost { is_loss && others_sound } else { lacks_nothing(seat) };
+    // A member that is only silent is no loss, so a disk may yet be lost, and the formers of its seat may hold the
+    // fragment that is then needed. They are spare only if the other members alone can survive that.
+    let is_complete = |seat| {
+        survey.report(group, seat).is_some_and(|report| {
+            report.standing == Standing::CaughtUp && report.has_marked_earlier && report.uninformed.iter().all(|it| it == lost)
+        })
+    };
+    let others_suffice = group.code.m() > 1 && group.code.seats().all(|seat| seat == lost || is_complete(seat));
+    let spares_lost_seat = others_sound && (others_suffice || survey.is_gone(group.member(lost).server));
+    let is_spare = |seat| if seat == lost { spares_lost_seat } else { lacks_nothing(seat) };
     let released: Seats = group.code.seats().filter(|&seat| is_barred(seat) && is_spare(seat)).collect();
     (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
+}
+
+/// The servers that are down, and without which some group cannot recover. Each must return, or be removed.
+pub fn awaited(survey: &Survey) -> BTreeSet<ServerId> {
+    let groups = &survey.roster.groups;
+    let mut awaited: BTreeSet<_> = groups.iter().flat_map(|group| awaited_formers(survey, group)).collect();
+
+    // A lost member whose only possible successor is a former of its own seat, which [`unbar`] will not let go.
+    let lost = |(index, group)| Steward::default().lost_seats(survey, group).iter().map(move |seat| (index, seat));
+    let vacancies: Vec<(usize, Seat)> = groups.iter().enumerate().flat_map(lost).collect();
+    let filled: BTreeSet<usize> = successors_for(survey, &vacancies).iter().map(|step| step.group).collect();
+    for (index, seat) in vacancies.into_iter().filter(|(index, _)| !filled.contains(index)) {
+        let member = groups[index].member(seat);
+        if member.formers.iter().any(|it| survey.is_up(it.server)) && unbar(survey, &groups[index], seat).is_none() {
+            awaited.insert(member.server);
+        }
+    }
+    awaited.retain(|&server| !survey.is_up(server) && !survey.is_gone(server));
+    awaited
+}
+
+/// The formers whose word a group needs, either to have a witness set or to decide a record.
+fn awaited_formers(survey: &Survey, group: &Group) -> Vec<ServerId> {
+    let reports = || group.code.seats().filter_map(|seat| Some((seat, survey.report(group, seat)?)));
+    let has_witnesses = |at_least: Standing| {
+        reports().map(|(_, it)| it.standing.max(at_least)).collect::<Tally>().has_witness_set(group.code)
+    };
+    let lacks_witnesses = !has_witnesses(Standing::Waiting) && has_witnesses(Standing::Blank);
+    let has_record_in_doubt = reports().any(|(_, report)| report.needs_a_former);
+    let waiting = reports().filter(|(_, report)| match report.standing {
+        Standing::Waiting => lacks_witnesses || has_record_in_doubt,
+        _ => report.leans_on_formers && has_record_in_doubt,
+    });
+    let formers = waiting.map(|(seat, _)| &group.member(seat).formers);
+    formers.filter(|formers| !formers.iter().any(Former::is_lost)).flatten().map(|it| it.server).collect()
 }
 
 /// Makes as many groups as there are servers, so that each server is again in about n.

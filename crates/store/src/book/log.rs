@@ -28,6 +28,18 @@ pub(crate) fn inherited_blank(tables: &Tables, tenure: Tenure) -> Result<Vec<Ent
     Ok(inherited(tables, tenure)?.into_iter().filter(Entry::may_be_with_former).collect())
 }
 
+/// Whether a member has no unmarked write from before this epoch. If it has very many unmarked records, it assumes not.
+pub(crate) fn has_marked_before(tables: &Tables, tenure: Tenure, epoch: Epoch) -> Result<bool> {
+    const MOST_READ: usize = 1024;
+    for (nth, row) in tables.range(UNMARKED, RecordKey::of_files(tenure, 0..=u64::MAX)).enumerate() {
+        let entry = tables.get(RECORDS, &row?.0)?;
+        if nth == MOST_READ || entry.is_some_and(|it| it.header.epoch < epoch && !it.header.compacted) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// How many of the server's first `most` unmarked records each user has in each file.
 pub(crate) fn count_unmarked(tables: &Tables, most: usize) -> Result<BTreeMap<(u32, FileId), usize>> {
     count(tables.range(UNMARKED, ..).take(most))

@@ -316,6 +316,11 @@ impl Entry {
     pub(crate) fn may_be_with_former(&self) -> bool {
         !self.is_marked() && self.fragment.is_none() && self.lack == Lack::InheritedBlank
     }
+
+    /// Whether what the member says of this record changes once it no longer waits for its formers.
+    pub(crate) fn hangs_on_the_wait(&self) -> bool {
+        self.may_be_with_former() || self.header.compacted && !self.is_marked() && self.lack == Lack::Entrusted
+    }
 }
 
 pub(super) fn object_key(tenure: Tenure, file: FileId) -> ObjectKey {

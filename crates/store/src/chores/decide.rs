@@ -58,6 +58,16 @@ impl Finding {
         let holders = self.evidence.holders.len();
         self.verdict == Some(Verdict::Undecided) && is_stranded(self.header.stripe.code, heard.len(), holders)
     }
+
+    /// Whether every member has answered, and only a former's word could decide the record.
+    fn needs_a_former(&self, heard: Seats) -> bool {
+        let code = self.header.stripe.code;
+        let is_stuck_compaction = self.header.compacted
+            && self.verdict == Some(Verdict::Undecided)
+            && heard.len() == code.n()
+            && !self.evidence.may_fill_compaction(code);
+        self.evidence.hangs_on_a_former() && (self.is_stranded(heard) || is_stuck_compaction)
+    }
 }
 
 /// The page of unmarked records that is being watched. It turns, for a page can be full of records that only
@@ -117,9 +127,11 @@ pub(super) async fn run(post: Post) {
         };
         let undecided = open.iter().filter(counts).count().max(inherited) as u64;
         let stranded = open.iter().any(|finding| finding.is_stranded(heard));
+        let needs_a_former = open.iter().any(|finding| finding.needs_a_former(heard));
         post.update(|member| {
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
             member.stranded = stranded || member.stranded && !is_first;
+            member.needs_a_former = needs_a_former || member.needs_a_former && !is_first;
         });
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);

@@ -202,7 +202,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
     let inherited = if member.has_formers() { book::inherited(tables, member.tenure)? } else { Vec::new() };
     // To let the formers go would end the wait, on which the word for a compaction hangs even if it has been copied.
     let leans = |entry: &Entry| match entry.header.compacted {
-        true => member.awaits_formers() && (entry.may_be_with_former() || entry.fragment.is_some()),
+        true => member.awaits_formers() && entry.hangs_on_the_wait(),
         false => entry.may_be_with_former(),
     };
     Ok(SeatReport {
@@ -215,6 +215,9 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         damaged: ledger.damaged,
         undecided: member.undecided,
         stranded: member.stranded,
+        needs_a_former: member.needs_a_former,
+        has_marked_earlier: member.group.members.iter().any(|it| !it.formers.is_empty())
+            && book::has_marked_before(tables, member.tenure, member.group.epoch)?,
         lacks_cut: book::lacks_cut(tables, member.tenure),
         leans_on_formers: inherited.iter().any(leans),
         lacks_compaction: inherited.iter().any(|entry| entry.header.compacted && entry.may_be_with_former()),

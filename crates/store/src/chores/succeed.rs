@@ -6,25 +6,27 @@
 //! with two blank members and no witness set, for good.
 //!
 //! Until then it is *waiting*, and no witness: a move is no loss, so another member's disk may be old. It counts as
-//! blank only once its formers have told it nothing for [`protocol::quorum::LOST_AFTER`].
+//! blank only on evidence of a loss. Either a former [is lost](Former::is_lost), or the formers have handed over
+//! all that they have, and something is still missing. A former that is merely silent is awaited for ever.
 //!
-//! It also copies their fragments of unmarked records. So time can make it lack only what they have really lost,
-//! and they can be let go, and take another seat, before those records are decided.
+//! It also copies their fragments of unmarked records. So they can be let go, and take another seat, before those
+//! records are decided.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use client::Miss;
 use futures::future::{join, join_all};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use protocol::quorum::Standing;
-use protocol::store::{Answer, Cursor, Fetch, Follow, News, Page, Priority, Start};
+use protocol::store::{Answer, Cursor, Fetch, Follow, News, Page, Priority, Refusal, Start};
 use protocol::{Former, Header, Holding};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Post;
 use super::follow::{await_graves, page_of};
-use crate::book::{self, Book, Result};
+use crate::book::{self, Book, Entry, Result};
 use crate::seats::Member;
 use crate::server::{Server, refusal};
 
@@ -44,24 +46,29 @@ pub(super) async fn run(post: &Post) {
 
 /// Asks a former, for as long as the epoch lasts, for each fragment that it may have acknowledged.
 async fn copy_unmarked(post: &Post, former: &Former) {
-    while let Ok(entries) = post.step(|member, book| book::inherited_blank(book.tables, member.tenure)) {
-        stream::iter(&entries)
-            .for_each_concurrent(COPIES, |it| copy(post, former, &it.header).map(drop))
-            .await;
+    let look = |member: &mut Member, book: &mut Book| {
+        Ok((member.has_read_formers(), book::inherited_blank(book.tables, member.tenure)?))
+    };
+    while let Ok((has_read_formers, entries)) = post.step(look) {
+        let copies = entries.into_iter().map(async |entry| copy(post, former, &entry.header).await.is_some());
+        let answered: Vec<bool> = stream::iter(copies).buffer_unordered(COPIES).collect().await;
+        if has_read_formers && !answered.contains(&false) {
+            post.update(|member| _ = member.formers_copied.insert(former.server));
+        }
         sleep(PAUSE).await;
     }
 }
 
+/// Succeeds if the fragment is copied, or the former says that it has no sound one.
 async fn copy(post: &Post, former: &Former, header: &Header) -> Option<()> {
     let (seat, blocks) = (post.seat, header.stripe.all_blocks(post.seat));
     let fetch =
         Fetch { group: post.group.id, header: header.clone(), seat, blocks, priority: Priority::Rescue };
-    let ((), fragment) =
-        post.server.peers.ask_at(&post.group, &former.address, fetch, Bytes::new()).await.ok()?;
-    if !super::is_sound(post, header, &fragment) {
-        return None;
-    }
-    post.update(|member| member.waiting_since = Instant::now());
+    let fragment = match post.server.peers.ask_at(&post.group, &former.address, fetch, Bytes::new()).await {
+        Ok(((), fragment)) if super::is_sound(post, header, &fragment) => fragment,
+        Ok(_) | Err(Miss::Refused(Refusal::Missing)) => return Some(()),
+        Err(_) => return None,
+    };
     post.server.vault.room().await;
     if post.server.vault.space().free < fragment.len() as u64 {
         return None;
@@ -75,7 +82,7 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
     // What a former has lost of its own, those before it never knew. They can then vouch for nothing.
     let mut unbroken = true;
     for (nth, former) in formers.iter().rev().enumerate() {
-        let (Page { standing, fenced, heir, .. }, unmarked) = await_book(post, nth, former).await?;
+        let (Page { standing, fenced, heir, .. }, unmarked) = await_book(post, former).await?;
         let those = |holding| unmarked.iter().filter(move |it| it.1 == holding).map(|it| it.0.version);
         held.extend(those(Holding::Fragment).chain(those(Holding::Inherited(Standing::Blank))));
         // An earlier former may have held these.
@@ -109,9 +116,9 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
 }
 
 /// Tries to read a former's book for as long as this member needs it.
-async fn await_book(post: &Post, nth: usize, former: &Former) -> Option<(Page, Vec<(Header, Holding)>)> {
+async fn await_book(post: &Post, former: &Former) -> Option<(Page, Vec<(Header, Holding)>)> {
     while post.step(|member, book| member.needs_formers(book)).ok()? {
-        if let Some(book) = read_book(post, nth, former).await {
+        if let Some(book) = read_book(post, former).await {
             return Some(book);
         }
         sleep(PAUSE).await;
@@ -120,13 +127,12 @@ async fn await_book(post: &Post, nth: usize, former: &Former) -> Option<(Page, V
 }
 
 /// Inherits all that a former knows. Returns the last page, and what it has of each unmarked record.
-async fn read_book(post: &Post, nth: usize, former: &Former) -> Option<(Page, Vec<(Header, Holding)>)> {
+async fn read_book(post: &Post, former: &Former) -> Option<(Page, Vec<(Header, Holding)>)> {
     let (mut from, mut unmarked) = (Start::Unmarked(None), Vec::new());
     loop {
         let follow = Follow { at: post.group.at(), seat: post.seat, from: from.clone() };
         let asked = post.server.peers.ask_at(&post.group, &former.address, follow, Bytes::new());
         let (page, _) = asked.await.ok().filter(|(page, _)| page.fits(post.group.code))?;
-        post.update(|member| member.hear_former(nth));
         post.server.vault.room().await;
         // The former may have acknowledged these, so for them its successor counts as blank.
         post.step(|_, book| page.news.iter().try_for_each(|news| book.hear(news, true))).ok()?;
@@ -144,18 +150,15 @@ async fn read_book(post: &Post, nth: usize, former: &Former) -> Option<(Page, Ve
 }
 
 impl Member {
-    fn hear_former(&mut self, nth: usize) {
-        if nth >= self.formers_read {
-            self.waiting_since = Instant::now();
-        }
+    fn has_read_formers(&self) -> bool {
+        self.formers_read >= self.group.member(self.tenure.seat).formers.len()
     }
 
     /// To read a book again would bring back the headers that the settler has dropped since.
     fn needs_formers(&self, book: &Book) -> Result<bool> {
         let is_unsure = self.standing != Standing::CaughtUp
-            || !book::inherited_blank(book.tables, self.tenure)?.is_empty();
-        let has_unread = self.formers_read < self.group.member(self.tenure.seat).formers.len();
-        Ok(self.fenced || self.heir && is_unsure && has_unread)
+            || book::inherited(book.tables, self.tenure)?.iter().any(Entry::hangs_on_the_wait);
+        Ok(self.fenced || self.heir && is_unsure && !self.has_read_formers())
     }
 }
 

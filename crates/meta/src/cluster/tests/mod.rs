@@ -128,6 +128,8 @@ impl Cluster {
             wanted_bytes: wanted,
             undecided: 0,
             stranded: false,
+            needs_a_former: false,
+            has_marked_earlier: true,
             lacks_cut: false,
             leans_on_formers: false,
             lacks_compaction: self.awaiting_compaction.contains(&id),
