@@ -53,13 +53,17 @@ pub(crate) struct Cluster {
     daemons: RefCell<Vec<Rc<Daemon>>>,
     /// How many machines there have ever been.
     made: Cell<usize>,
+    /// The addresses of those that were taken away for good.
+    pub(crate) scrapped: RefCell<Vec<String>>,
+    /// Whether [`crate::operator`] acts.
+    pub(crate) has_operator: Cell<bool>,
 }
 
 impl Cluster {
     pub(crate) fn start(world: &World, plan: &Plan) -> Self {
         world.set_latency(plan.latency);
         let console = world.node("admin").boot();
-        let (daemons, made) = Default::default();
+        let (daemons, made, scrapped, has_operator) = Default::default();
         let cluster = Self {
             world: world.clone(),
             plan: plan.clone(),
@@ -67,6 +71,8 @@ impl Cluster {
             console,
             daemons,
             made,
+            scrapped,
+            has_operator,
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
         (0..plan.servers.max(MIN_DOMAINS)).for_each(|_| cluster.add(Role::Store));
@@ -92,6 +98,7 @@ impl Cluster {
     /// Takes a machine away for good.
     pub(crate) fn scrap(&self, daemon: &Rc<Daemon>) {
         daemon.node.power_off();
+        self.scrapped.borrow_mut().push(daemon.address());
         daemon.holds.update(|holds| holds + 1);
         self.daemons.borrow_mut().retain(|other| !Rc::ptr_eq(other, daemon));
     }
@@ -135,6 +142,7 @@ impl Cluster {
             biased;
             never = restart => never,
             never = self.replace_rotten_disks() => never,
+            never = crate::operator::run(self) => never,
         }
     }
 

@@ -147,6 +147,7 @@ fn an_old_disk_loses_no_write_however_long_the_other_holders_are_silent() {
 fn a_former_can_follow_a_lost_member_though_it_alone_holds_a_record() {
     let plan = |dice: &Dice| Plan { span: 512, ..Plan::quiet(dice, "2+2", 5) };
     passes(3, plan, async |cluster, workload| {
+        cluster.has_operator.set(true);
         let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
         worker.create("a", false).await.expect("all is well");
         let (client, all) = ([cluster.world.node("admin")], members_then_spares(cluster, &worker));
@@ -204,12 +205,13 @@ fn a_replacement_takes_no_fill_while_it_is_fenced() {
 }
 
 #[test]
-fn a_server_that_is_lost_while_all_the_others_restart_is_rebuilt_unaided() {
+fn a_server_that_is_lost_while_all_the_others_restart_is_rebuilt_once_it_is_removed() {
     for (code, count) in [("1+2", 4), ("2+2", 5)] {
         passes(
             3,
             |dice| Plan::quiet(dice, code, count),
             async |cluster, workload| {
+                cluster.has_operator.set(true);
                 fill(workload).await;
                 workload.burst();
                 sleep(SECOND / 200).await;
@@ -245,6 +247,7 @@ fn a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member() {
         let plan =
             |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, code, count) };
         passes(8, plan, async |cluster, workload| {
+            cluster.has_operator.set(true);
             let (world, old) = (&cluster.world, cluster.with_role(Role::Store));
             let mut worker = workload.worker(cluster).await;
             worker.create("a", false).await.expect("all is well");
@@ -265,6 +268,7 @@ fn a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member() {
 fn a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compaction() {
     let plan = |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, "2+2", 6) };
     passes(4, plan, async |cluster, workload| {
+        cluster.has_operator.set(true);
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
         for offset in 0..40 {
@@ -289,6 +293,7 @@ fn a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compac
 fn a_founder_that_never_heard_of_its_group_vouches_for_its_successor() {
     let plan = |dice: &Dice| Plan::quiet(dice, "1+2", 5);
     passes(6, plan, async |cluster, workload| {
+        cluster.has_operator.set(true);
         fill(workload).await;
         sleep(SECOND * 30).await;
         let old = cluster.with_role(Role::Store);

@@ -24,6 +24,7 @@ mod inspection;
 mod late_calls;
 #[cfg(test)]
 mod leaders;
+mod operator;
 mod permissions;
 mod permits;
 mod plan;

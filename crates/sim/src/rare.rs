@@ -9,6 +9,7 @@ const MARKER: &str = concat!("rare", " = \"");
 
 /// The paths that drawn seeds reach too seldom for `./test` to demand it, each with the reason, and what tests it.
 const OUT_OF_REACH: &[(&str, &str)] = &[
+    ("awaited server removed", "needs a destroyed server beside restarts; staged in handovers.rs"),
     ("broken invariant", "only a bug reaches it"),
     ("buffer lost with its lease", "needs an unsent write at a lapse; staged in the node's tests of buffers"),
     ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),

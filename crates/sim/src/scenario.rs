@@ -155,6 +155,7 @@ async fn calm(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
 async fn storms(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (plan, dice) = (&cluster.plan, cluster.world.dice().fork());
     let faults = Faults::new(cluster, workload);
+    cluster.has_operator.set(!plan.gentle);
     storm(plan, &dice, &faults, workload).await?;
     if plan.bent {
         for _ in 1..bent::STORMS {

@@ -310,9 +310,7 @@ impl Server {
             share.note_active();
             _disk_permit = share.await_disk(bytes.max(READ_COST_MIN)).await;
         }
-        let sealed = self
-            .read_sound_part(tenure, &fetch.header, fragment, fetch.blocks)
-            .await?;
+        let sealed = self.read_sound_part(tenure, &fetch.header, fragment, fetch.blocks).await?;
         if fetch.priority == Priority::Client {
             self.count_read(caller, share, bytes, began);
         }

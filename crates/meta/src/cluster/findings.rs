@@ -109,7 +109,8 @@ fn slow_servers(survey: &Survey) -> BTreeMap<ServerId, Slowness> {
 /// What an administrator should know, worst first.
 pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> {
     let mut findings = Vec::new();
-    findings.extend(status.servers.iter().filter(|it| it.awaited).map(|it| awaited_advice(it.id, &it.address)));
+    findings
+        .extend(status.servers.iter().filter(|it| it.awaited).map(|it| awaited_advice(it.id, &it.address)));
     if status.unavailable_groups > 0 {
         let (count, groups) = (status.unavailable_groups, status.groups);
         findings.push(format!(
@@ -189,7 +190,9 @@ const FAILING: &str =
     "is failing: it keeps restarting, falling behind or finding damage, so its data is moved off";
 
 fn stranded(survey: &Survey) -> Option<String> {
-    let says_so = |group, seat| survey.report(group, seat).is_some_and(|report| report.stranded && !report.needs_a_former);
+    let says_so = |group, seat| {
+        survey.report(group, seat).is_some_and(|report| report.stranded && !report.needs_a_former)
+    };
     let groups =
         survey.roster.groups.iter().filter(|group| group.code.seats().any(|seat| says_so(group, seat)));
     let (count, all) = (groups.count(), survey.roster.groups.len());

@@ -225,10 +225,13 @@ fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
     // fragment that is then needed. They are spare only if the other members alone can survive that.
     let is_complete = |seat| {
         survey.report(group, seat).is_some_and(|report| {
-            report.standing == Standing::CaughtUp && report.has_marked_earlier && report.uninformed.iter().all(|it| it == lost)
+            report.standing == Standing::CaughtUp
+                && report.has_marked_earlier
+                && report.uninformed.iter().all(|it| it == lost)
         })
     };
-    let others_suffice = group.code.m() > 1 && group.code.seats().all(|seat| seat == lost || is_complete(seat));
+    let others_suffice =
+        group.code.m() > 1 && group.code.seats().all(|seat| seat == lost || is_complete(seat));
     let spares_lost_seat = others_sound && (others_suffice || survey.is_gone(group.member(lost).server));
     let is_spare = |seat| if seat == lost { spares_lost_seat } else { lacks_nothing(seat) };
     let released: Seats = group.code.seats().filter(|&seat| is_barred(seat) && is_spare(seat)).collect();
@@ -241,12 +244,15 @@ pub fn awaited(survey: &Survey) -> BTreeSet<ServerId> {
     let mut awaited: BTreeSet<_> = groups.iter().flat_map(|group| awaited_formers(survey, group)).collect();
 
     // A lost member whose only possible successor is a former of its own seat, which [`unbar`] will not let go.
-    let lost = |(index, group)| Steward::default().lost_seats(survey, group).iter().map(move |seat| (index, seat));
+    let lost =
+        |(index, group)| Steward::default().lost_seats(survey, group).iter().map(move |seat| (index, seat));
     let vacancies: Vec<(usize, Seat)> = groups.iter().enumerate().flat_map(lost).collect();
     let filled: BTreeSet<usize> = successors_for(survey, &vacancies).iter().map(|step| step.group).collect();
     for (index, seat) in vacancies.into_iter().filter(|(index, _)| !filled.contains(index)) {
         let member = groups[index].member(seat);
-        if member.formers.iter().any(|it| survey.is_up(it.server)) && unbar(survey, &groups[index], seat).is_none() {
+        if member.formers.iter().any(|it| survey.is_up(it.server))
+            && unbar(survey, &groups[index], seat).is_none()
+        {
             awaited.insert(member.server);
         }
     }

@@ -26,7 +26,7 @@ pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, graves, has_garbage, is_buried};
 pub(crate) use heal_turns::HealTurns;
 pub(crate) use history::{descriptors, keep_descriptor, keep_stamp, stamp, tombstones};
-pub(crate) use log::{count_unmarked, inherited, has_marked_before, inherited_blank};
+pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};

@@ -319,7 +319,8 @@ impl Entry {
 
     /// Whether what the member says of this record changes once it no longer waits for its formers.
     pub(crate) fn hangs_on_the_wait(&self) -> bool {
-        self.may_be_with_former() || self.header.compacted && !self.is_marked() && self.lack == Lack::Entrusted
+        self.may_be_with_former()
+            || self.header.compacted && !self.is_marked() && self.lack == Lack::Entrusted
     }
 }
 

@@ -187,11 +187,19 @@ async fn a_former_gets_the_seat_back_when_its_replacement_is_lost_and_nobody_els
 #[tokio::test]
 async fn a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach() {
     let (mut cluster, former) = former_back_and_successor_silent().await;
-    for _ in 0..50 {
+    cluster.unmarked.extend(0..4);
+    for _ in 0..600 {
         cluster.steward.note_blocked(GroupId(0), cluster.now);
         cluster.pass(1);
         assert!(cluster.roster().groups[0].has_former(former));
     }
+    let successor = cluster.roster().groups[0].member(Seat(0)).server;
+    let awaited = cluster.status().servers.into_iter().filter(|it| it.awaited).map(|it| it.id);
+    assert_eq!(Vec::from_iter(awaited), [successor]);
+
+    assert_eq!(cluster.retire(successor.0, Retirement::Remove), Ok(()));
+    cluster.pass(10);
+    assert_eq!(cluster.roster().groups[0].member(Seat(0)).server, former);
 }
 
 /// At 2+2, the first two seats have changed hands, and only their formers are spare. The successors lack a compaction.

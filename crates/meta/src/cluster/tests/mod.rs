@@ -39,6 +39,8 @@ struct Cluster {
     lagging: BTreeSet<u64>,
     /// Those that have only the header of an unmarked compaction.
     awaiting_compaction: BTreeSet<u64>,
+    /// Those that have an unmarked write of an earlier epoch.
+    unmarked: BTreeSet<u64>,
     disks: BTreeMap<u64, Space>,
     traffic: BTreeMap<u64, Traffic>,
     _directory: tempfile::TempDir,
@@ -62,6 +64,7 @@ impl Cluster {
             running: BTreeSet::new(),
             lagging: BTreeSet::new(),
             awaiting_compaction: BTreeSet::new(),
+            unmarked: BTreeSet::new(),
             disks: BTreeMap::new(),
             traffic: BTreeMap::new(),
             _directory: directory,
@@ -129,7 +132,7 @@ impl Cluster {
             undecided: 0,
             stranded: false,
             needs_a_former: false,
-            has_marked_earlier: true,
+            has_marked_earlier: !self.unmarked.contains(&id),
             lacks_cut: false,
             leans_on_formers: false,
             lacks_compaction: self.awaiting_compaction.contains(&id),

@@ -1,0 +1,36 @@
+//! An operator who removes a server, as a careful one would: only if it has really been destroyed, and only once
+//! `status` has named it as awaited for a while.
+//!
+//! A run with one fault at a time has no operator, nor has a staged scenario unless it asks. Those must heal unaided.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use protocol::cluster::{Retire, Retirement};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::inspection;
+
+/// Between two looks at `status`.
+const LOOK_EVERY: Duration = Duration::from_secs(20);
+
+pub(crate) async fn run(cluster: &Cluster) -> Infallible {
+    let mut named_before = BTreeSet::new();
+    loop {
+        sleep(LOOK_EVERY).await;
+        if !cluster.has_operator.get() || cluster.scrapped.borrow().is_empty() {
+            continue;
+        }
+        let Ok(status) = inspection::status(cluster).await else { continue };
+        let awaited =
+            status.servers.iter().filter(|it| it.awaited && cluster.scrapped.borrow().contains(&it.address));
+        let named: BTreeSet<_> = awaited.map(|server| server.id).collect();
+        for &server in named.intersection(&named_before) {
+            let answer = cluster.service().call(Retire { server, how: Retirement::Remove }).await;
+            tracing::debug!(rare = "awaited server removed", %server, ?answer);
+        }
+        named_before = named;
+    }
+}
