@@ -36,10 +36,34 @@ did before. A write under no lock now takes the session's mutex once for each ca
   member is down. On four servers at 1+2 it still waited after 35 s, and passed 0.1 s after the server was started again.
   Waiting for a witness set only would be live, but the absent server may have the one copy that a settler needs. Being both
   safe and live takes the first option above, which is a new rule for the model.
-- A dropped record can come back on a member's **old disk**. If that makes k copies again, and a lacker is silent when the
-  settler polls, it is filled in. We have not seen this.
 - A lapse settles all of a client's locked files before any of its locks passes on. A record that two losses have
   stranded holds them up until its range is overwritten, or its file is truncated.
+
+## A dropped record that comes back
+
+The wait alone was too little. At 2+2, a record is on A and D. While D is cut off, A drops it and the lock passes on. Then A's disk
+goes back in time, D returns and C is silent. Two fragments exist and only B is heard to lack the record, so the settler filled it in.
+The model finds this (`without-settled-fact-*`), and so does the simulator at 1+2, 2+2, 4+2 and 8+2 (`FillSettledEpoch`).
+
+| Option | Why not, or why |
+|---|---|
+| Wait for m + 2 members | No other code is needed if k is 3 or more. But at 2+2 one dead server would hold up a lock, and at 1+2 there are only three. |
+| A member refuses fills once it has answered "settled" | Its answer says only that it does not know the record. With one server dead, a record on k others could then be neither filled in nor dropped. |
+| A tombstone for each dropped record | A drop is not final, since a later settler may fill in. Making it final takes a round of consensus for each record. |
+| A settled epoch in the group's descriptor | It covers all files, so one user's stranded record would hold up everybody's locks. |
+| **A fact for each file, stored after the wait** | Chosen. Facts already reach every witness set and every replacement. One that is stored only in part forbids nothing that is needed. |
+
+So the service waits, announces `Fact::Settled(epoch)`, and waits again, in case a disk went back in between. A settler fills in only
+if a witness set has answered and none of them knows that fact. It drops such a record if it is absent, or if all n members answer and
+none has a mark: a complete record had two. The model fails without any one of these four rules. The price is two more round trips and a
+sync for a lock whose holder left a write in doubt.
+
+The model then found a second way in, with no old disk. A successor that had caught up and answered "settled" could still read its former's
+book, learn of the record there, and have it filled in from the former. Such a member now takes no unmarked header that is new to it.
+
+While the silent member is away, reads of a revived record's range wait. One corner remains, and costs no wrong answer: if a holder's seat
+also changes hands in that time, and a lacker restarts, the record may stay undecided until its range is overwritten or truncated.
+A second old disk before the record has been dropped again is two unhealed losses, and can make it complete.
 
 ## Wrong guesses
 

@@ -137,9 +137,15 @@ impl Question for AreSettled<'_> {
 impl Servers {
     /// Returns once every record that a file has in a group, from that epoch or an earlier one, is either complete or
     /// never will be. The groups must have later epochs, in which their members settle such records by themselves.
+    ///
+    /// The first check makes [`Fact::Settled`] true. The second is for a disk that went back in time before that fact
+    /// was complete, when a settler could still decide to fill its record in.
     pub async fn await_settled(&self, items: &[(GroupId, FileId, Epoch)]) -> Result<(), Error> {
         for batch in items.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
+            self.in_time(self.canvass(&AreSettled(batch), &groups)).await?;
+            let facts = batch.iter().map(|&(group, file, epoch)| (group, file, Fact::Settled(epoch)));
+            self.announce(facts.collect()).await?;
             self.in_time(self.canvass(&AreSettled(batch), &groups)).await?;
         }
         Ok(())

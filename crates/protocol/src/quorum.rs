@@ -125,6 +125,8 @@ pub fn fence_quorum(code: Code) -> usize {
 /// readers have passed over it. But a record that m + 1 members lack has fewer than k fragments, and cannot be
 /// decoded. A seat with a former does not count, since the former may have a fragment. That does not matter if every
 /// member has caught up and none knows the record, because then nobody can ask for it to be settled.
+///
+/// An old disk can bring a dropped fragment back. [`crate::Fact::Settled`] keeps that record from being filled in.
 pub fn are_settled(group: &Group, settled: &[(Seat, Standing)]) -> bool {
     let without_formers = settled.iter().filter(|(seat, _)| group.member(*seat).formers.is_empty());
     let caught_up = settled.iter().filter(|(_, standing)| *standing == Standing::CaughtUp);
@@ -207,6 +209,16 @@ impl Evidence {
             lacking.has_witnesses(1)
         };
         if is_absent { Verdict::Absent } else { Verdict::Undecided }
+    }
+
+    /// Whether an unmarked record to which a [`crate::Fact::Settled`] applies was never complete.
+    ///
+    /// The m + 1 members that were found settled included two holders of every complete record, and both had marked it.
+    /// One loss spares one of those marks, but it may be on any member, so all must have answered.
+    pub fn was_never_marked(&self, code: Code, heard: &[(Seat, Standing)]) -> bool {
+        let word = |&(seat, standing): &_| self.lacks(seat, standing).unwrap_or(Standing::Joining);
+        let unmarked: Tally = heard.iter().map(word).collect();
+        !self.marked && heard.len() == code.n() && unmarked.has_witnesses(code.n() - 1)
     }
 
     /// What a member counts as, if it lacks the record. One that inherited it counts as what it was then.

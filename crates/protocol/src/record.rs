@@ -105,6 +105,9 @@ pub enum Fact {
         /// The version at which the compaction writes.
         version: Version,
     },
+    /// A lock is about to pass on, and the file's writes from this epoch and earlier ones have been decided: each is
+    /// marked or was never complete. No settler may fill one in, even if an old disk brings its fragment back.
+    Settled(Epoch),
 }
 
 /// The most marks in one message.

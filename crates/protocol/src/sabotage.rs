@@ -80,6 +80,8 @@ rules! {
     CancelNoTruncate,
     /// A lock passes on once its holder's groups have new epochs, before its records are settled.
     FenceWithoutSettling,
+    /// The settler fills in a record that was dropped before a lock passed on, and has come back on an old disk.
+    FillSettledEpoch,
     /// The service applies a truncate that arrives after its lock has passed on.
     AcceptLateTruncate,
     /// An open returns without waiting for the permits to buffer that it ends.

@@ -2,6 +2,7 @@
 //!
 //! A member checks the epoch and changes its state in one step, and answers only once that state is on disk.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use layout::{Code, GroupId, Seat};
@@ -375,6 +376,8 @@ pub struct Polled {
     pub standing: Standing,
     /// One for each record.
     pub votes: Vec<Vote>,
+    /// The records to which the member knows that a [`Fact::Settled`] applies.
+    pub settled: BTreeSet<Version>,
 }
 
 /// What a member has of a record.

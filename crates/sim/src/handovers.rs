@@ -15,8 +15,7 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, Role};
 use crate::regressions::{fill, passes};
 use crate::scenario::demand;
-use crate::traps::{self, SECOND, servers, set_paths};
-use crate::workload::Worker;
+use crate::traps::{self, SECOND, members_then_spares, servers, set_paths};
 use crate::{Plan, inspection};
 
 fn forget_while(unseat: impl AsyncFn(&Cluster, &[Node])) {
@@ -45,18 +44,6 @@ fn an_old_disk_loses_no_write_while_a_server_is_drained() {
         sleep(SECOND * 40).await;
         assert_eq!(retire(Retirement::Cancel).await, Ok(Ok(())));
     });
-}
-
-/// The servers, with the members of the open file's first group first.
-pub(crate) fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Node> {
-    let layout = worker.open.as_ref().expect("it is open").file().layout();
-    let group = layout
-        .pieces(0..1)
-        .find_map(|piece| worker.client.servers().group(piece.group))
-        .expect("it came with the open");
-    let mut servers = servers(cluster);
-    servers.sort_by_key(|server| group.server_at(&format!("{}:1", server.name())).is_none());
-    servers
 }
 
 /// A write that nobody has marked is on an old disk, a former and one more member, the keeper. The former and its

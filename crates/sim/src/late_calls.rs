@@ -8,7 +8,7 @@ use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
-use crate::traps::{SECOND, servers, set_paths};
+use crate::traps::{SECOND, members_then_spares, servers, set_paths};
 use crate::workload::{Edit, LOCKED, Worker, Workload};
 use crate::{Failure, Plan, inspection};
 
@@ -107,6 +107,42 @@ pub(crate) async fn fill_after_unlock(cluster: &Cluster, workload: &Workload) ->
     Ok(())
 }
 
+/// A cluster in which the metadata node leads, and no seat changes hands.
+pub(crate) fn plan_with_code(dice: &Dice, code: &str) -> Plan {
+    let servers = code.parse::<layout::Code>().expect("a valid code").n().max(5);
+    Plan::quiet(dice, code, servers)
+}
+
+/// The killed holder's record is on k members. One of them drops it while the others are cut off, so the lock passes
+/// on. Then that one's disk goes back in time while a member that lacks the record is silent.
+pub(crate) async fn revive_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
+    let (all, code) = (members_then_spares(cluster, &scene.holder), cluster.plan.code);
+    let (dropper, other_holders, lackers) = (&all[..1], &all[1..code.k()], &all[code.k()..code.n()]);
+    let (silent, heard) = lackers.split_at(1);
+    scene.hold_up(lackers);
+    scene.kill_in(OVERWRITE).await;
+    scene.machine.reset_connections(1.0);
+    let image = dropper[0].snapshot();
+    set_paths(cluster, false, other_holders, &[dropper, lackers].concat());
+    scene.holder.open = None;
+    let revive = async {
+        assert_ne!(cluster.world.count_rare("settled by dropping"), 0);
+        let others = [dropper, other_holders, heard].concat();
+        set_paths(cluster, false, silent, &others);
+        dropper[0].restore(image);
+        set_paths(cluster, true, other_holders, &[dropper, lackers].concat());
+        sleep(SECOND * 60).await;
+        // A member that restarts now inherits the header, and can no longer help to show that the record is absent.
+        heard.iter().for_each(Node::kill);
+        sleep(SECOND * 20).await;
+        set_paths(cluster, true, silent, &others);
+        let_go(cluster, &scene.machine, lackers).await;
+    };
+    watch(&scene.next, LockFamily::Range, revive).await;
+    Ok(())
+}
+
 /// The holder's lease lapses while its truncate is on the way to the service.
 pub(crate) async fn truncate_after_lapse(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let scene = Scene::set(cluster, workload, LockFamily::Range).await;
@@ -153,6 +189,13 @@ mod tests {
     #[test]
     fn a_killed_holders_half_sent_write_is_not_filled_in_under_the_next_holder() {
         passes(6, plan, fill_after_unlock);
+    }
+
+    #[test]
+    fn a_dropped_write_that_returns_on_an_old_disk_is_not_filled_in_under_the_next_holder() {
+        for code in ["1+2", "2+2", "4+2", "8+2", "2+3"] {
+            passes(3, |dice| plan_with_code(dice, code), revive_after_unlock);
+        }
     }
 
     #[test]

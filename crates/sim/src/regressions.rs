@@ -10,8 +10,8 @@ use simhost::{Dice, Latency, Node, Spoil, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
-use crate::handovers::members_then_spares;
 use crate::scenario::stage;
+use crate::traps::members_then_spares;
 pub(crate) use crate::traps::{SECOND, servers};
 use crate::workload::Workload;
 use crate::{Failure, Plan, inspection, traps};

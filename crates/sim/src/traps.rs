@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
-use crate::workload::Workload;
+use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan, Report, disks, late_calls, permissions, permits, read_leases, simulate, voters};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
@@ -44,6 +44,11 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::FenceWithoutSettling => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::fill_after_unlock)
+        }
+        Sabotage::FillSettledEpoch => {
+            let code = ["1+2", "2+2", "4+2", "8+2"][seed as usize % 4];
+            let plan = |dice: &Dice| late_calls::plan_with_code(dice, code);
+            stage(seed, Tracing::Off, plan, late_calls::revive_after_unlock)
         }
         Sabotage::AcceptLateTruncate => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_lapse)
@@ -77,6 +82,18 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
 
 pub(crate) fn servers(cluster: &Cluster) -> Vec<Node> {
     cluster.with_role(Role::Store).iter().map(|daemon| daemon.node.clone()).collect()
+}
+
+/// The servers, with the members of the open file's first group first.
+pub(crate) fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Node> {
+    let layout = worker.open.as_ref().expect("it is open").file().layout();
+    let group = layout
+        .pieces(0..1)
+        .find_map(|piece| worker.client.servers().group(piece.group))
+        .expect("it came with the open");
+    let mut servers = servers(cluster);
+    servers.sort_by_key(|server| group.server_at(&format!("{}:1", server.name())).is_none());
+    servers
 }
 
 /// Cuts or mends every path between two sets of machines, both ways.

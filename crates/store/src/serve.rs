@@ -1,5 +1,6 @@
 //! Answers requests. Each is checked, takes one step in a book, and waits for the disk.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -371,7 +372,11 @@ impl Server {
             }
             let votes =
                 headers.iter().map(|header| book.vote(header, headers.len())).collect::<book::Result<_>>()?;
-            Ok(Ok(Polled { standing: member.word(), votes }))
+            let mut settled = BTreeSet::new();
+            for header in &headers {
+                settled.extend(book.is_settled(header)?.then_some(header.version));
+            }
+            Ok(Ok(Polled { standing: member.word(), votes, settled }))
         });
         self.answer(polled).await
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use protocol::size::{Outline, Reach};
 use protocol::store::{Cursor, News};
-use protocol::{Cut, Fact, FileId, Generation, Seats, Version};
+use protocol::{Cut, Fact, FileId, Generation, Header, Seats, Version};
 use vault::Tables;
 
 use super::schema::{CHUNKS, CUTS, Entry, OBJECTS, Object, Tenure, UNCUT, object_key};
@@ -33,6 +33,11 @@ impl Book<'_, '_> {
                 object.spill_logged = Some(self.log_fact(file, fact)?);
             }
             Fact::Floor { chunk, version } => self.raise_floor(file, chunk, version)?,
+            Fact::Settled(epoch) if old.settled.is_some_and(|(known, _)| known >= epoch) => {}
+            Fact::Settled(epoch) => {
+                old.settled.inspect(|&(_, logged)| self.unlog(logged));
+                object.settled = Some((epoch, self.log_fact(file, fact)?));
+            }
         }
         self.put_object(file, old, object);
         Ok(())
@@ -46,6 +51,12 @@ impl Book<'_, '_> {
             (None, Some(_)) => self.tables.delete(UNCUT, &key),
             _ => {}
         }
+    }
+
+    /// Whether a [`Fact::Settled`] applies to the record. None applies to a compaction, which changes no byte.
+    pub(crate) fn is_settled(&self, header: &Header) -> Result<bool> {
+        let settled = self.object(header.file)?.settled;
+        Ok(!header.compacted && settled.is_some_and(|(epoch, _)| header.epoch <= epoch))
     }
 
     /// The generation of the newest cut that is known.

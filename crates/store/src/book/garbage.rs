@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use vault::{Key, Table, Tables};
 
 use super::schema::{
-    CHUNKS, CURSORS, CUTS, GRAVE_CURSOR, GRAVES, Graves, LEDGERS, OBJECTS, ObjectKey, PURGES, RECORDS,
-    RecordKey, TENURES, TRIMS, UNCUT, UNTIDY, object_key,
+    CHUNKS, CURSORS, CUTS, GRAVE_CURSOR, GRAVES, Graves, LEDGERS, OBJECTS, Object, ObjectKey, PURGES,
+    RECORDS, RecordKey, TENURES, TRIMS, UNCUT, UNTIDY, object_key,
 };
 use super::{Book, Result, Tenure};
 use crate::Tuning;
@@ -153,15 +153,15 @@ impl Book<'_, '_> {
             && self.clear(UNTIDY, within(), |_| None)?
             && self.clear(CUTS, within(), |(_, logged)| Some(logged))?
             && self.clear(UNCUT, first..=last, |()| None)?
-            && self.clear(OBJECTS, first..=last, |object| object.spill_logged)?)
+            && self.clear(OBJECTS, first..=last, Object::log_entries)?)
     }
 
     /// Deletes some rows, and their entries in the log. Returns true if they were the last.
-    fn clear<K: Key, V: DeserializeOwned>(
+    fn clear<K: Key, V: DeserializeOwned, L: IntoIterator<Item = protocol::store::Cursor>>(
         &mut self,
         table: Table<K, V>,
         keys: RangeInclusive<K>,
-        logged: fn(V) -> Option<protocol::store::Cursor>,
+        logged: fn(V) -> L,
     ) -> Result<bool> {
         let rows = self.tables.range(table, keys).take(STEP).collect::<Result<Vec<_>>>()?;
         let done = rows.len() < STEP;

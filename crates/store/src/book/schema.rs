@@ -222,6 +222,15 @@ pub(super) struct Logged {
 pub(super) struct Object {
     pub(super) outline: Outline,
     pub(super) spill_logged: Option<Cursor>,
+    /// The latest [`protocol::Fact::Settled`], and its place in the log.
+    pub(super) settled: Option<(Epoch, Cursor)>,
+}
+
+impl Object {
+    /// The places of its facts in the log.
+    pub(super) fn log_entries(self) -> impl Iterator<Item = Cursor> {
+        self.spill_logged.into_iter().chain(self.settled.map(|(_, logged)| logged))
+    }
 }
 
 /// What is needed to count an unmarked record, or to tell how far it reaches, without reading its entry.

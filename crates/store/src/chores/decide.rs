@@ -14,10 +14,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
-use protocol::quorum::{Evidence, Standing, Verdict, is_stranded};
+use protocol::quorum::{Evidence, Standing, Tally, Verdict, is_stranded};
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::users::Limit;
-use protocol::{Epoch, Header, Seat, Seats, Version};
+use protocol::{Epoch, Header, Sabotage, Seat, Seats, Version, sabotaged};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Post;
@@ -51,6 +51,8 @@ pub(super) struct Finding {
     pub(super) evidence: Evidence,
     /// `None` if a member has marks that cover the record. They will reach the others, who will reclaim it.
     pub(super) verdict: Option<Verdict>,
+    /// A witness set has answered, and nobody knows of a [`protocol::Fact::Settled`] that applies to the record.
+    pub(super) may_fill: bool,
 }
 
 impl Finding {
@@ -278,7 +280,16 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Findin
     }
     let heard: Vec<(Seat, Standing)> =
         answers.iter().map(|(&seat, polled)| (seat, polled.standing)).collect();
-    Finding { verdict: (!covered).then(|| evidence.verdict(&header, &heard)), header, evidence }
+    let code = header.stripe.code;
+    let is_settled = answers.values().any(|polled| polled.settled.contains(&header.version))
+        && !sabotaged(Sabotage::FillSettledEpoch);
+    let verdict = match evidence.verdict(&header, &heard) {
+        Verdict::Undecided if is_settled && evidence.was_never_marked(code, &heard) => Verdict::Absent,
+        verdict => verdict,
+    };
+    let witnesses: Tally = answers.values().map(|polled| polled.standing).collect();
+    let may_fill = !is_settled && witnesses.has_witness_set(code);
+    Finding { verdict: (!covered).then_some(verdict), may_fill, header, evidence }
 }
 
 /// Each user's records go in a request of their own, so that they do not wait for another's to be filled in.

@@ -101,7 +101,7 @@ async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
             yield_now().await;
         }
         let heard = post.step(|member, book| {
-            some.iter().try_for_each(|news| book.hear(news, member.standing == Standing::Blank))
+            some.iter().try_for_each(|news| member.hear(news, member.standing == Standing::Blank, book))
         });
         heard.ok()?;
     }
@@ -118,6 +118,21 @@ async fn hail_if_silent(post: &Post, peer: Seat) -> Option<()> {
 }
 
 impl Member {
+    /// Acts on an entry of a peer's or a former's book.
+    ///
+    /// A member that has caught up knows every complete record, so an unmarked one that is new to it never was. If it
+    /// took that header, it could have the record filled in after it had told the service that the file was settled.
+    pub(super) fn hear(&self, news: &News, blank: bool, book: &mut Book) -> Result<()> {
+        match news {
+            News::Unmarked(header, _)
+                if self.standing == Standing::CaughtUp && book.entry(header)?.is_none() =>
+            {
+                Ok(())
+            }
+            _ => book.hear(news, blank),
+        }
+    }
+
     /// Takes from a page what it says about this member itself.
     fn learn_from(&mut self, peer: Seat, page: &Page, book: &mut Book) {
         let (first_epoch, head) = self.started;

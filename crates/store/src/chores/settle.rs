@@ -109,14 +109,17 @@ impl Server {
 }
 
 /// An absent record is dropped even if it could be filled in, since readers have been passing over it.
-fn decide(post: &Post, Finding { header, evidence, verdict }: &Finding) -> Answer<Option<Decision>> {
+fn decide(
+    post: &Post,
+    Finding { header, evidence, verdict, may_fill }: &Finding,
+) -> Answer<Option<Decision>> {
     let is_source = |&seat: &Seat| evidence.may_supply(seat) || !post.group.member(seat).formers.is_empty();
     let sources = post.group.code.seats().filter(is_source).count();
     let fitting = match verdict {
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
         Some(_) if header.compacted && !evidence.may_fill_compaction(post.group.code) => None,
-        Some(_) => (sources >= post.group.code.k()).then_some(Decision::Fill),
+        Some(_) => (*may_fill && sources >= post.group.code.k()).then_some(Decision::Fill),
     };
     post.step(|member, _| {
         let decisions = &mut member.term.decisions.0;
