@@ -48,36 +48,49 @@ impl Format {
         })?;
         println!("Formatted file system {} on {} storage servers.", formatted.cluster, self.servers);
         match status {
-            Ok(status) => describe_code(&status),
+            Ok(status) => print!("{}", describe_code(&status)),
             Err(error) => eprintln!("cannot say which code it has: {error}; try `stripeline status`"),
         }
         Ok(())
     }
 }
 
-/// Says which code the file system has, and what that survives.
-fn describe_code(status: &Status) {
-    let Some(code) = status.code else { return };
+/// Says which code new files have, and what they survive.
+pub fn describe_code(status: &Status) -> String {
+    let Some(code) = status.code else { return String::new() };
+    let first = status.first_code.unwrap_or(code);
     let domains = status.servers.iter().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
-    let (k, m, servers) = (code.k(), code.m(), status.servers.len());
-    println!(
+    let (m, percent) = (code.m().min(first.m()), |code: Code| 100 * code.k() / code.n());
+    let mut lines = vec![format!(
         "Code {code} over {domains} failure domains: files can fill {}% of the disks.",
-        100 * k / code.n()
-    );
-    println!("A write that has returned survives the loss of any one domain.");
-    println!("Once it is on all its servers, normally within a second, it survives the loss of any {m}.");
-    println!("Writes go on while {} of the domains {} down.", m - 1, if m == 2 { "is" } else { "are" });
+        percent(code)
+    )];
+    if first != code {
+        lines.push(format!(
+            "Each file's first chunk has code {first}, so files of up to about 4 MiB can fill {}%.",
+            percent(first)
+        ));
+    }
+    lines.extend([
+        "A write that has returned survives the loss of any one domain.".into(),
+        format!("Once it is on all its servers, normally within a second, it survives the loss of any {m}."),
+        format!("Writes go on while {} of the domains {} down.", m - 1, if m == 2 { "is" } else { "are" }),
+    ]);
     if m > 2 {
-        println!(
+        lines.push(
             "But opens and names need the metadata service, which stops if three of its voters are down."
+                .into(),
         );
     }
-    if domains < servers {
-        println!("Some servers share a host or a --domain, and so count as one domain.");
+    if domains < status.servers.len() {
+        lines.push("Some servers share a host or a --domain, and so count as one domain.".into());
     }
-    if domains == code.n() {
-        println!("No domain is spare: one that is lost cannot be rebuilt until a server takes its place.");
+    if domains == code.n().max(first.n()) {
+        lines.push(
+            "No domain is spare: one that is lost cannot be rebuilt until a server takes its place.".into(),
+        );
     }
+    lines.join("\n") + "\n"
 }
 
 /// Refuses, before anything starts, a cluster that so many servers can never make.

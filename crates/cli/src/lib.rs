@@ -85,6 +85,9 @@ enum Command {
     /// Take a storage server out of service
     #[command(subcommand)]
     Server(admin::server::Server),
+    /// Change the erasure code of new files, or add one for `setstripe` to choose
+    #[command(subcommand)]
+    Code(admin::code::Code),
     /// Allow or forbid the preload library's direct path to the storage servers, for the whole cluster
     Capabilities(admin::capabilities::Capabilities),
     /// Check names against objects, and fragments against checksums and parity; fill lost+found after a restore
@@ -121,6 +124,7 @@ impl Command {
             Command::Df(df) => df.run(),
             Command::Top(top) => top.run(),
             Command::Server(server) => server.run(),
+            Command::Code(code) => code.run(),
             Command::Capabilities(switch) => switch.run(),
             Command::Fsck(fsck) => fsck.run(),
             Command::Backup(backup) => backup.run(),

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use fuse::striping::{self, FileStripes, Stripes, Striping};
+use layout::Code;
 use serde_json::{Value, json};
 
 use crate::output::emit;
@@ -24,6 +25,7 @@ pub struct GetStripe {
 Examples:
   stripeline setstripe /mnt/scratch/logs --count 10
   stripeline setstripe /mnt/scratch/checkpoints --buffered
+  stripeline setstripe /mnt/scratch/small-calls --code 8+2
   stripeline setstripe /mnt/scratch/new-file --unit 64KiB")]
 pub struct SetStripe {
     /// A directory, whose new files get this layout; or a new file, which is created with it
@@ -34,6 +36,9 @@ pub struct SetStripe {
     /// Spread over at least this many servers, in whole groups [default: all]
     #[arg(long, value_name = "N")]
     count: Option<u32>,
+    /// One of the codes that `stripeline status` lists, for every chunk [default: the cluster's]
+    #[arg(long, value_name = "K+M")]
+    code: Option<Code>,
     /// Buffer writes to the files. If a node dies, it loses what was not yet synced
     #[arg(long, conflicts_with = "no_buffered")]
     buffered: bool,
@@ -59,16 +64,17 @@ impl GetStripe {
 impl SetStripe {
     pub fn run(self) -> Result<()> {
         let buffered = (self.buffered || self.no_buffered).then_some(self.buffered);
-        let mut striping = Striping { unit: self.unit, count: self.count, buffered };
+        let mut striping = Striping { unit: self.unit, count: self.count, code: self.code, buffered };
         // A directory's layout and its buffering are chosen separately: setting only one of them keeps the other.
         if self.path.is_dir()
             && let Stripes::Directory(old) = striping::get(&self.path)?
         {
-            let sets_buffering_only = buffered.is_some() && (self.unit, self.count) == (None, None);
+            let sets_buffering_only =
+                buffered.is_some() && (self.unit, self.count, self.code) == (None, None, None);
             striping = striping.or(if sets_buffering_only {
                 old
             } else {
-                Striping { unit: None, count: None, ..old }
+                Striping { buffered: old.buffered, ..Striping::default() }
             });
         }
         striping::set(&self.path, striping)?;
@@ -77,10 +83,11 @@ impl SetStripe {
 }
 
 fn as_json(stripes: &Stripes) -> Value {
-    let FileStripes { code, unit, chunk, buffered, groups, servers } = match stripes {
+    let FileStripes { code, first_code, unit, chunk, buffered, groups, servers } = match stripes {
         Stripes::File(file) => file,
-        Stripes::Directory(Striping { unit, count, buffered }) => {
-            return json!({ "kind": "directory", "unit": unit, "count": count, "buffered": *buffered == Some(true) });
+        Stripes::Directory(Striping { unit, count, code, buffered }) => {
+            let (code, buffered) = (code.map(|code| code.to_string()), *buffered == Some(true));
+            return json!({ "kind": "directory", "code": code, "unit": unit, "count": count, "buffered": buffered });
         }
     };
     let servers = servers.iter().map(|(id, address)| json!({ "id": id.to_string(), "address": address }));
@@ -90,6 +97,7 @@ fn as_json(stripes: &Stripes) -> Value {
     json!({
         "kind": "file",
         "code": code.to_string(),
+        "first_code": first_code.map(|code| code.to_string()),
         "unit": unit,
         "chunk": chunk,
         "count": servers.len(),
@@ -104,21 +112,23 @@ fn writes(buffered: bool) -> &'static str {
 }
 
 fn as_text(stripes: &Stripes) -> Result<String> {
-    let FileStripes { code, unit, chunk, buffered, groups, servers } = match stripes {
+    let FileStripes { code, first_code, unit, chunk, buffered, groups, servers } = match stripes {
         Stripes::File(file) => file,
-        Stripes::Directory(Striping { unit, count, buffered }) => {
+        Stripes::Directory(Striping { unit, count, code, buffered }) => {
             let shown =
                 |value: &Option<u32>| value.map_or("the default".to_owned(), |value| value.to_string());
             return Ok(format!(
-                "  unit   {}\n  count  {}\n  writes {}\n",
+                "  code   {}\n  unit   {}\n  count  {}\n  writes {}\n",
+                code.map_or("the default".to_owned(), |code| code.to_string()),
                 shown(unit),
                 shown(count),
                 writes(*buffered == Some(true))
             ));
         }
     };
+    let first = first_code.map(|code| format!(", and {code} for the first chunk")).unwrap_or_default();
     let mut text = format!(
-        "  code   {code}\n  unit   {unit}\n  chunk  {chunk}\n  count  {}\n  writes {}\n",
+        "  code   {code}{first}\n  unit   {unit}\n  chunk  {chunk}\n  count  {}\n  writes {}\n",
         servers.len(),
         writes(*buffered)
     );

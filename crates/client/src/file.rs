@@ -309,8 +309,8 @@ impl File {
 
     fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate) -> Draft {
         let salt = self.shared.servers.host().random() as u32;
-        let stripe =
-            Stripe { code: self.shared.layout.code, chunk: piece.chunk, range: piece.range.clone(), salt };
+        let code = self.shared.layout.code_at(piece.chunk.start);
+        let stripe = Stripe { code, chunk: piece.chunk, range: piece.range.clone(), salt };
         let fragments = stripe.encode_in(bytes, allocate);
         Draft { user: self.user, group: piece.group, fragments, stripe, held_back: Default::default() }
     }

@@ -49,6 +49,11 @@ impl Members {
         self.groups.lock().keys().copied().collect()
     }
 
+    /// Every code that a group has.
+    pub fn codes(&self) -> BTreeSet<layout::Code> {
+        self.groups.lock().values().map(|group| group.code).collect()
+    }
+
     /// One of [`Self::group_ids`], in the latest epoch that has been heard of.
     pub fn group(&self, id: GroupId) -> Group {
         self.groups.lock()[&id].clone()

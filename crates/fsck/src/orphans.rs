@@ -1,8 +1,9 @@
 //! Links into `lost+found` the files that are newer than the restored metadata.
 //!
 //! Servers store no layouts, so that writes pay nothing for this. A layout is worked out instead. The seed follows from
-//! the file's id, each record's header has the unit, and the chunk size follows from the unit. That leaves the list of
-//! groups. Any list will do that puts every chunk that the servers have in the right group with the right rotation,
+//! the file's id, each record's header has the unit, and the chunk size follows from the unit and the code. That leaves the
+//! code, for which each of the cluster's is tried, and the list of groups.
+//! Any list will do that puts every chunk that the servers have in the right group with the right rotation,
 //! because the rest of the file is holes.
 //!
 //! That holds only if every group has said which chunks it has. Otherwise a chunk in a silent group would read as a
@@ -14,7 +15,7 @@ use client::namespace::Refusal;
 use client::{Client, Result};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use layout::{Chunk, Layout, MAX_CHUNK};
+use layout::{Chunk, Code, Layout, MAX_CHUNK};
 use protocol::namespace::{LinkOrphan, PlanOrphan};
 use protocol::quorum::Tally;
 use protocol::store::{Lookup, Measure};
@@ -34,7 +35,7 @@ pub async fn link(
     has_every_group: bool,
     report: &mut Report,
 ) -> Result<()> {
-    if client.meta().call(PlanOrphan { id: file, unit: None }).await? == Err(Refusal::Exists) {
+    if client.meta().call(PlanOrphan { id: file, unit: None, code: None }).await? == Err(Refusal::Exists) {
         report.unfreed_files += 1;
         return Ok(());
     }
@@ -56,20 +57,15 @@ async fn link_whole(
     file: FileId,
     chunks: &[(GroupId, u64)],
 ) -> Result<std::result::Result<String, String>> {
-    let lookups = stream::iter(chunks).map(|&(group, offset)| locate(members, file, group, offset));
+    let lookups = stream::iter(chunks).map(|&(group, offset)| locate(members, file, group, offset, 0));
     let located: Option<Vec<_>> =
         lookups.buffered(LOOKUPS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect();
     let Some(located) = located else { return Ok(Err("one of its groups stopped answering".into())) };
     let found: Vec<(GroupId, Chunk)> = located.into_iter().flatten().collect();
 
-    let unit = found.first().map(|(_, chunk)| chunk.unit);
-    let usual = client.meta().call(PlanOrphan { id: file, unit }).await?;
-    let usual = match usual {
-        Ok(usual) => usual,
-        Err(refusal) => return Ok(Err(format!("the metadata service has no layout for it: {refusal}"))),
-    };
-    let Some(layout) = infer(&usual, &found) else {
-        return Ok(Err("no layout fits its chunks".into()));
+    let layout = match find_layout(client, members, file, &found).await? {
+        Ok(layout) => layout,
+        Err(reason) => return Ok(Err(reason)),
     };
     // The layout may differ from the original where the file has holes, so its groups may lack these facts.
     if found.iter().any(|(group, _)| *group != layout.first_group()) {
@@ -79,26 +75,65 @@ async fn link_whole(
     Ok(client.meta().call(LinkOrphan { id: file, layout }).await?.map_err(|refusal| refusal.to_string()))
 }
 
-/// How a chunk is laid out, if it has any record. `None` unless a witness set answers.
+/// Tries each of the cluster's codes, the widest first.
+async fn find_layout(
+    client: &Client,
+    members: &Members,
+    file: FileId,
+    found: &[(GroupId, Chunk)],
+) -> Result<std::result::Result<Layout, String>> {
+    let unit = found.first().map(|(_, chunk)| chunk.unit);
+    let first = found.iter().find(|(_, chunk)| chunk.start == 0).map(|&(id, _)| (id, members.group(id).code));
+    let mut reason = "no layout fits its chunks".to_owned();
+    for code in members.codes().into_iter().rev() {
+        let inferred = match client.meta().call(PlanOrphan { id: file, unit, code: Some(code) }).await? {
+            Ok(usual) => infer(&usual, first.filter(|&(_, first_code)| first_code != code), found),
+            Err(refusal) => {
+                reason = format!("the metadata service has no layout for it: {refusal}");
+                continue;
+            }
+        };
+        let Some(layout) = inferred else { continue };
+        // A first chunk alone does not tell the code of the others, and a wrong guess may make it too short.
+        let beyond = match first.filter(|_| found.len() == 1 && layout.chunk < MAX_CHUNK) {
+            Some((group, _)) => locate(members, file, group, 0, layout.chunk).await,
+            None => Some(None),
+        };
+        match beyond {
+            Some(None) => return Ok(Ok(layout)),
+            Some(Some(_)) => {}
+            None => return Ok(Err("one of its groups stopped answering".into())),
+        }
+    }
+    Ok(Err(reason))
+}
+
+/// How a chunk is laid out, if it has a record that ends after byte `after`. `None` unless a witness set answers.
 async fn locate(
     members: &Members,
     file: FileId,
     id: GroupId,
     offset: u64,
+    after: u32,
 ) -> Option<Option<(GroupId, Chunk)>> {
     let (group, mut lacking) = (members.group(id), Tally::default());
     let lookup = Lookup {
         at: group.at(),
         file,
         chunk: offset,
-        range: 0..MAX_CHUNK,
+        range: after..MAX_CHUNK,
         columns: Seats::default(),
         floor: None,
         lease: None,
     };
     for member in &group.members {
         let Some((found, _)) = members.ask(&group, &member.address, lookup.clone()).await else { continue };
-        match found.records.iter().max_by_key(|record| record.marked) {
+        match found
+            .records
+            .iter()
+            .filter(|it| it.header.range().end > after)
+            .max_by_key(|record| record.marked)
+        {
             Some(record) => return Some(Some((id, record.header.stripe.chunk))),
             None => lacking.add(found.standing),
         }
@@ -118,12 +153,21 @@ async fn is_in_one_group(members: &Members, file: FileId, chunks: &[(GroupId, u6
     tally.has_witness_set(group.code) && extents.iter().all(|extent| !extent.outline.spilled)
 }
 
-/// A layout that puts each chunk where it was found. `usual` has every group, in order.
+/// A layout that puts each chunk where it was found. `usual` has every group of one code, in order. `first` is the group
+/// that has the first chunk and its code, if that is another.
 ///
 /// A file with the default striping has the groups that existed when it was made, so those lists are tried first.
 /// A file with a stripe count has some groups in an order of its own, which its chunks give away.
-fn infer(usual: &Layout, found: &[(GroupId, Chunk)]) -> Option<Layout> {
-    let with = |groups: Vec<GroupId>| Layout { groups, ..usual.clone() };
+fn infer(usual: &Layout, first: Option<(GroupId, Code)>, found: &[(GroupId, Chunk)]) -> Option<Layout> {
+    let dealt: Vec<_> =
+        found.iter().copied().filter(|(_, chunk)| first.is_none() || chunk.start > 0).collect();
+    if dealt.iter().any(|(group, _)| usual.groups.binary_search(group).is_err()) {
+        return None;
+    }
+    let with = |groups: Vec<GroupId>| {
+        let layout = Layout { groups, ..usual.clone() };
+        first.into_iter().fold(layout, |layout, (group, code)| layout.with_first_group(group, code))
+    };
     let fits = |layout: &Layout| {
         let is_placed = |(group, chunk): &(GroupId, Chunk)| {
             let piece = layout.piece_at(chunk.start);
@@ -133,7 +177,7 @@ fn infer(usual: &Layout, found: &[(GroupId, Chunk)]) -> Option<Layout> {
     };
     let counts = 1..=usual.groups.len();
     let default_stripings = counts.clone().rev().map(|count| usual.groups[..count].to_vec());
-    let others = counts.filter_map(|count| arrange(usual, count, found));
+    let others = counts.filter_map(|count| arrange(usual, count, &dealt));
     default_stripings.chain(others).map(with).find(fits)
 }
 
@@ -152,8 +196,6 @@ fn arrange(usual: &Layout, count: usize, found: &[(GroupId, Chunk)]) -> Option<V
 
 #[cfg(test)]
 mod tests {
-    use layout::Code;
-
     use super::*;
 
     #[test]
@@ -161,15 +203,21 @@ mod tests {
         let ids = |ids: &[u32]| ids.iter().copied().map(GroupId).collect::<Vec<_>>();
         let (code, all) = (Code::new(4, 2).unwrap(), ids(&[0, 1, 2, 3, 4, 5, 6, 7, 1 << 22]));
         for seed in 0..200 {
-            let usual = Layout { code, unit: 4096, chunk: 1 << 20, groups: all.clone(), seed };
+            let usual =
+                Layout { code, first_code: None, unit: 4096, chunk: 1 << 20, groups: all.clone(), seed };
             for groups in [all.clone(), all[..6].to_vec(), ids(&[5]), ids(&[7, 2, 4])] {
                 for indexes in [vec![0], vec![3, 1 << 30], Vec::from_iter(0..40)] {
                     let place = |layout: &Layout| {
                         let pieces = indexes.iter().map(|index: &u64| layout.piece_at(index << 20));
                         pieces.map(|piece| (piece.group, piece.chunk)).collect::<Vec<_>>()
                     };
-                    let found = place(&Layout { groups: groups.clone(), ..usual.clone() });
-                    assert_eq!(infer(&usual, &found).as_ref().map(place), Some(found));
+                    let plain = Layout { groups: groups.clone(), ..usual.clone() };
+                    let found = place(&plain);
+                    assert_eq!(infer(&usual, None, &found).as_ref().map(place), Some(found));
+
+                    let found = place(&plain.with_first_group(GroupId(9), Code::COPIES));
+                    let first = (indexes[0] == 0).then_some((GroupId(9), Code::COPIES));
+                    assert_eq!(infer(&usual, first, &found).as_ref().map(place), Some(found));
                 }
             }
         }

@@ -28,7 +28,7 @@ impl Write {
     /// The memory that it will hold until it is answered.
     pub(crate) fn cost(&self) -> usize {
         let copied = if self.appends() || self.may_buffer() { self.length } else { 0 };
-        copied + encoded_size(&self.file, self.length)
+        copied + encoded_size(&self.file, self.offset, self.length)
     }
 
     /// The kernel gives each write the descriptor's flags as they are now, with those of `pwritev2`. What it writes
@@ -115,7 +115,7 @@ impl Volume {
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if !read.bytes.is_empty() {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
-            let cost = encoded_size(&target, read.bytes.len());
+            let cost = encoded_size(&target, to.1, read.bytes.len());
             let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
             target.handle.write_through(to.1, &read.bytes).await?;
         }
@@ -149,7 +149,7 @@ pub(crate) struct Loaned {
     _loan: Loan,
 }
 
-fn encoded_size(file: &OpenFile, length: usize) -> usize {
-    let code = file.handle.layout().code;
+fn encoded_size(file: &OpenFile, offset: u64, length: usize) -> usize {
+    let code = file.handle.layout().code_at(offset);
     length * code.n() / code.k()
 }

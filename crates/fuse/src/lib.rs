@@ -92,7 +92,9 @@ pub enum Error {
     #[error("{0} exists, and a file's layout never changes; give a new name or a directory")]
     Exists(PathBuf),
     /// The cluster cannot make such a layout.
-    #[error("{0}: this cluster has no layout with that stripe unit and count; the mount's log says why")]
+    #[error(
+        "{0}: this cluster has no layout with that code, stripe unit and count; the mount's log says why"
+    )]
     Impossible(PathBuf),
     /// A call on the path failed.
     #[error("{0}: {1}")]

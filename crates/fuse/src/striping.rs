@@ -40,6 +40,8 @@ pub enum Stripes {
 pub struct FileStripes {
     /// The erasure code.
     pub code: Code,
+    /// That of the first chunk, if it differs.
+    pub first_code: Option<Code>,
     /// The stripe unit, in bytes.
     pub unit: u32,
     /// The chunk size, in bytes.
@@ -118,8 +120,8 @@ impl Volume {
                 let seated =
                     |group: &protocol::Group| group.members.iter().map(|member| member.server).collect();
                 let groups = groups.iter().map(|group| (group.id, seated(group))).collect();
-                let layout::Layout { code, unit, chunk, .. } = layout;
-                Stripes::File(FileStripes { code, unit, chunk, buffered, groups, servers })
+                let layout::Layout { code, first_code, unit, chunk, .. } = layout;
+                Stripes::File(FileStripes { code, first_code, unit, chunk, buffered, groups, servers })
             }
         };
         Ok(encode(&stripes))

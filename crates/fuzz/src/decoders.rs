@@ -56,7 +56,12 @@ fn layout(tape: &mut Tape) {
     let start = start.min(MAX_FILE_SIZE - 99);
     let end = layout.pieces(start..start + 99).fold(start, |next, piece| {
         assert_eq!(piece.in_file().start, next);
-        let stripe = Stripe { code: layout.code, chunk: piece.chunk, range: piece.range.clone(), salt: 0 };
+        let stripe = Stripe {
+            code: layout.code_at(piece.chunk.start),
+            chunk: piece.chunk,
+            range: piece.range.clone(),
+            salt: 0,
+        };
         assert!(stripe.check().is_ok(), "{stripe:?}");
         piece.in_file().end
     });

@@ -2,6 +2,9 @@
 //!
 //! Invariants: each *run* of G chunks gives one chunk to each of the layout's G groups, in an order
 //! drawn afresh from the seed; and a group's rotation steps by one from each run to the next.
+//!
+//! A layout may set one more group aside for the first chunk, so that a small file never touches a wide group. That
+//! group takes no part in the runs, and the first run lacks its first chunk.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -36,8 +39,10 @@ impl fmt::Display for GroupId {
 /// All that a client needs to find any byte of a file. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// The code of each of the groups.
+    /// The code of each of the groups, except as `first_code` says. For one record, use [`Layout::code_at`].
     pub code: Code,
+    /// If set, `groups[0]` has this code, and holds the first chunk and no other.
+    pub first_code: Option<Code>,
     /// The bytes that go to one column before the next takes its turn.
     pub unit: u32,
     /// The bytes that go to one group before another takes its turn.
@@ -90,8 +95,10 @@ impl Layout {
         if !(row..=MAX_CHUNK).contains(&self.chunk) || !self.chunk.is_multiple_of(row) {
             return Err(Error::Chunk { chunk: self.chunk, row });
         }
+        row_len(self.code_at(0), self.unit)?;
         let distinct = BTreeSet::from_iter(&self.groups).len();
-        if !(1..=MAX_GROUPS).contains(&distinct) || distinct != self.groups.len() {
+        if !(least_groups(self.first_code)..=MAX_GROUPS).contains(&distinct) || distinct != self.groups.len()
+        {
             return Err(Error::Groups);
         }
         Ok(())
@@ -113,12 +120,23 @@ impl Layout {
     /// The empty piece that starts at `offset`.
     pub fn piece_at(&self, offset: u64) -> Piece {
         let (index, within) = (offset / u64::from(self.chunk), offset % u64::from(self.chunk));
-        let (dealt, rotation) = deal(self.seed, self.groups.len(), self.code, index);
+        let (dealt, rotation) = deal(self.seed, self.groups.len(), self.code, self.first_code, index);
         Piece {
             group: self.groups[dealt],
             chunk: Chunk { start: offset - within, unit: self.unit, rotation },
             range: within as u32..within as u32,
         }
+    }
+
+    /// The code of the chunk that holds `offset`.
+    pub fn code_at(&self, offset: u64) -> Code {
+        self.first_code.filter(|_| offset < self.chunk.into()).unwrap_or(self.code)
+    }
+
+    /// The same layout, but for the first chunk, which goes to a group of another code.
+    pub fn with_first_group(mut self, group: GroupId, code: Code) -> Layout {
+        self.groups.insert(0, group);
+        Layout { first_code: Some(code), ..self }
     }
 
     /// The group that holds the first chunk.
@@ -127,12 +145,32 @@ impl Layout {
     }
 }
 
+pub(crate) fn least_groups(first_code: Option<Code>) -> usize {
+    1 + usize::from(first_code.is_some())
+}
+
 /// Which of a layout's `groups` takes the chunk with this index, and the chunk's rotation.
-///
+pub(crate) fn deal(
+    seed: u64,
+    groups: usize,
+    code: Code,
+    first_code: Option<Code>,
+    index: u64,
+) -> (usize, u8) {
+    match (first_code, index) {
+        (None, _) => deal_in_runs(seed, groups, code, index),
+        (Some(first_code), 0) => deal_in_runs(seed, 1, first_code, 0),
+        (Some(_), _) => {
+            let (dealt, rotation) = deal_in_runs(seed, groups - 1, code, index);
+            (dealt + 1, rotation)
+        }
+    }
+}
+
 /// A random start and a random stride that is prime to G visit every group once, at no cost in
 /// memory. The start alone makes writers in different runs independent of one another.
 /// The rotation starts elsewhere for each file and group, so that small files spread their data seats too.
-pub(crate) fn deal(seed: u64, groups: usize, code: Code, index: u64) -> (usize, u8) {
+fn deal_in_runs(seed: u64, groups: usize, code: Code, index: u64) -> (usize, u8) {
     let (groups, seats) = (groups as u64, code.n() as u64);
     let (run, turn) = (index / groups, index % groups);
     let draw = xxh3_64_with_seed(&run.to_le_bytes(), seed);

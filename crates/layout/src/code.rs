@@ -15,6 +15,9 @@ pub const MAX_SEATS: usize = 32;
 /// The codes that `format` chooses from, as (k, m), narrowest first. `journal/wide-codes.md` says why these.
 const DEFAULT_CODES: [(usize, usize); 5] = [(2, 2), (4, 2), (8, 2), (12, 3), (16, 4)];
 
+/// With a code of more seats than this, a file's first chunk goes to a narrower group.
+const FIRST_CHUNK_SEATS_MAX: usize = 11;
+
 /// A position in a group's list of members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat(pub u8);
@@ -61,6 +64,16 @@ impl Code {
             None if domains >= Code::COPIES.n() => Ok(Code::COPIES),
             None => Err(Error::TooFewDomains(domains)),
         }
+    }
+
+    /// The code for the first chunk of a file whose other chunks have this one, if a narrower one is worth its space.
+    ///
+    /// Every write costs a message to each seat, which is most of what a small file costs. The narrower code has the
+    /// same parity, so it rides out as many slow or lost servers. It has m + 1 data fragments, because a read must
+    /// hear m + 1 members, also with m down. So 16+4 gives 5+4, and 12+3 gives 4+3.
+    pub fn for_first_chunk(self) -> Option<Code> {
+        let narrow = Code::new(self.m() + 1, self.m()).ok()?;
+        (self.n() > FIRST_CHUNK_SEATS_MAX && narrow.n() < self.n()).then_some(narrow)
     }
 
     /// The number of data fragments.

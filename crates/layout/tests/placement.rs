@@ -8,7 +8,14 @@ use stripeline_layout::{Code, DEFAULT_UNIT, Error, GroupId, Layout, MAX_CHUNK, M
 fn layout(groups: u32, seed: u64) -> Layout {
     let code = Code::new(8, 2).expect("a usable code");
     let chunk = Layout::chunk_for(code, DEFAULT_UNIT);
-    Layout { code, unit: DEFAULT_UNIT, chunk, groups: (0..groups).map(GroupId).collect(), seed }
+    Layout {
+        code,
+        first_code: None,
+        unit: DEFAULT_UNIT,
+        chunk,
+        groups: (0..groups).map(GroupId).collect(),
+        seed,
+    }
 }
 
 fn nth_chunk(layout: &Layout, index: u64) -> Piece {

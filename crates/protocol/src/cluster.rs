@@ -2,6 +2,7 @@
 
 use std::ops::AddAssign;
 
+use layout::Code;
 use layout::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ crate::calls! {
         Remind => Result<Stamp, FileId>,
         ListGroups => GroupList,
         SwitchCapabilities => (),
+        AddCode => Result<(), CodeError>,
+        SetCode => Result<(), CodeError>,
     }
 }
 
@@ -71,6 +74,38 @@ pub struct Registered {
 pub struct SwitchCapabilities {
     /// Whether to refuse them.
     pub off: bool,
+}
+
+/// Makes groups of a code until there is one for each server, so that files can ask for that code.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddCode(pub Code);
+
+/// Chooses the codes of new files, after making their groups. Existing files keep theirs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetCode {
+    /// For every chunk, except as `first_code` says.
+    pub code: Code,
+    /// See [`layout::Layout::first_code`].
+    pub first_code: Option<Code>,
+}
+
+/// Why the cluster cannot have a code.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CodeError {
+    /// A group has one seat in each failure domain.
+    #[error("the code {code} needs servers with room in {} failure domains, and there are {domains}", code.n())]
+    TooFewDomains {
+        /// The code.
+        code: Code,
+        /// How many domains have a server that can take seats.
+        domains: usize,
+    },
+    /// Groups are made only while every server is accounted for.
+    #[error("some servers are down or starting; try again once `stripeline status` shows them all up")]
+    ServersDown,
+    /// No layout can have it.
+    #[error("{0}")]
+    Impossible(String),
 }
 
 /// Tells a service that has gone back what a storage server remembers. A long list of tombstones takes several of

@@ -17,8 +17,12 @@ pub struct Status {
     pub health: Health,
     /// What is wrong or slow, worst first, as sentences that name the server.
     pub findings: Vec<String>,
-    /// The erasure code, once the cluster is formatted.
+    /// The erasure code of new files, once the cluster is formatted.
     pub code: Option<Code>,
+    /// The code of their first chunk, if that differs.
+    pub first_code: Option<Code>,
+    /// Every code that has groups, and how many.
+    pub groups_by_code: Vec<(Code, usize)>,
     /// How many groups there are.
     pub groups: usize,
     /// Those that can be read and written, but await healing.

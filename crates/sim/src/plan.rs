@@ -18,11 +18,16 @@ pub(crate) const IMPATIENCE: Duration = Duration::from_secs(2);
 /// The codes of large clusters. A seed with one of these takes several times as long, so only some have one.
 const WIDE_CODES: [(u32, &str); 4] = [(2, "8+3"), (2, "12+3"), (1, "12+4"), (2, "16+4")];
 const WIDE_SHARE: f64 = 0.06;
+/// The share of seeds whose cluster changes its code.
+const MIXED_SHARE: f64 = 0.15;
 
 /// The shape of one run.
 #[derive(Clone, Debug)]
 pub struct Plan {
+    /// The widest code.
     pub(crate) code: Code,
+    /// If there are any, the cluster is formatted with the first, and later changes among these and `code`.
+    pub(crate) other_codes: Vec<Code>,
     pub(crate) servers: usize,
     pub(crate) metadata_nodes: usize,
     /// Whether nodes are told every address, or only those of the metadata nodes.
@@ -88,7 +93,30 @@ impl Plan {
             plan
         };
         let plan = if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers();
+        let plan = if dice.chance(MIXED_SHARE) { plan.with_other_codes(dice) } else { plan };
         Self { buffered: dice.chance(0.2), ..plan }
+    }
+
+    fn with_other_codes(mut self, dice: &Dice) -> Self {
+        let codes =
+            ["1+2", "2+1", "2+2", "3+2", "4+2", "4+3", "8+2"].map(|code| code.parse().expect("a valid code"));
+        let fits =
+            |code: &Code| *code != self.code && code.n() <= self.code.n() && (code.m() > 1 || !self.gentle);
+        let codes = Vec::from_iter(codes.into_iter().filter(fits));
+        if !codes.is_empty() {
+            self.other_codes = (0..dice.range(1..=2)).map(|_| dice.pick(&codes)).collect();
+            self.faults.push((8, Fault::NewCode));
+        }
+        self
+    }
+
+    pub(crate) fn code_at_format(&self) -> Code {
+        self.other_codes.first().copied().unwrap_or(self.code)
+    }
+
+    /// Every code that an administrator may choose. A wide one brings a narrow one with it, of the same parity.
+    pub(crate) fn codes(&self) -> Vec<Code> {
+        [&self.other_codes[..], &[self.code]].concat()
     }
 
     /// The same spares and rows in a chunk, for another code. The faults use any parity beyond two.
@@ -172,6 +200,7 @@ impl Plan {
         let chunk = unit * k as u32 * dice.spread(1..=(8192 / u64::from(unit)).min(16)) as u32;
         Self {
             code: Code::new(k, m).expect("these codes are valid"),
+            other_codes: Vec::new(),
             servers: (k + m).max(MIN_DOMAINS) + dice.weighted(&[(2, 0), (4, 1), (2, 2), (1, 3)]),
             metadata_nodes: dice.weighted(&[(9, 1), (1, 2)]),
             knows_everyone: dice.chance(0.3),

@@ -112,13 +112,17 @@ async fn run(
 }
 
 async fn begin(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
-    let (servers, code) = (cluster.with_role(Role::Store).len(), cluster.plan.code);
+    let (servers, code) = (cluster.with_role(Role::Store).len(), cluster.plan.code_at_format());
     let formatted =
         demand(cluster, "format", cluster.service().format(servers as u32, Some(code), |_| {})).await?;
     formatted.map_err(|error| Failure::Error(format!("format: {error}")))?;
     inspection::await_health(cluster).await?;
     if servers > cluster.plan.servers {
         demand(cluster, "the removal of a server", shrink(cluster)).await??;
+    }
+    if !cluster.plan.other_codes.is_empty() && cluster.world.dice().chance(0.6) {
+        faults::set_code(cluster, cluster.world.dice()).await;
+        inspection::await_health(cluster).await?;
     }
     workload.machines().iter().for_each(|machine| workload.start_client(cluster, machine));
     Ok(())

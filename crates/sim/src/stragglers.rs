@@ -135,7 +135,7 @@ fn what_one_more_loss_would_destroy_is_healed_first() {
         let (world, servers, mut worker) = (&cluster.world, servers(cluster), workload.worker(cluster).await);
         let (chunk, behind) = (u64::from(cluster.plan.chunk), &servers[..2]);
         let options = OpenOptions {
-            striping: Striping { unit: None, count: Some(1), buffered: None },
+            striping: Striping { unit: None, count: Some(1), ..Striping::default() },
             ..Default::default()
         };
         worker.client.create(ROOT, b"a", Permissions::default(), options).await.expect("all is well");

@@ -420,8 +420,9 @@ impl Worker {
         if name == LOCKED {
             self.access = Access::READ_WRITE;
         }
-        let striping =
-            Striping { unit: None, count: self.workload.0.dice.pick(&[None, None, Some(1)]), buffered };
+        let (plan, dice) = (&self.workload.0.plan, &self.workload.0.dice);
+        let code = plan.other_codes.first().copied().filter(|_| dice.chance(0.15));
+        let striping = Striping { unit: None, count: dice.pick(&[None, None, Some(1)]), code, buffered };
         let options = OpenOptions { exclusive, striping, access: self.access, ..OpenOptions::default() };
         let create = self.client.create(ROOT, name.as_bytes(), Permissions::default(), options);
         let call = Call::Create { name: name.into(), exclusive };

@@ -44,7 +44,15 @@ fn report(status: &Status) -> String {
         servers.map(|server| row(server.id.to_string(), &server.address, server.space, remarks(server)));
     let total = row("total".to_owned(), "", status.space(), String::new());
     let table = table(["SERVER", "ADDRESS", "SIZE", "USED", "FREE", "FULL", ""], 2, rows.chain([total]));
-    format!("{table}\nThat is room for {} more of files, after parity.\n", bytes(room(status)))
+    let small = status.first_code.map(|code| {
+        let room = bytes(status.space().free / code.n() as u64 * code.k() as u64);
+        format!("Files of one chunk use {code}, so there is room for {room} of those.\n")
+    });
+    format!(
+        "{table}\nThat is room for {} more of files, after parity.\n{}",
+        bytes(room(status)),
+        small.unwrap_or_default()
+    )
 }
 
 fn row(name: String, address: &str, space: Space, remarks: String) -> [String; 7] {

@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod capabilities;
+pub mod code;
 pub mod df;
 pub mod fsck;
 pub mod recover;
@@ -51,6 +52,10 @@ impl Admin {
 pub fn status_json(status: &Status) -> Value {
     let (mut value, space) = (json!(status), status.space());
     value["code"] = json!(status.code.map(|code| code.to_string()));
+    value["first_code"] = json!(status.first_code.map(|code| code.to_string()));
+    value["suggested_code"] = json!(status::suggested_code(status).map(|code| code.to_string()));
+    value["groups_by_code"] =
+        status.groups_by_code.iter().map(|&(code, count)| (code.to_string(), count)).collect();
     value["servers"] = status.servers.iter().map(server_json).collect();
     value["used_bytes"] = json!(space.used);
     value["free_bytes"] = json!(space.free);

@@ -1,5 +1,7 @@
 //! `status`: health, what is wrong, rebuild progress, and the servers.
 
+use std::collections::BTreeSet;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use client::{MetaError, Outage};
 use indicatif::HumanDuration;
+use layout::Code;
 use protocol::cluster::GetStatus;
 use protocol::status::{Health, Rebuild, ServerState, ServerStatus, Status};
 use serde_json::json;
@@ -161,9 +164,28 @@ pub fn rebuild(rebuild: &Rebuild) -> String {
 fn servers(status: &Status) -> String {
     let absent = |server: &&ServerStatus| matches!(server.state, ServerState::Down | ServerState::Replaced);
     let (all, absent) = (status.servers.len(), status.servers.iter().filter(absent).count());
-    let code =
-        status.code.map_or("not formatted".to_owned(), |code| format!("{} groups of {code}", status.groups));
-    format!("{} of {all} up; {code}", all - absent)
+    let groups = |&(code, count): &(Code, usize)| {
+        let purpose = match Some(code) {
+            _ if status.groups_by_code.len() == 1 => "",
+            code if code == status.code => " for new files",
+            code if code == status.first_code => " for their first chunks",
+            _ => "",
+        };
+        format!("{count} groups of {code}{purpose}")
+    };
+    let groups = Vec::from_iter(status.groups_by_code.iter().rev().map(groups)).join(", ");
+    let groups = if groups.is_empty() { "not formatted" } else { &groups };
+    let advice =
+        suggested_code(status).map(|code| format!("; large enough for `stripeline code set {code}`"));
+    format!("{} of {all} up; {groups}{}", all - absent, advice.unwrap_or_default())
+}
+
+/// The code that `format` would choose now, if that has more parity or takes less space, and is no worse in the other.
+pub fn suggested_code(status: &Status) -> Option<Code> {
+    let up = status.servers.iter().filter(|server| server.state == ServerState::Up);
+    let domains = up.map(|server| &server.domain).collect::<BTreeSet<_>>().len();
+    let (now, usual) = (status.code?, Code::default_for(domains).ok()?);
+    (usual != now && usual.m() >= now.m() && usual.k() * now.n() >= now.k() * usual.n()).then_some(usual)
 }
 
 fn space(status: &Status) -> String {

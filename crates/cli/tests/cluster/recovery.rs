@@ -204,12 +204,56 @@ fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
 }
 
 #[test]
+fn files_of_codes_that_are_newer_than_the_backup_are_found_whole() {
+    let cluster = launch(plan(9, "2+2", "1h"));
+    await_voters(&cluster);
+    write(&cluster, "old", 0, &bytes(1, 9 * MIB));
+    let backup = back_up(&cluster);
+    succeed(&mut command(&cluster, "code add 6+2"));
+    succeed(&mut command(&cluster, "code set 4+2 --first-chunk 3+2"));
+
+    // A chunk of 6+2 is shorter than one of 4+2, so the widest code is the wrong guess for a full first chunk.
+    let with_code = |code: &str| Striping { code: code.parse().ok(), ..Striping::default() };
+    let files = [
+        (Striping::default(), 0, 45 * MIB),
+        (Striping::default(), 0, 4 * MIB),
+        (Striping::default(), 0, 100),
+        (Striping::default(), 20 * MIB, 3),
+        (Striping { count: Some(1), ..Striping::default() }, 0, 13 * MIB),
+        (with_code("2+2"), 0, 13 * MIB),
+        (with_code("2+2"), 0, 4 * MIB),
+        (with_code("6+2"), 0, 13 * MIB),
+    ];
+    let write_new = |((striping, offset, length), seed): ((Striping, usize, usize), u8)| {
+        let id =
+            write_striped(&cluster, &format!("new{seed}"), striping, offset as u64, &bytes(seed, length));
+        (id, [vec![0; offset], bytes(seed, length)].concat())
+    };
+    let newer: Vec<_> = files.into_iter().zip(2..).map(write_new).collect();
+
+    cluster.kill_all(cluster.plan().daemons()).unwrap();
+    cluster.wipe(META).unwrap();
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    start_all(&cluster, cluster.plan().daemons());
+    await_groups(&cluster, 36);
+    await_voters(&cluster);
+
+    assert_eq!(json(&cluster, "fsck")["linked"].as_array().unwrap().len(), newer.len());
+    assert_holds(&cluster, "old", &bytes(1, 9 * MIB));
+    newer.iter().for_each(|(id, bytes)| assert_holds(&cluster, &format!("lost+found/{id}"), bytes));
+    // The choice of code went back with the rest of the metadata.
+    let status = cluster.status().unwrap();
+    assert_eq!((&status["code"], &status["suggested_code"]), (&json!("2+2"), &json!("4+2")));
+    json(&cluster, "fsck");
+}
+
+#[test]
 fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
     let cluster = launch(plan(9, "2+2", "1h"));
     let voters = await_voters(&cluster).0;
     write(&cluster, "old", 0, &bytes(1, 9 * MIB));
     let backup = back_up(&cluster);
-    let narrow = Striping { unit: Some(65536), count: Some(6), buffered: None };
+    let narrow = Striping { unit: Some(65536), count: Some(6), ..Striping::default() };
     let newer = [
         (write(&cluster, "wide", 0, &bytes(2, 40 * MIB)), bytes(2, 40 * MIB)),
         (write_striped(&cluster, "narrow", narrow, 0, &bytes(3, 20 * MIB)), bytes(3, 20 * MIB)),

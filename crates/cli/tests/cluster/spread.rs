@@ -69,3 +69,34 @@ fn a_mounted_file_takes_its_layout_from_setstripe_or_from_its_directory() {
     assert_eq!(std::fs::read(format!("{root}/plain")).unwrap(), b"bytes");
     assert_refused(command(&cluster, "getstripe").arg(cluster.dir()), 1, "inside a Stripeline mount");
 }
+
+#[test]
+fn a_mounted_directory_chooses_among_the_clusters_codes_and_old_files_keep_theirs() {
+    let cluster = launch(Plan { code: Some("2+2".into()), ..Plan::servers(9).mounts(1) });
+    let root = cluster.home(Node::Mount(0)).display().to_string();
+    let contents: Vec<u8> = (0..9 << 20).map(|at: u32| (at % 251) as u8).collect();
+    let write = |name: &str| std::fs::write(format!("{root}/{name}"), &contents).unwrap();
+    let room = || json(&cluster, "df")["free_for_files_bytes"].as_f64().unwrap();
+    let free = || json(&cluster, "df")["free_bytes"].as_f64().unwrap();
+    write("old");
+    assert_eq!(cluster.status().unwrap()["suggested_code"], "4+2");
+    assert_refused(&mut command(&cluster, "code set 8+2"), 1, "10 failure domains, and there are 9");
+    assert_refused(&mut command(&cluster, &format!("setstripe {root} --code 3+2")), 1, "no layout");
+
+    json(&cluster, "code set 6+2 --first-chunk 3+2");
+    assert!(cluster.status().unwrap()["suggested_code"].is_null());
+    assert!((0.7..0.8).contains(&(room() / free())));
+    write("new");
+    std::fs::create_dir(format!("{root}/dir")).unwrap();
+    assert_eq!(json(&cluster, &format!("setstripe {root}/dir --code 3+2"))["code"], "3+2");
+    write("dir/narrow");
+
+    for (name, code, first) in
+        [("old", "2+2", None), ("new", "6+2", Some("3+2")), ("dir/narrow", "3+2", None)]
+    {
+        let stripes = json(&cluster, &format!("getstripe {root}/{name}"));
+        assert_eq!((stripes["code"].as_str(), stripes["first_code"].as_str()), (Some(code), first));
+        assert!(std::fs::read(format!("{root}/{name}")).unwrap() == contents, "{name}");
+    }
+    json(&cluster, "fsck");
+}

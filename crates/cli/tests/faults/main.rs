@@ -25,5 +25,6 @@ mod mounted {
     mod random;
     mod stragglers;
     mod torn_logs;
+    mod wide_codes;
 }
 mod scene;

@@ -135,7 +135,7 @@ pub fn voters_and_others(trial: &Trial) -> Result<(Vec<Node>, Vec<Node>)> {
 }
 
 /// Proves that healing was real: with as many servers gone as there are parities, all must be read.
-pub fn verify_without(trial: &mut Trial, gone: [Node; 2]) -> Result<()> {
+pub fn verify_without<const M: usize>(trial: &mut Trial, gone: [Node; M]) -> Result<()> {
     trial.stop_load()?;
     trial.cluster.wait_healthy()?;
     trial.cluster.kill_all(gone)?;

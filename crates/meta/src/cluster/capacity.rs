@@ -8,7 +8,7 @@ use super::survey::Survey;
 use super::tables::{Charter, Server};
 use crate::Deposed;
 
-/// Room for file data, in bytes of payload.
+/// Room for file data, in bytes of payload, at the code of new files. Those of another code may take more or less.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Capacity {
     /// With every disk empty.

@@ -26,9 +26,11 @@ pub enum Command {
     /// A server has started. `settlers` are healthy members of its groups.
     Register { request: Register, settlers: Vec<(GroupId, Seat)> },
     /// Makes the first groups, unless there are some.
-    Found { code: Code, unit: u32, chunk: Option<u32>, groups: Vec<Vec<ServerId>> },
+    Found { code: Code, first_code: Option<Code>, unit: u32, chunk: Option<u32>, groups: Vec<NewGroup> },
     /// Makes more groups, if `first` is still the next id.
-    Grow { first: GroupId, groups: Vec<Vec<ServerId>> },
+    Grow { first: GroupId, groups: Vec<NewGroup> },
+    /// Gives new files these codes, if both have groups.
+    SetCode { code: Code, first_code: Option<Code> },
     /// Gives groups new epochs.
     Amend(Vec<Amendment>),
     /// Changes what is expected of a server.
@@ -44,6 +46,9 @@ pub enum Command {
     /// See [`protocol::cluster::SwitchCapabilities`].
     SwitchCapabilities { off: bool },
 }
+
+/// A group's code, and its members by seat.
+pub type NewGroup = (Code, Vec<ServerId>);
 
 /// Only [`Command::Object`] tells anything. Whoever proposes another reads the tables afterwards.
 impl crate::Proposal for Command {
@@ -67,8 +72,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
         Command::Object(objection) => return Ok(Some(objection)),
         Command::Delivered(delivered) => return cuts::complete(tables, &delivered).map(|()| None),
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
-        Command::Found { code, unit, chunk, groups } => {
-            let charter = Charter { code, unit, chunk, groups: 0, newest: GroupId(0) };
+        Command::Found { code, first_code, unit, chunk, groups } => {
+            let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
             if tables.get(CHARTER, &())?.is_none() {
                 add_groups(tables, charter, &groups)?;
             }
@@ -76,6 +81,14 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
         Command::Grow { first, groups } => {
             if let Some(charter) = tables.get(CHARTER, &())?.filter(|charter| charter.groups == first.0) {
                 add_groups(tables, charter, &groups)?;
+            }
+        }
+        Command::SetCode { code, first_code } => {
+            let known = tables::group_ids(tables)?;
+            let charter = tables.get(CHARTER, &())?.map(|charter| Charter { code, first_code, ..charter });
+            if let Some(charter) = charter.filter(|it| it.codes().iter().all(|code| known.contains_key(code)))
+            {
+                tables.put(CHARTER, &(), &charter);
             }
         }
         Command::Amend(amendments) => amendments.iter().try_for_each(|amendment| amend(tables, amendment))?,
@@ -181,28 +194,27 @@ fn declare_lost(tables: &mut Tables, id: ServerId) -> Result<(), Error> {
     Ok(())
 }
 
-fn add_groups(tables: &mut Tables, charter: Charter, lists: &[Vec<ServerId>]) -> Result<(), Error> {
+fn add_groups(tables: &mut Tables, charter: Charter, lists: &[NewGroup]) -> Result<(), Error> {
     let mut lineage = Lineage::default();
     lineage.record(history::era(tables)?, Epoch::FIRST);
     let mut groups = Vec::new();
-    for (list, id) in lists.iter().zip(charter.groups..) {
+    for (&(code, ref list), id) in lists.iter().zip(charter.groups..) {
         let mut members = Vec::new();
         for id in list {
             let Some(server) = serving(tables, *id)? else { return Ok(()) };
             members.push(seated(&server, Epoch::FIRST, Vec::new()));
         }
-        let (code, founded) = (charter.code, charter.code.seats().collect());
         groups.push(Group {
             id: GroupId(id),
             epoch: Epoch::FIRST,
             code,
             members,
             settler: Seat(0),
-            founded,
+            founded: code.seats().collect(),
             lineage: lineage.clone(),
         });
     }
-    tables::list_groups(tables, groups.iter().map(|group| group.id))?;
+    tables::list_groups(tables, &groups)?;
     groups.into_iter().for_each(|group| tables::put_group(tables, group));
     let (newest, groups) = (GroupId(charter.groups), charter.groups + lists.len() as u32);
     tables.put(CHARTER, &(), &Charter { groups, newest, ..charter });

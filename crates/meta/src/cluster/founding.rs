@@ -1,9 +1,16 @@
-//! The first groups of a file system. A new leader may begin this again: only the first command has any effect.
+//! Making groups: at format, as the cluster grows, and for another code.
+//!
+//! A code has as many groups as there are servers, so that each server is in about n of them. A new leader may begin
+//! any of this again: only the first command has any effect.
 
 use std::collections::BTreeSet;
 
 use layout::{Code, GroupId};
+use protocol::cluster::{CodeError, SetCode};
+use protocol::meta::RequestId;
 
+use super::command::NewGroup;
+use super::placement::Appetite;
 use super::survey::Survey;
 use super::tables::Charter;
 use super::{Command, Service, Tuning, layouts, placement};
@@ -25,23 +32,73 @@ impl Service {
             }
         }
     }
+
+    pub(super) async fn add_codes(&self, codes: &[Code]) -> Result<Result<(), CodeError>, Deposed> {
+        loop {
+            match growth(&self.call_the_roll().await?, codes) {
+                Ok(Some(command)) => self.propose(None, command).await?,
+                done => return Ok(done.map(drop)),
+            }
+        }
+    }
+
+    pub(super) async fn set_code(
+        &self,
+        id: RequestId,
+        request: SetCode,
+    ) -> Result<Result<(), CodeError>, Deposed> {
+        let (code, first_code) = (request.code, request.first_code.filter(|&first| first != request.code));
+        let added = self.add_codes(&Vec::from_iter(std::iter::once(code).chain(first_code))).await?;
+        if added.is_ok() {
+            tracing::info!(rare = "code set", %code, ?first_code, "an administrator sets the code of new files");
+            self.propose(Some(id), Command::SetCode { code, first_code }).await?;
+        }
+        Ok(added)
+    }
 }
 
-/// The command that makes the first groups: as many as there are servers.
+/// The command that makes the first groups.
 pub fn command(survey: &Survey, code: Option<Code>) -> Result<Command, String> {
     let domains = survey.serving().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
     let code = code.map_or_else(|| Code::default_for(domains), Ok).map_err(|error| error.to_string())?;
-    let Tuning { unit, chunk, .. } = survey.tuning;
-    let charter = Charter { code, unit, chunk, groups: 1, newest: GroupId(0) };
-    layouts::shape(&charter, None, vec![GroupId(0)], 0).map_err(|error| error.to_string())?;
+    let (Tuning { unit, chunk, .. }, first_code) = (survey.tuning.clone(), code.for_first_chunk());
+    let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
+    let groups = missing_groups(survey, &charter, &charter.codes()).map_err(|error| error.to_string())?;
+    Ok(Command::Found { code, first_code, unit, chunk, groups })
+}
 
-    let groups = placement::grow(&survey.sites(), &[], survey.serving().count(), code.n());
-    let too_few =
-        || format!("the code {code} needs servers in {} failure domains, and there are {domains}", code.n());
-    Ok(Command::Found {
-        code,
-        unit,
-        chunk,
-        groups: groups.filter(|_| domains >= code.n()).ok_or_else(too_few)?,
-    })
+/// The command that gives each of these codes as many groups as there are servers, unless they have that many.
+pub fn growth(survey: &Survey, codes: &[Code]) -> Result<Option<Command>, CodeError> {
+    let charter =
+        survey.roster.charter.ok_or(CodeError::Impossible("the cluster is not formatted".into()))?;
+    if codes.iter().all(|&code| shortfall(survey, code) == 0 && survey.roster.by_code.contains_key(&code)) {
+        return Ok(None);
+    }
+    let is_hidden = |&code: &Code| shortfall(survey, code) == 0 && !survey.roster.by_code.contains_key(&code);
+    if survey.awaits_a_first_report() || !survey.all_members_up() || codes.iter().any(is_hidden) {
+        return Err(CodeError::ServersDown);
+    }
+    Ok(Some(Command::Grow {
+        first: GroupId(charter.groups),
+        groups: missing_groups(survey, &charter, codes)?,
+    }))
+}
+
+/// How many groups a code lacks. After a restore, those that no server has reported yet may have any code.
+fn shortfall(survey: &Survey, code: Code) -> usize {
+    let known = survey.roster.by_code.get(&code).map_or(0, Vec::len);
+    survey.serving().count().saturating_sub(known + survey.roster.unreported as usize)
+}
+
+fn missing_groups(survey: &Survey, charter: &Charter, codes: &[Code]) -> Result<Vec<NewGroup>, CodeError> {
+    let (sites, mut groups) = (survey.sites(), Vec::new());
+    let takers = sites.iter().filter(|site| site.appetite == Appetite::Share);
+    let domains = takers.map(|site| &site.domain).collect::<BTreeSet<_>>().len();
+    for &code in codes.iter().filter(|&&code| shortfall(survey, code) > 0) {
+        layouts::check_code(charter, code).map_err(|error| CodeError::Impossible(error.to_string()))?;
+        let lists = placement::grow(&sites, &survey.seatings(code), shortfall(survey, code), code.n());
+        let lists = lists.ok_or(CodeError::TooFewDomains { code, domains })?;
+        groups.extend(lists.into_iter().map(|members| (code, members)));
+    }
+    Ok(groups)
 }

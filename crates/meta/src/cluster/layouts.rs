@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use layout::{GroupId, Layout, MAX_GROUPS};
+use layout::{Code, GroupId, Layout, MAX_GROUPS};
+use protocol::namespace::Striping;
 use protocol::{Group, ServerId};
 use vault::{Error, Tables};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +21,9 @@ pub enum BadLayout {
     /// There are no groups yet.
     #[error("the cluster is not formatted")]
     Unformatted,
+    /// No group has the code.
+    #[error("the cluster has no groups of {0}; `stripeline code add` makes some")]
+    NoSuchCode(Code),
     /// The unit would be too costly.
     #[error("the stripe unit must be at least {USER_UNIT_MIN} bytes")]
     UnitTooSmall,
@@ -28,40 +32,52 @@ pub enum BadLayout {
     Impossible(#[from] layout::Error),
 }
 
-/// A layout over the fewest groups that span `count` servers, or by default over every group.
-pub fn choose_layout(
-    tables: &Tables,
-    seed: u64,
-    unit: Option<u32>,
-    count: Option<u32>,
-) -> Result<Result<Layout, BadLayout>, Error> {
+/// A layout over the fewest groups of its code that span `count` servers, or by default over all of them. Unless a code
+/// is asked for, its first chunk may go to a group of a narrower one.
+pub fn choose_layout(tables: &Tables, seed: u64, wish: Striping) -> Result<Result<Layout, BadLayout>, Error> {
     let Some(charter) = tables.get(CHARTER, &())? else { return Ok(Err(BadLayout::Unformatted)) };
-    let seed = xxh3_64(&seed.to_le_bytes());
-    let some = match count {
-        Some(count @ 1..) => spanning(tables::all_groups(tables)?, count as usize, seed),
+    let (seed, code) = (xxh3_64(&seed.to_le_bytes()), wish.code.unwrap_or(charter.code));
+    let mut by_code = tables::group_ids(tables)?;
+    let Some(all) = by_code.remove(&code) else { return Ok(Err(BadLayout::NoSuchCode(code))) };
+    let some = match wish.count {
+        Some(count @ 1..) => spanning(tables::groups(tables, &all)?, count as usize, seed),
         _ => None,
     };
-    let mut groups = some.map_or_else(|| tables::group_ids(tables), Ok)?;
-    groups.truncate(MAX_GROUPS);
-    Ok(match shape(&charter, unit, groups, seed) {
-        Ok(layout) if layout.unit < USER_UNIT_MIN.min(charter.unit) => Err(BadLayout::UnitTooSmall),
-        shaped => shaped.map_err(BadLayout::from),
+    let mut groups = some.unwrap_or(all);
+    groups.truncate(MAX_GROUPS - 1);
+
+    let mut layout = shape(&charter, code, wish.unit, groups, seed);
+    if let (None, Some(first_code)) = (wish.code, charter.first_code)
+        && let Some(narrow) = by_code.get(&first_code)
+    {
+        layout = layout.with_first_group(narrow[(seed % narrow.len() as u64) as usize], first_code);
+    }
+    Ok(match layout.check() {
+        Ok(()) if layout.unit < USER_UNIT_MIN.min(charter.unit) => Err(BadLayout::UnitTooSmall),
+        checked => checked.map(|()| layout).map_err(BadLayout::from),
     })
 }
 
+/// Whether every group of a layout exists, and has the code that the layout takes it to have.
+pub fn groups_fit_layout(tables: &Tables, layout: &Layout) -> Result<bool, Error> {
+    let by_code = tables::group_ids(tables)?;
+    let codes = layout.first_code.into_iter().chain(std::iter::repeat(layout.code));
+    let has_code = |(group, code)| by_code.get(&code).is_some_and(|ids| ids.binary_search(group).is_ok());
+    Ok(layout.groups.iter().zip(codes).all(has_code))
+}
+
+/// Refuses a code that cannot go with the cluster's stripe unit.
+pub fn check_code(charter: &Charter, code: Code) -> Result<(), layout::Error> {
+    shape(charter, code, None, vec![GroupId(0)], 0).check()
+}
+
 /// Fills in the unit and the chunk size.
-pub fn shape(
-    charter: &Charter,
-    unit: Option<u32>,
-    groups: Vec<GroupId>,
-    seed: u64,
-) -> Result<Layout, layout::Error> {
-    let (code, unit) = (charter.code, unit.unwrap_or(charter.unit));
+fn shape(charter: &Charter, code: Code, unit: Option<u32>, groups: Vec<GroupId>, seed: u64) -> Layout {
+    let unit = unit.unwrap_or(charter.unit);
     let row = unit.saturating_mul(code.k() as u32).max(1);
     let chunk =
         charter.chunk.map_or_else(|| Layout::chunk_for(code, unit), |chunk| (chunk / row).max(1) * row);
-    let layout = Layout { code, unit, chunk, groups, seed };
-    layout.check().map(|()| layout)
+    Layout { code, first_code: None, unit, chunk, groups, seed }
 }
 
 /// Takes the group that adds the most servers until `count` are spanned. `None` if that is every server:

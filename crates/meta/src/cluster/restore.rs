@@ -121,11 +121,12 @@ pub fn begin_era(tables: &mut Tables, era: Era) -> Result<(), Error> {
 pub fn learn(tables: &mut Tables, reported: Vec<Group>, buried: &[Grave]) -> Result<(), Error> {
     buried.iter().try_for_each(|&grave| graves::bury_run(tables, grave))?;
     let Some(charter) = tables.get(CHARTER, &())? else { return Ok(()) };
-    let is_possible =
-        |group: &Group| group.is_well_formed() && group.code == charter.code && group.id.0 < charter.groups;
+    // A group may have a code that the cluster took on after the backup.
+    let is_possible = |group: &Group| group.is_well_formed() && group.id.0 < charter.groups;
     for group in reported.into_iter().filter(is_possible) {
         let own = tables::groups(tables, &[group.id])?.pop();
-        if own.as_ref().is_none_or(|own| own.lineage.last() < group.lineage.last()) {
+        if own.as_ref().is_none_or(|own| own.code == group.code && own.lineage.last() < group.lineage.last())
+        {
             adopt(tables, group, own.map(|own| own.epoch).unwrap_or_default())?;
         }
     }
@@ -144,7 +145,7 @@ fn adopt(tables: &mut Tables, mut group: Group, own: Epoch) -> Result<(), Error>
             former.address = address(known_or_added(tables, former.server, &former.address)?);
         }
     }
-    tables::list_groups(tables, [group.id])?;
+    tables::list_groups(tables, std::slice::from_ref(&group))?;
     tables::put_group(tables, group);
     Ok(())
 }
@@ -207,7 +208,8 @@ pub fn confirm(tables: &mut Tables, decided: &[(GroupId, (Era, Epoch))]) -> Resu
 }
 
 pub fn list_groups(tables: &Tables) -> Result<GroupList, Error> {
-    let ids = tables::group_ids(tables)?;
+    let mut ids = Vec::from_iter(tables::group_ids(tables)?.into_values().flatten());
+    ids.sort();
     Ok(GroupList { unreported: history::stamp(tables)?.groups.saturating_sub(ids.len() as u32), ids })
 }
 

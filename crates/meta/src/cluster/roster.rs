@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use layout::GroupId;
+use layout::{Code, GroupId};
 use protocol::history::Era;
 use protocol::{Group, ServerId};
 use vault::{Error, Tables};
@@ -20,6 +20,8 @@ pub struct Roster {
     pub servers: BTreeMap<ServerId, Server>,
     /// In order of id.
     pub groups: Vec<Group>,
+    /// The indexes in `groups` of those that have each code.
+    pub by_code: BTreeMap<Code, Vec<usize>>,
     seats: BTreeMap<ServerId, Vec<usize>>,
     former_seats: BTreeMap<ServerId, Vec<usize>>,
 }
@@ -37,6 +39,7 @@ impl Roster {
             ..Self::default()
         };
         for (index, group) in roster.groups.iter().enumerate() {
+            roster.by_code.entry(group.code).or_default().push(index);
             for member in &group.members {
                 roster.seats.entry(member.server).or_default().push(index);
                 for former in &member.formers {

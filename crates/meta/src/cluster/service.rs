@@ -100,6 +100,8 @@ impl Service {
             Request::SwitchCapabilities(request) => {
                 encode(&self.propose(Some(id), Command::SwitchCapabilities { off: request.off }).await?)
             }
+            Request::AddCode(request) => encode(&self.add_codes(&[request.0]).await?),
+            Request::SetCode(request) => encode(&self.set_code(id, request).await?),
             Request::Remind(request) => encode(&self.remind(request).await?),
             Request::ListGroups(_) => encode(&self.leader.read(super::restore::list_groups).await?),
         })

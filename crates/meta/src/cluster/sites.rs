@@ -1,5 +1,6 @@
 //! A survey in the terms of `placement`: who sits where, and how many more seats each server should have.
 
+use layout::Code;
 use protocol::cluster::Space;
 use protocol::{Group, ServerId};
 
@@ -17,7 +18,7 @@ const WELL_ABOVE: u64 = 15;
 
 /// The servers' disks, as medians in percent.
 struct Typical {
-    /// The mean bytes in a seat.
+    /// The mean bytes in a seat, if all were in the code that has the fewest seats. It errs on the high side.
     seat_bytes: u64,
     fullness: u64,
     fullness_with_seat: u64,
@@ -37,8 +38,10 @@ impl Survey {
         self.roster.servers.values().filter(present).map(site).collect()
     }
 
-    /// The groups, for placement.
-    pub fn seatings(&self) -> Vec<Seating> {
+    /// The groups of one code, for placement, in the order of `Roster::by_code`.
+    ///
+    /// Each code is placed by itself. A file uses the groups of one code, so those alone must load the servers evenly.
+    pub fn seatings(&self, code: Code) -> Vec<Seating> {
         let seating = |group: &Group| Seating {
             members: group.members.iter().map(|member| member.server).collect(),
             formers: group
@@ -49,12 +52,13 @@ impl Survey {
                 .collect(),
             newest: self.roster.charter.is_some_and(|charter| group.id >= charter.newest),
         };
-        self.roster.groups.iter().map(seating).collect()
+        self.roster.groups.iter().filter(|group| group.code == code).map(seating).collect()
     }
 
     fn typical_disk(&self) -> Typical {
         let spaces = || self.serving().filter_map(|server| Some(self.live(server.id)?.report.space));
-        let seats: usize = self.roster.groups.iter().map(|group| group.members.len()).sum();
+        let seats =
+            self.roster.by_code.iter().map(|(code, groups)| code.n() * groups.len()).min().unwrap_or(0);
         let used = spaces().map(|space| space.used).fold(0, u64::saturating_add);
         let seat_bytes = used.checked_div(seats as u64).unwrap_or(0);
         let median_with = |more| median(spaces().map(|space| fullness_with(space, more)).collect());

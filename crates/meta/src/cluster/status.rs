@@ -120,6 +120,8 @@ pub fn describe(survey: &Survey, chronicle: &Chronicle, plan: &[Move], voters: &
         health: healths.iter().copied().max().unwrap_or(Health::Unavailable).max(moving),
         findings: Vec::new(),
         code: survey.roster.charter.map(|charter| charter.code),
+        first_code: survey.roster.charter.and_then(|charter| charter.first_code),
+        groups_by_code: survey.roster.by_code.iter().map(|(&code, groups)| (code, groups.len())).collect(),
         groups: healths.len(),
         degraded_groups: groups_that_are(Health::Degraded),
         unavailable_groups: groups_that_are(Health::Unavailable),

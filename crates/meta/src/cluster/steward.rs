@@ -10,16 +10,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use layout::{GroupId, Seat};
+use layout::{Code, GroupId, Seat};
 use protocol::quorum::{Standing, Tally, fence_quorum};
 use protocol::{Former, Group, Seats, ServerId};
 use tokio::time::Instant;
 
 use super::command::{Amendment, Command};
 use super::placement::{self, Appetite, Move, Site};
-use super::restore;
 use super::survey::Survey;
 use super::tables::Duty;
+use super::{founding, restore};
 
 /// Servers tend to be started in batches. Placing them together moves less data than placing each.
 const ARRIVAL_PAUSE: Duration = Duration::from_secs(3);
@@ -44,7 +44,8 @@ impl Steward {
         let mut commands = Vec::from_iter(restore::confirmations(survey));
 
         if survey.serving().all(|server| survey.is_steady(server.id, ARRIVAL_PAUSE)) {
-            match growth(survey) {
+            let codes = survey.roster.charter.map(|charter| charter.codes()).unwrap_or_default();
+            match founding::growth(survey, &codes).ok().flatten() {
                 Some(growth) => commands.push(growth),
                 None => amendments.extend(self.moves(survey)),
             }
@@ -70,12 +71,16 @@ impl Steward {
 
     /// The moves that would balance the cluster. There are none while a member is down: it may return.
     pub fn plan(&mut self, survey: &Survey) -> &[Move] {
-        if !all_members_up(survey) {
+        if !survey.all_members_up() {
             return &[];
         }
         let (revision, sites) = (survey.roster.revision, survey.sites());
         if (revision, &sites) != (self.plan.0, &self.plan.1) {
-            let moves = placement::rebalance(&sites, &survey.seatings());
+            let mut moves = Vec::new();
+            for (&code, indexes) in &survey.roster.by_code {
+                let of_code = placement::rebalance(&sites, &survey.seatings(code));
+                moves.extend(of_code.into_iter().map(|step| Move { group: indexes[step.group], ..step }));
+            }
             self.plan = (revision, sites, moves);
         }
         &self.plan.2
@@ -123,7 +128,8 @@ impl Steward {
         let server = |seat| group.member(seat).server;
         let lagging =
             group.code.seats().filter(|&seat| survey.standing(group, seat) != Some(Standing::CaughtUp));
-        let urgent = lagging.count() > 1 || self.blocked.contains_key(&group.id);
+        // With m members lacking, writes wait.
+        let urgent = lagging.count() >= group.code.m().max(2) || self.blocked.contains_key(&group.id);
         let grace = if urgent { survey.tuning.short_grace() } else { survey.tuning.grace };
 
         // After an outage, members return one by one. The last ones deserve some grace from then on.
@@ -150,13 +156,20 @@ pub fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
 
 /// A server at a lost one's address inherits its seats. The other seats go to as many servers as possible.
 fn successors_for(survey: &Survey, vacancies: &[(usize, Seat)]) -> Vec<Move> {
+    survey.roster.by_code.keys().flat_map(|&code| successors_in_code(survey, code, vacancies)).collect()
+}
+
+fn successors_in_code(survey: &Survey, code: Code, vacancies: &[(usize, Seat)]) -> Vec<Move> {
+    let indexes = &survey.roster.by_code[&code];
+    let among_seatings = |&(group, seat): &(usize, Seat)| Some((indexes.binary_search(&group).ok()?, seat));
+    let vacancies: Vec<_> = vacancies.iter().filter_map(among_seatings).collect();
     if vacancies.is_empty() {
         return Vec::new();
     }
-    let (sites, mut seatings) = (survey.sites(), survey.seatings());
+    let (sites, mut seatings) = (survey.sites(), survey.seatings(code));
     let (mut inherited, mut open) = (Vec::new(), Vec::new());
-    for &(index, seat) in vacancies {
-        let group = &survey.roster.groups[index];
+    for (index, seat) in vacancies {
+        let group = &survey.roster.groups[indexes[index]];
         let leftovers = sites.iter().map(|site| site.id).filter(|&id| survey.has_leftovers(id, group));
         seatings[index].formers.extend(leftovers);
         match heir(survey, group, seat) {
@@ -169,7 +182,7 @@ fn successors_for(survey: &Survey, vacancies: &[(usize, Seat)]) -> Vec<Move> {
         }
     }
     inherited.extend(placement::replace(&sites, &seatings, &open));
-    inherited
+    inherited.into_iter().map(|step| Move { group: indexes[step.group], ..step }).collect()
 }
 
 enum Heir {
@@ -276,26 +289,8 @@ fn awaited_formers(survey: &Survey, group: &Group) -> Vec<ServerId> {
     formers.filter(|formers| !formers.iter().any(Former::is_lost)).flatten().map(|it| it.server).collect()
 }
 
-/// Makes as many groups as there are servers, so that each server is again in about n.
-fn growth(survey: &Survey) -> Option<Command> {
-    let charter = survey.roster.charter?;
-    let missing = survey
-        .serving()
-        .count()
-        .saturating_sub(survey.roster.groups.len() + survey.roster.unreported as usize);
-    if missing == 0 || survey.awaits_a_first_report() || !all_members_up(survey) {
-        return None;
-    }
-    let groups = placement::grow(&survey.sites(), &survey.seatings(), missing, charter.code.n())?;
-    Some(Command::Grow { first: GroupId(charter.groups), groups })
-}
-
 fn others_ready(survey: &Survey, group: &Group, seat: Seat) -> bool {
     let is_ready =
         |other| survey.is_ready_for_handoff(group, other) && group.member(other).formers.is_empty();
     group.code.seats().all(|other| other == seat || is_ready(other))
-}
-
-fn all_members_up(survey: &Survey) -> bool {
-    survey.roster.servers.keys().all(|&id| survey.is_up(id) || !survey.roster.is_seated(id))
 }

@@ -82,6 +82,11 @@ impl Survey {
         self.roster.servers.values().filter(|server| server.duty == Duty::Serve && self.is_up(server.id))
     }
 
+    /// Whether every server that has a seat is up.
+    pub fn all_members_up(&self) -> bool {
+        self.roster.servers.keys().all(|&id| self.is_up(id) || !self.roster.is_seated(id))
+    }
+
     /// Whether a serving server has yet to report. Until then its disk may not know that it has registered, and
     /// after a crash it would come back blank. In a new group, that would be as bad as a loss.
     pub fn awaits_a_first_report(&self) -> bool {

@@ -1,5 +1,7 @@
 //! The replicated state of the cluster. Tables 16 to 47 are this module's.
 
+use std::collections::BTreeMap;
+
 use layout::{Code, GroupId};
 use protocol::cluster::Grave;
 use protocol::{Boot, Generation, Group, ServerId};
@@ -9,7 +11,7 @@ use vault::{Error, Table, Tables};
 use super::cuts::PendingCut;
 use crate::history;
 
-/// Written by format, and again when the cluster grows.
+/// Written by format, and again when the cluster grows or changes its code.
 pub const CHARTER: Table<(), Charter> = Table::new(16);
 /// Rises with each change to the charter, the servers or the groups.
 pub const REVISION: Table<(), u64> = Table::new(17);
@@ -25,8 +27,8 @@ pub const CUTS: Table<u64, PendingCut> = Table::new(21);
 pub const GRAVES: Table<u64, (u64, u64)> = Table::new(22);
 /// The same graves, by the count of their last change.
 pub const GRAVE_LOG: Table<u64, Grave> = Table::new(23);
-/// The keys of [`GROUPS`], so that a create need not read every group. Each era counts from a base of its own.
-const GROUP_IDS: Table<(), Vec<GroupId>> = Table::new(40);
+/// The keys of [`GROUPS`] by code, so that a create need not read every group. Each era counts from a base of its own.
+const GROUP_IDS: Table<(), BTreeMap<Code, Vec<GroupId>>> = Table::new(40);
 /// Present while an administrator has switched capabilities off.
 pub const CAPABILITIES_OFF: Table<(), ()> = Table::new(41);
 
@@ -34,12 +36,21 @@ pub const CAPABILITIES_OFF: Table<(), ()> = Table::new(41);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Charter {
     pub code: Code,
+    /// See [`layout::Layout::first_code`].
+    pub first_code: Option<Code>,
     pub unit: u32,
     pub chunk: Option<u32>,
     /// The id of the next group.
     pub groups: u32,
     /// The first of those that were made when the cluster last grew.
     pub newest: GroupId,
+}
+
+impl Charter {
+    /// The codes that new files use by default.
+    pub fn codes(&self) -> Vec<Code> {
+        std::iter::once(self.code).chain(self.first_code).collect()
+    }
 }
 
 /// A storage server that has registered.
@@ -88,15 +99,22 @@ pub fn put_group(tables: &mut Tables, group: Group) {
     tables.put(GROUPS, &group.id.0, &group);
 }
 
-pub fn group_ids(tables: &Tables) -> Result<Vec<GroupId>, Error> {
+/// Each code's groups, in order.
+pub fn group_ids(tables: &Tables) -> Result<BTreeMap<Code, Vec<GroupId>>, Error> {
     Ok(tables.get(GROUP_IDS, &())?.unwrap_or_default())
 }
 
 /// Adds groups to [`group_ids`].
-pub fn list_groups(tables: &mut Tables, new: impl IntoIterator<Item = GroupId>) -> Result<(), Error> {
-    let ids = std::collections::BTreeSet::from_iter(group_ids(tables)?.into_iter().chain(new));
-    history::count_groups(tables, ids.len() as u32)?;
-    tables.put(GROUP_IDS, &(), &Vec::from_iter(ids));
+pub fn list_groups(tables: &mut Tables, new: &[Group]) -> Result<(), Error> {
+    let mut by_code = group_ids(tables)?;
+    for group in new {
+        let ids = by_code.entry(group.code).or_default();
+        if let Err(place) = ids.binary_search(&group.id) {
+            ids.insert(place, group.id);
+        }
+    }
+    history::count_groups(tables, by_code.values().map(Vec::len).sum::<usize>() as u32)?;
+    tables.put(GROUP_IDS, &(), &by_code);
     Ok(())
 }
 

@@ -4,7 +4,7 @@
 use layout::Layout;
 use protocol::FileId;
 use protocol::namespace::{
-    Blueprint, Credentials, Kind, LinkOrphan, Make, Permissions, Place, PlanOrphan, ROOT, Refusal,
+    Blueprint, Credentials, Kind, LinkOrphan, Make, Permissions, Place, PlanOrphan, ROOT, Refusal, Striping,
 };
 use vault::Tables;
 
@@ -19,14 +19,14 @@ const FILE: Permissions = Permissions { mode: 0o600, uid: 0, gid: 0 };
 
 pub fn plan(tables: &Tables, caller: &Credentials, call: &PlanOrphan) -> Result<Layout, Stop> {
     check_orphan(tables, caller, call.id)?;
-    let layout = cluster::choose_layout(tables, call.id.0, call.unit, None)?;
+    let striping = Striping { unit: call.unit, code: call.code, ..Striping::default() };
+    let layout = cluster::choose_layout(tables, call.id.0, striping)?;
     Ok(layout.map_err(|reason| Refusal::BadStriping(reason.to_string()))?)
 }
 
 pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<String, Stop> {
-    let usual = plan(edit.tables, &edit.caller, &PlanOrphan { id, unit: Some(layout.unit) })?;
-    let has_known_groups = layout.groups.iter().all(|group| usual.groups.binary_search(group).is_ok());
-    require(layout.check().is_ok() && layout.code == usual.code && has_known_groups, Refusal::Invalid)?;
+    plan(edit.tables, &edit.caller, &PlanOrphan { id, unit: Some(layout.unit), code: Some(layout.code) })?;
+    require(layout.check().is_ok() && cluster::groups_fit_layout(edit.tables, &layout)?, Refusal::Invalid)?;
 
     let (parent, path) = lost_and_found(edit)?;
     let place = Place { parent, name: id.to_string().into() };

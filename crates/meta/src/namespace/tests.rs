@@ -44,8 +44,13 @@ impl Tree {
             cluster::apply(&mut vault.lock(), cluster::Command::Register { request, settlers: Vec::new() })
                 .unwrap();
         }
-        let found =
-            cluster::Command::Found { code: Code::COPIES, unit: 4096, chunk: None, groups: vec![servers] };
+        let found = cluster::Command::Found {
+            code: Code::COPIES,
+            first_code: None,
+            unit: 4096,
+            chunk: None,
+            groups: vec![(Code::COPIES, servers)],
+        };
         cluster::apply(&mut vault.lock(), found).unwrap();
         let mut tree = Self { vault, clock: 0, caller: Credentials::ROOT, _directory: directory };
         tree.change::<()>(Change::MakeRoot).unwrap();
@@ -322,7 +327,7 @@ async fn a_directory_hands_down_its_group_and_striping() {
     let unit = |unit| {
         Change::SetStriping(SetStriping {
             directory,
-            striping: Striping { unit: Some(unit), count: None, buffered: None },
+            striping: Striping { unit: Some(unit), count: None, ..Striping::default() },
         })
     };
     assert!(matches!(tree.change::<()>(unit(0)), Err(Refusal::BadStriping(_))));

@@ -119,7 +119,7 @@ fn thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file() {
         let wide = (0..4200).map(async |name| create(&client, &name.to_string()).await);
         let wide = futures::future::join_all(wide).await;
         client
-            .set_default_striping(ROOT, Striping { unit: None, count: Some(1), buffered: None })
+            .set_default_striping(ROOT, Striping { unit: None, count: Some(1), ..Striping::default() })
             .await
             .unwrap();
         let narrow = create(&client, "narrow").await;

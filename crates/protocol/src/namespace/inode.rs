@@ -125,6 +125,8 @@ pub struct Striping {
     pub unit: Option<u32>,
     /// The least number of servers to spread over.
     pub count: Option<u32>,
+    /// One of the cluster's codes, for the whole file.
+    pub code: Option<layout::Code>,
     /// Whether every mount buffers writes to the file.
     pub buffered: Option<bool>,
 }
@@ -135,6 +137,7 @@ impl Striping {
         Self {
             unit: self.unit.or(inherited.unit),
             count: self.count.or(inherited.count),
+            code: self.code.or(inherited.code),
             buffered: self.buffered.or(inherited.buffered),
         }
     }

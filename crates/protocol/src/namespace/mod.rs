@@ -413,6 +413,8 @@ pub struct PlanOrphan {
     pub id: FileId,
     /// Its stripe unit, if that is known.
     pub unit: Option<u32>,
+    /// The code to suppose for it, if not the cluster's default.
+    pub code: Option<layout::Code>,
 }
 
 /// For `fsck`: gives an orphan an inode, and a name in `lost+found`. The reply is its path.

@@ -33,6 +33,8 @@ pub(crate) enum Fault {
     FailingDisk,
     Growth,
     Drain,
+    /// The administrator gives new files another code. Only plans with several codes have it.
+    NewCode,
     /// A loss: a daemon comes back with an empty disk.
     Wipe,
     /// A loss: a daemon comes back with an earlier copy of its disk.

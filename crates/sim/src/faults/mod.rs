@@ -13,7 +13,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all, select_all};
-use protocol::cluster::{Objection, Retire, Retirement};
+use layout::Code;
+use protocol::cluster::{Objection, Retire, Retirement, SetCode};
 use protocol::meta::MIN_DOMAINS;
 use simhost::{Dice, Image, Latency, Node, Stop};
 use tokio::time::{sleep, timeout};
@@ -196,6 +197,7 @@ impl<'a> Faults<'a> {
                 during(fault, &daemon.node, time, fail, |node| node.fail_writes(0.0)).await;
             }
             Fault::Growth => self.grow(),
+            Fault::NewCode => set_code(self.cluster, &self.dice).await,
             Fault::Drain => self.drain(time).await,
             Fault::Wipe => self.wipe(&daemon).await,
             Fault::OldDisk if self.cluster.plan.gentle => self.restore_backup().await,
@@ -240,7 +242,8 @@ impl<'a> Faults<'a> {
         let mut servers = self.cluster.with_role(Role::Store);
         servers.sort_by_cached_key(|_| self.dice.word());
         let voters = inspection::status(self.cluster).await.map(|status| status.voters).unwrap_or_default();
-        let victims = sparing_a_majority(servers, &voters, self.cluster.plan.code.m() - 1);
+        let parity = self.cluster.plan.codes().into_iter().map(Code::m).min().expect("there is a code");
+        let victims = sparing_a_majority(servers, &voters, parity - 1);
         tracing::debug!(rare = "several servers silent");
         let silence = async |victim: &Rc<Daemon>| match self.dice.range(0..3) {
             0 => during(Fault::Silence, &victim.node, time, Node::pause, Node::resume).await,
@@ -434,6 +437,14 @@ impl<'a> Faults<'a> {
     }
 }
 
+/// The service may refuse, or be out of reach.
+pub(crate) async fn set_code(cluster: &Cluster, dice: &Dice) {
+    let codes = cluster.plan.codes();
+    let (code, first_code) = (dice.pick(&codes), dice.chance(0.7).then(|| dice.pick(&codes)));
+    let answer = cluster.service().call(SetCode { code, first_code }).await;
+    tracing::debug!(?answer, ?first_code, "sets the code to {code}");
+}
+
 /// The first `count` of these servers, but with no more voters among them than the metadata service can do without.
 fn sparing_a_majority(servers: Vec<Rc<Daemon>>, voters: &[String], count: usize) -> Vec<Rc<Daemon>> {
     let mut dispensable = 0..voters.len().saturating_sub(1) / 2;
@@ -446,7 +457,8 @@ fn sparing_a_majority(servers: Vec<Rc<Daemon>>, voters: &[String], count: usize)
 /// middle of a compaction.
 pub(crate) async fn lose_several(cluster: &Cluster) -> Result<(), Failure> {
     let (plan, dice, mut servers) = (&cluster.plan, cluster.world.dice(), cluster.with_role(Role::Store));
-    if plan.code.k() < 2 || plan.code.m() < 2 || plan.has(Fault::Rot) {
+    let count = plan.codes().into_iter().map(|code| code.m().min(code.k())).min().expect("there is a code");
+    if count < 2 || plan.has(Fault::Rot) {
         return Ok(());
     }
     // Members take a record for abandoned, and see to it, only after a while.
@@ -459,7 +471,7 @@ pub(crate) async fn lose_several(cluster: &Cluster) -> Result<(), Failure> {
     let compactor = timeout(NOTICE * 3, cluster.world.next_rare("compaction sent")).await.ok().flatten();
     servers.sort_by_cached_key(|server| (Some(&server.node) != compactor.as_ref(), dice.word()));
     sleep(dice.millis(0..=2)).await;
-    let victims = sparing_a_majority(servers, &voters, plan.code.m().min(plan.code.k()));
+    let victims = sparing_a_majority(servers, &voters, count);
     match victims.len() {
         2 => tracing::debug!(rare = "two servers lost"),
         _ => tracing::debug!(rare = "more than two servers lost"),

@@ -87,7 +87,7 @@ impl Sender {
 
     /// Returns once the record has a task of its own, so that several are encoded at once.
     async fn send(&self, offset: u64, bytes: Bytes, user: u32, change: Change) {
-        let code = self.file.layout().code;
+        let code = self.file.layout().code_at(offset);
         let admission = self.session.buffer_memory.admit_record(user, bytes.len() * code.n() / code.k());
         // Without a deadline here, on a dead cluster a file would wait one for each batch of other files' records.
         let permits = timeout(self.session.deadline, admission).await;

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use protocol::cluster::GraveCursor;
+use protocol::namespace::Striping;
 use protocol::{Cut, FileId, Generation};
 
 use super::super::layouts::BadLayout;
@@ -15,14 +16,19 @@ async fn a_layout_has_every_group_unless_a_count_asks_for_the_fewest_that_span_i
     let cluster = Cluster::formatted(64).await;
     let tables = cluster.vault.lock();
     let shape = |count| {
-        let layout = choose_layout(&tables, 1, None, count).unwrap().unwrap();
+        let layout = choose_layout(&tables, 1, Striping { count, ..Striping::default() }).unwrap().unwrap();
         let members = groups(&tables, &layout.groups).unwrap().into_iter().flat_map(|group| group.members);
         (layout.groups.len(), members.map(|member| member.server).collect::<BTreeSet<_>>().len())
     };
     assert_eq!([None, Some(64), Some(1000), Some(1)].map(shape), [(64, 64), (64, 64), (64, 64), (1, 10)]);
     assert!(matches!(shape(Some(16)), (2, 16..)));
 
-    let firsts = (0..200).map(|seed| choose_layout(&tables, seed, None, Some(1)).unwrap().unwrap().groups[0]);
+    let firsts = (0..200).map(|seed| {
+        choose_layout(&tables, seed, Striping { count: Some(1), ..Striping::default() })
+            .unwrap()
+            .unwrap()
+            .groups[0]
+    });
     assert!(firsts.collect::<BTreeSet<_>>().len() > 48);
 }
 
@@ -30,7 +36,9 @@ async fn a_layout_has_every_group_unless_a_count_asks_for_the_fewest_that_span_i
 async fn an_impossible_unit_is_refused() {
     let cluster = Cluster::formatted(12).await;
     for unit in [0, 1 << 30, u32::MAX] {
-        let chosen = choose_layout(&cluster.vault.lock(), 1, Some(unit), None).unwrap();
+        let chosen =
+            choose_layout(&cluster.vault.lock(), 1, Striping { unit: Some(unit), ..Striping::default() })
+                .unwrap();
         assert!(matches!(chosen, Err(BadLayout::Impossible(_))), "{unit}");
     }
 }
@@ -39,7 +47,7 @@ async fn an_impossible_unit_is_refused() {
 async fn truncates_behind_a_cut_in_flight_merge_to_the_least_length_and_the_last_size() {
     let cluster = Cluster::formatted(3).await;
     let mut tables = cluster.vault.lock();
-    let layout = choose_layout(&tables, 1, None, None).unwrap().unwrap();
+    let layout = choose_layout(&tables, 1, Striping::default()).unwrap().unwrap();
     let generations = [500, 900, 100, 300].map(|size| truncate(&mut tables, FILE, &layout, size).unwrap().0);
     assert_eq!((generations, generation(&tables, FILE).unwrap()), ([1, 2, 2, 2], Generation(0)));
 
@@ -58,7 +66,7 @@ async fn truncates_behind_a_cut_in_flight_merge_to_the_least_length_and_the_last
 async fn a_truncate_after_a_restore_does_not_repeat_one_that_was_queued_in_the_backup() {
     let cluster = Cluster::formatted(3).await;
     let mut tables = cluster.vault.lock();
-    let layout = choose_layout(&tables, 1, None, None).unwrap().unwrap();
+    let layout = choose_layout(&tables, 1, Striping::default()).unwrap().unwrap();
     let [in_flight, _queued] = [0, 0].map(|size| truncate(&mut tables, FILE, &layout, size).unwrap());
 
     let recovery = protocol::history::RecoveryId(1);

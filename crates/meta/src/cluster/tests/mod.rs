@@ -1,5 +1,6 @@
 //! The tables and the steward together, with servers whose reports the test dictates.
 
+mod codes;
 mod files;
 mod findings;
 mod groups;

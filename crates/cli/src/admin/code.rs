@@ -1,0 +1,57 @@
+//! `code set` and `code add`: the erasure codes that new files can have.
+
+use anyhow::{Context, Result};
+use protocol::cluster::{AddCode, GetStatus, SetCode};
+
+use super::{Admin, status_json};
+use crate::{format, process};
+
+#[derive(clap::Subcommand)]
+pub enum Code {
+    /// Give new files this code. Existing files keep theirs
+    #[command(after_help = "Example:\n  stripeline code set 16+4")]
+    Set {
+        /// Data and parity fragments
+        #[arg(value_name = "K+M")]
+        code: layout::Code,
+        /// The code of each file's first chunk, which is all that a small file has [default: for a wide code, a narrow
+        /// one with as much parity]
+        #[arg(long, value_name = "K+M")]
+        first_chunk: Option<layout::Code>,
+        #[command(flatten)]
+        admin: Admin,
+    },
+    /// Make groups of a code, for `setstripe --code` to choose. They are never removed
+    #[command(after_help = "Example:\n  stripeline code add 8+2")]
+    Add {
+        /// Data and parity fragments
+        #[arg(value_name = "K+M")]
+        code: layout::Code,
+        #[command(flatten)]
+        admin: Admin,
+    },
+}
+
+impl Code {
+    pub fn run(self) -> Result<()> {
+        process::block_on(async {
+            match self {
+                Self::Set { code, first_chunk, admin } => {
+                    let (link, first_code) = (admin.link()?, first_chunk.or(code.for_first_chunk()));
+                    link.call(SetCode { code, first_code }).await?.context("cannot set the code")?;
+                    let status = link.call(GetStatus).await?;
+                    let text =
+                        || format!("Existing files keep their codes.\n{}", format::describe_code(&status));
+                    admin.print(|| status_json(&status), text)
+                }
+                Self::Add { code, admin } => {
+                    let link = admin.link()?;
+                    link.call(AddCode(code)).await?.context("cannot add the code")?;
+                    let status = link.call(GetStatus).await?;
+                    let text = || format!("`stripeline setstripe --code {code}` now chooses that code.\n");
+                    admin.print(|| status_json(&status), text)
+                }
+            }
+        })
+    }
+}
