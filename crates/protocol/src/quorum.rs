@@ -101,8 +101,8 @@ impl Header {
 
 /// Whether an undecided record can be neither decoded nor ruled out, when so many members have answered.
 ///
-/// It takes two losses. The write may have returned, so its bytes are unreadable until a former supplies them or they
-/// are overwritten.
+/// It takes two losses, or a silent former beside members that have restarted. The write may have returned, so its
+/// bytes are unreadable until a former supplies them or is known to be lost, or they are overwritten.
 pub fn is_stranded(code: Code, heard: usize, holders: usize) -> bool {
     heard == code.n() && holders < code.k()
 }
@@ -119,7 +119,8 @@ pub fn fence_quorum(code: Code) -> usize {
 }
 
 /// Whether a file's records from earlier epochs are decided for good. `settled` has the members that take no more
-/// writes of those epochs, and have marked every such record that they know.
+/// writes of those epochs, and have marked every such record that they know, unless it [is stranded](is_stranded). No
+/// reader passes over a stranded record, so nobody can tell when it is decided.
 ///
 /// Absent is not enough: a settler that misses one lacker's answer fills in a record that k members hold, though
 /// readers have passed over it. But a record that m + 1 members lack has fewer than k fragments, and cannot be
@@ -175,11 +176,18 @@ impl Evidence {
 
     /// Whether no member can have taken a record beneath this compacted one. So all must know it. One that is waiting
     /// keeps it from being absent, and so must be the only one that lacks it. But if m is 1, a record beneath it needs
-    /// every member too, and any one that holds the compaction refuses that.
+    /// every member too, and any one that holds the compaction refuses that. Likewise m holders leave too few for it.
     pub fn may_fill_compaction(&self, code: Code) -> bool {
         let lackers = self.inherited.len() + self.inherited_blank.len() + self.inherited_waiting.len();
         let is_known_to_all = self.holders.len() + lackers == code.n();
-        code.m() == 1 || is_known_to_all && (self.inherited_waiting.is_empty() || lackers == 1)
+        let leaves_too_few = self.holders.len() >= code.m().max(code.k());
+        code.m() == 1
+            || is_known_to_all && (self.inherited_waiting.is_empty() || lackers == 1 || leaves_too_few)
+    }
+
+    /// Whether a member has the record, or at least its header.
+    pub fn is_known_to(&self, seat: Seat) -> bool {
+        self.may_supply(seat) || self.inherited.contains(seat)
     }
 
     /// Whether a member lacks the record that a former of its seat may have held.
@@ -312,15 +320,19 @@ mod tests {
     }
 
     #[test]
-    fn a_compacted_record_is_not_filled_in_while_a_waiting_member_and_another_lack_it() {
-        let may_fill = |last| {
-            let mut evidence = Evidence::default();
-            (0..4).for_each(|seat| evidence.add(Seat(seat), Holding::Fragment, false));
-            evidence.add(Seat(4), Holding::Inherited(Waiting), false);
-            evidence.add(Seat(5), last, false);
-            evidence.may_fill_compaction(code())
+    fn a_compacted_record_is_not_filled_in_while_a_waiting_member_and_k_others_lack_it() {
+        let may_fill = |code: &str, holders| {
+            let (code, mut evidence): (Code, _) = (code.parse().unwrap(), Evidence::default());
+            evidence.add(Seat(0), Holding::Inherited(Waiting), false);
+            for seat in code.seats().skip(1) {
+                let holding =
+                    if seat.index() <= holders { Holding::Fragment } else { Holding::Inherited(Joining) };
+                evidence.add(seat, holding, false);
+            }
+            evidence.may_fill_compaction(code)
         };
-        assert_eq!([Holding::Fragment, Holding::Inherited(Joining)].map(may_fill), [true, false]);
+        assert_eq!([may_fill("1+2", 2), may_fill("2+3", 3), may_fill("4+2", 4)], [true; 3]);
+        assert_eq!([may_fill("1+2", 1), may_fill("2+3", 2), may_fill("4+2", 3)], [false; 3]);
     }
 
     #[test]

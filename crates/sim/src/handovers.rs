@@ -234,7 +234,8 @@ fn a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member() {
         let plan =
             |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, code, count) };
         passes(8, plan, async |cluster, workload| {
-            cluster.has_operator.set(true);
+            // Where a move meets a loss, a compaction can be filled in only if k is 2 or more.
+            cluster.has_operator.set(code == "1+2");
             let (world, old) = (&cluster.world, cluster.with_role(Role::Store));
             let mut worker = workload.worker(cluster).await;
             worker.create("a", false).await.expect("all is well");
@@ -255,7 +256,6 @@ fn a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member() {
 fn a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compaction() {
     let plan = |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, "2+2", 6) };
     passes(4, plan, async |cluster, workload| {
-        cluster.has_operator.set(true);
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
         for offset in 0..40 {
