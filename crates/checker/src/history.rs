@@ -124,6 +124,7 @@ pub struct Ticket(usize);
 pub struct History {
     events: Vec<Event>,
     latest: u64,
+    pub(crate) has_writes_in_doubt: bool,
 }
 
 impl History {
@@ -159,6 +160,12 @@ impl History {
         }
     }
 
+    /// Notes that a server has extended a file over a write that was in doubt. A write that did not succeed may then
+    /// leave its file longer without its bytes. Nothing else is judged differently.
+    pub fn note_write_in_doubt(&mut self) {
+        self.has_writes_in_doubt = true;
+    }
+
     /// Every call.
     pub fn events(&self) -> &[Event] {
         &self.events
@@ -178,7 +185,7 @@ impl History {
 
 impl FromIterator<Event> for History {
     fn from_iter<I: IntoIterator<Item = Event>>(events: I) -> History {
-        History { events: events.into_iter().collect(), latest: 0 }
+        History { events: events.into_iter().collect(), ..History::default() }
     }
 }
 

@@ -37,7 +37,9 @@ use timeline::Timeline;
 
 /// Like [`check`], by the contract of buffered writes. `callers` has one entry for each event.
 pub fn check_buffered(history: &History, callers: &[Caller]) -> Result<Summary, Violation> {
-    check(&buffered::relax(history, callers)).map(|_| Summary::of(history))
+    let mut relaxed = buffered::relax(history, callers);
+    relaxed.has_writes_in_doubt = history.has_writes_in_doubt;
+    check(&relaxed).map(|_| Summary::of(history))
 }
 
 /// Judges a history in which every file began empty and every name absent.
@@ -56,7 +58,7 @@ pub fn check(history: &History) -> Result<Summary, Violation> {
     for events in by_file.into_values() {
         let timeline = Timeline::new(events);
         bytes::check(&timeline)?;
-        size::check(&timeline)?;
+        size::check(&timeline, history.has_writes_in_doubt)?;
     }
     names::check(on_names)?;
     Ok(Summary::of(history))

@@ -298,3 +298,18 @@ fn write_only_nodes_overwrite_each_other_in_order_only_after_a_sync() {
     assert_eq!(with(9..10), None);
     assert_eq!(with(3..4), Some(Kind::Stale));
 }
+
+#[test]
+fn only_a_failed_write_may_end_a_file_with_a_hole_and_only_once_one_was_in_doubt() {
+    let is_accepted = |outcome, in_doubt| {
+        let write = event(0..1, Call::Write { file: FILE, offset: 0, len: 10, stamp: Stamp(1) }, outcome);
+        let mut history = History::from_iter([write, read(2..3, &[(HOLE, 10)])]);
+        if in_doubt {
+            history.note_write_in_doubt();
+        }
+        check(&history).is_ok()
+    };
+    let failed = || Outcome::Failed("its client died".into());
+    assert!(is_accepted(failed(), true));
+    assert!(!is_accepted(failed(), false) && !is_accepted(Outcome::Done, true));
+}

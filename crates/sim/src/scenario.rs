@@ -104,6 +104,7 @@ async fn run(
         biased;
         ended = life => ended,
         never = cluster.supervise() => match never {},
+        never = workload.watch_for_doubts(world) => match never {},
     };
     // A wrong answer matters more than whatever else went wrong, and often explains it.
     let summary = workload.check().map_err(Failure::Broken)?;

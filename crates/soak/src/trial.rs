@@ -276,7 +276,15 @@ impl Trial {
 
     /// Judges the history so far. The load must have ended.
     pub fn judge(&self) -> Result<Summary> {
-        let history = self.history()?;
+        let mut history = self.history()?;
+        if self
+            .cluster
+            .plan()
+            .daemons()
+            .any(|node| self.cluster.log(node).contains("extending a file over a write"))
+        {
+            history.note_write_in_doubt();
+        }
         let summary = match self.is_buffered() {
             true => crate::check_buffered(&history, &self.excused)?,
             false => checker::check(&history)?,
