@@ -118,6 +118,20 @@ pub fn await_rebuilt(trial: &Trial, node: Node) -> Result<()> {
     })
 }
 
+/// Acts as an operator who knows that a server is destroyed: removes it if `status` comes to name it as awaited, and
+/// does nothing if the cluster heals without that.
+pub fn remove_if_awaited(trial: &Trial, node: Node) -> Result<()> {
+    let mut is_awaited = false;
+    await_status(trial, &format!("{node} to be rebuilt or awaited"), |status| {
+        is_awaited = server(trial, status, node)["awaited"] == true;
+        is_awaited || status["health"] == "ok" && server(trial, status, node)["seats"] == 0
+    })?;
+    if is_awaited {
+        trial.cluster.run(&["server", "remove", &trial.cluster.address(node)])?;
+    }
+    Ok(())
+}
+
 pub fn votes(trial: &Trial, status: &Value, node: Node) -> bool {
     status["voters"].as_array().is_some_and(|voters| voters.contains(&trial.cluster.address(node).into()))
 }

@@ -42,6 +42,7 @@ fn every_write_that_returned_survives_a_power_cut_from_which_a_server_never_retu
         .nodes()
         .filter(|&node| node != voters[0])
         .try_for_each(|node| trial.cluster.start(node))?;
+    remove_if_awaited(&trial, voters[0])?;
     await_rebuilt(&trial, voters[0])?;
     trial.verify()?;
     trial.start_load()?;
