@@ -14,7 +14,7 @@ use protocol::guest::Receipt;
 use protocol::quorum::{Standing, Tally};
 use protocol::read_lease::SERVER_TERM;
 use protocol::store::{Ack, Refusal, Write};
-use protocol::users::Limit;
+use protocol::users::{Limit, ROOT};
 use protocol::{
     Epoch, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version, WriterId,
     sabotaged,
@@ -167,6 +167,30 @@ impl Writer {
             header.version.writer = header.guest_writer();
         }
         header
+    }
+}
+
+impl Servers {
+    /// Makes one attempt to make a file reach as far as `record`, with a record of no bytes. Tells whether it succeeded.
+    ///
+    /// Unlike a write, it never moves on to a later generation, so a truncate that cuts `record` off undoes it too.
+    pub async fn extend_over(&self, group: GroupId, record: &Header) -> bool {
+        let Ok(roster) = self.roster(group) else { return false };
+        let end = record.range().end;
+        let stripe = Stripe { range: end..end, ..record.stripe.clone() };
+        let (fragments, writer) = (stripe.encode(&[]), WriterId(self.host().random().into()));
+        let mut header = Header { user: ROOT, epoch: roster.group.epoch, stripe, ..record.clone() };
+        // The second round is for a floor, which a compaction may have laid above `record`.
+        let mut above = record.version;
+        for _ in 0..2 {
+            header.version = Version { writer, counter: above.counter.saturating_add(1), ..record.version };
+            match send(self, &roster, &header, &fragments, &HeldBack::default()).await {
+                Ok(heard) if heard.floor <= header.version => return true,
+                Ok(heard) => above = heard.floor,
+                Err(_) => break,
+            }
+        }
+        false
     }
 }
 

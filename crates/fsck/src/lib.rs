@@ -18,6 +18,8 @@ mod restored;
 
 use client::{Client, Result};
 use futures::{StreamExt, stream};
+use protocol::cluster::GetStatus;
+use protocol::status::awaited_advice;
 
 use members::Members;
 pub use report::{Problem, Report};
@@ -55,6 +57,8 @@ pub async fn check(client: &Client, path: &str, mut progress: impl FnMut(Progres
         progress(Progress::Chunks(done + 1, chunks.len()));
     }
     report.silent_servers = members.silent();
+    let awaited = client.meta().call(GetStatus).await?.servers.into_iter().filter(|server| server.awaited);
+    report.awaited_servers = awaited.map(|server| awaited_advice(server.id, &server.address)).collect();
     report.put_in_order();
     Ok(report)
 }

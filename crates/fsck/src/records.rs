@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use layout::Stripe;
-use protocol::quorum::{Doubt, is_stranded};
+use protocol::quorum::{Doubt, Standing, is_stranded};
 use protocol::resolve::{Plan, Source, resolve};
 use protocol::store::{Fetch, Found, Lookup, Priority, Refusal};
 use protocol::{Group, Header, Holding, Seat, Sighting};
@@ -111,9 +111,15 @@ async fn look_up(
             Ok(plan) => return Some(plan),
             Err(Doubt::TooFew) => return None,
             Err(Doubt::Undecided(header)) => {
-                if is_stranded(group.code, answers.len(), holders(&answers, &header)) {
+                if is_stranded(group.code, answers.len(), count(&answers, &header, Holding::Fragment)) {
                     let range = chunk + u64::from(header.range().start)..header.end();
-                    report.problems.push(Problem::Stranded { path: object.path.to_owned(), range });
+                    let path = object.path.to_owned();
+                    report.problems.push(
+                        match count(&answers, &header, Holding::Inherited(Standing::Waiting)) {
+                            0 => Problem::Stranded { path, range },
+                            _ => Problem::InDoubt { path, range },
+                        },
+                    );
                 } else {
                     report.undecided_records += 1;
                 }
@@ -125,8 +131,8 @@ async fn look_up(
     }
 }
 
-fn holders(answers: &[(Seat, Found)], header: &Header) -> usize {
-    let holds = |record: &&Sighting| record.header == *header && record.holding == Holding::Fragment;
+fn count(answers: &[(Seat, Found)], header: &Header, holding: Holding) -> usize {
+    let holds = |record: &&Sighting| record.header == *header && record.holding == holding;
     answers.iter().flat_map(|(_, found)| &found.records).filter(holds).count()
 }
 

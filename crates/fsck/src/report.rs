@@ -27,6 +27,8 @@ pub struct Report {
     pub removed: Vec<String>,
     /// The addresses of servers that did not answer.
     pub silent_servers: Vec<String>,
+    /// For each server without which a group cannot recover, what `status` advises.
+    pub awaited_servers: Vec<String>,
     /// What will not mend by itself, by path.
     pub problems: Vec<Problem>,
 }
@@ -44,6 +46,8 @@ pub enum Problem {
     Lost { path: String, range: Range<u64> },
     /// A write to this range may have returned, and the members have too few fragments of it.
     Stranded { path: String, range: Range<u64> },
+    /// The same, but a server that has been replaced may know whether it did. Reads wait for its return or removal.
+    InDoubt { path: String, range: Range<u64> },
     /// No member of one of its groups knows of its last truncate, so bytes that were cut off may be back.
     LostTruncate { path: String },
     /// The fragments of this range pass their checksums, yet the parity is not that of the data.
@@ -88,6 +92,7 @@ impl Problem {
             Self::Lost { path, range }
             | Self::Unreachable { path, range }
             | Self::Stranded { path, range }
+            | Self::InDoubt { path, range }
             | Self::WrongParity { path, range } => (path, None, range.start),
             Self::Unchecked { path, group } | Self::Misplaced { path, group, .. } => (path, Some(*group), 0),
             Self::LostTruncate { path } | Self::Orphan { path, .. } | Self::Dangling { path } => {
@@ -111,6 +116,12 @@ impl fmt::Display for Problem {
                 write!(
                     out,
                     "{path}: bytes {range:?} were being written when two servers were lost, and cannot be read"
+                )
+            }
+            Self::InDoubt { path, range } => {
+                write!(
+                    out,
+                    "{path}: bytes {range:?} were being written when a server stopped, and wait for that server"
                 )
             }
             Self::LostTruncate { path } => {

@@ -16,6 +16,8 @@ mod crowds;
 #[cfg(test)]
 mod demands;
 mod disks;
+#[cfg(test)]
+mod doubts;
 mod excuses;
 mod faults;
 #[cfg(test)]

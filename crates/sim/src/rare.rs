@@ -12,6 +12,7 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("awaited server removed", "needs a destroyed server beside restarts; staged in handovers.rs"),
     ("broken invariant", "only a bug reaches it"),
     ("buffer lost with its lease", "needs an unsent write at a lapse; staged in the node's tests of buffers"),
+    ("file extended over a write in doubt", "needs a silent server beside restarts; staged in doubts.rs"),
     ("fill refused under a compaction", "needs an old disk during a compaction; staged in traps.rs"),
     ("filled in under a floor", "needs a failed write beneath a compaction: about 1 seed in 400"),
     ("group learnt", "drawn seeds restore no backup; staged in restores.rs"),

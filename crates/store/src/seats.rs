@@ -10,7 +10,7 @@ use std::sync::Arc;
 use host::Task;
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Refusal};
-use protocol::{At, Epoch, Former, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
+use protocol::{At, Epoch, Former, Group, GroupId, Header, Sabotage, Seat, ServerId, Version, sabotaged};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use vault::Tables;
@@ -86,6 +86,8 @@ pub(crate) struct Term {
     /// By seat: how far the peer has read.
     pub(crate) collected: Vec<Cursor>,
     pub(crate) decisions: Decisions,
+    /// The records that no reader can pass over until they are beyond filling in. A lock need not wait for these.
+    pub(crate) stranded: BTreeSet<Version>,
     pub(crate) bells: Arc<Bells>,
     _chores: [Task; 3],
 }
@@ -355,6 +357,7 @@ impl Server {
             owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],
             decisions: Decisions::default(),
+            stranded: BTreeSet::new(),
             _chores: chores::start_for_seat(&post),
             bells: post.bells,
         }

@@ -82,12 +82,16 @@ fn summary(report: &Report) -> String {
     lines
         .extend(notes.iter().filter(|(count, _)| *count > 0).map(|(count, note)| format!("{count} {note}.")));
     lines.extend(report.silent_servers.iter().map(|address| format!("{address} did not answer.")));
+    lines.extend(report.awaited_servers.iter().map(|advice| format!("{advice}.")));
     lines.extend(report.problems.is_empty().then(|| "Nothing is lost.".to_owned()));
     lines.join("\n") + "\n"
 }
 
 fn advice(report: &Report) -> String {
     let remedy = match report.silent_servers[..] {
+        _ if !report.awaited_servers.is_empty() => {
+            "start or remove the servers that are awaited, and check again"
+        }
         [] => {
             "bring back any server or disk that is missing and check again, or else copy those files in from elsewhere"
         }

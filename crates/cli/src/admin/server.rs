@@ -25,7 +25,11 @@ pub enum Server {
         #[arg(long)]
         cancel: bool,
     },
-    /// Give up on a dead server now, without waiting out its grace; `status` shows the rebuild
+    /// Declare a dead server's data lost, so that nothing waits for it; `status` shows the rebuild
+    #[command(
+        after_help = "If the server can be started again with its disk, do that instead. Removing it can lose \
+                            acknowledged writes if another server's disk was also lost or put back to an older copy."
+    )]
     Remove {
         #[command(flatten)]
         target: Target,

@@ -12,6 +12,7 @@ mod mounted {
     mod clients;
     mod damaged_directories;
     mod disks;
+    mod doubts;
     mod endurance;
     mod full_disks;
     mod hung_disks;

@@ -9,8 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::Servers;
 use parking_lot::Mutex;
+use protocol::ServerId;
 use protocol::cluster::{FetchGroups, Request};
 use protocol::meta::RequestId;
+use protocol::status::awaited_advice;
 use protocol::wire::encode;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -134,9 +136,11 @@ impl Service {
     }
 
     async fn keep_house(&self) -> Result<(), Deposed> {
+        let mut awaited = BTreeSet::new();
         loop {
             let survey = self.survey()?;
             self.attendance.lock().prune(&survey.roster);
+            log_awaited(&survey, &mut awaited);
             let balanced = self.steward.lock().plan(&survey).is_empty();
             self.chronicle.lock().record(&survey, balanced);
             self.chronicle.lock().users.count_requests(survey.now, || self.leader.requests_by_user());
@@ -187,6 +191,16 @@ impl Service {
             sleep(POLL).await;
         }
     }
+}
+
+/// Logs each server that has come to be awaited, or has ceased to be.
+fn log_awaited(survey: &Survey, logged: &mut BTreeSet<ServerId>) {
+    let awaited = super::steward::awaited(survey);
+    for server in awaited.difference(logged).filter_map(|id| survey.roster.servers.get(id)) {
+        tracing::warn!("{}", awaited_advice(server.id, &server.address));
+    }
+    logged.difference(&awaited).for_each(|server| tracing::info!(%server, "a server is no longer awaited"));
+    *logged = awaited;
 }
 
 fn narrate(survey: &Survey, command: &Command) {

@@ -119,6 +119,11 @@ impl Book<'_, '_> {
         Ok(Ok(Extent { standing, outline, beyond }))
     }
 
+    /// How far its marks and cuts show a file to reach.
+    pub(crate) fn reach(&self, file: FileId) -> Result<Reach> {
+        Ok(self.object(file)?.outline.reach)
+    }
+
     /// A page of the chunks that it has records in, from this file and offset on.
     pub(crate) fn chunks(&self, (file, offset): (FileId, u64), standing: Standing) -> Result<Chunks> {
         let keys = (object_key(self.tenure, file), offset)..=((self.tenure, u64::MAX), u64::MAX);

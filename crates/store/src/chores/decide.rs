@@ -15,9 +15,10 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::cluster::NewEpoch;
 use protocol::quorum::{Evidence, Standing, Tally, Verdict, is_stranded};
+use protocol::size::Reach;
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::users::Limit;
-use protocol::{Epoch, Header, Sabotage, Seat, Seats, Version, sabotaged};
+use protocol::{Epoch, Group, Header, Sabotage, Seat, Seats, Version, sabotaged};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Post;
@@ -53,12 +54,29 @@ pub(super) struct Finding {
     pub(super) verdict: Option<Verdict>,
     /// A witness set has answered, and nobody knows of a [`protocol::Fact::Settled`] that applies to the record.
     pub(super) may_fill: bool,
+    /// Whether all who answered had caught up.
+    is_from_caught_up: bool,
 }
 
 impl Finding {
     fn is_stranded(&self, heard: Seats) -> bool {
         let holders = self.evidence.holders.len();
         self.verdict == Some(Verdict::Undecided) && is_stranded(self.header.stripe.code, heard.len(), holders)
+    }
+
+    /// Whether it is stranded, and can never be both absent and decodable. Fewer than m members lack it without having
+    /// inherited it, and each whose former may have a fragment allows for that.
+    fn is_never_passed_over(&self, group: &Group, heard: Seats) -> bool {
+        let allows_for_formers =
+            |seat| group.member(seat).formers.is_empty() || self.evidence.is_known_to(seat);
+        let is_at_hand = |&seat: &Seat| {
+            self.evidence.holders.contains(seat) || self.header.stripe.all_blocks(seat).is_empty()
+        };
+        let is_undecodable = group.code.seats().filter(is_at_hand).count() < group.code.k();
+        self.is_stranded(heard)
+            && is_undecodable
+            && self.is_from_caught_up
+            && group.code.seats().all(allows_for_formers)
     }
 
     /// Whether every member has answered, and only a former's word could decide the record.
@@ -134,7 +152,14 @@ pub(super) async fn run(post: Post) {
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
             member.stranded = stranded || member.stranded && !is_first;
             member.needs_a_former = needs_a_former || member.needs_a_former && !is_first;
+            let lasting = open.iter().filter(|finding| finding.is_never_passed_over(&post.group, heard));
+            member.term.stranded.extend(lasting.map(|finding| finding.header.version));
         });
+        // A server that is only slow to start gets some time first, because its word would decide the write.
+        if began.elapsed() >= post.server.config.tuning.settle_after {
+            let awaited = open.iter().filter(|finding| demanded.contains(&finding.header));
+            keep_sizes(&post, awaited, heard).await;
+        }
 
         let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);
         let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);
@@ -174,6 +199,28 @@ pub(super) async fn run(post: Post) {
             sleep(REST_PER_RECORD * polled).await;
         }
         rest(&post, is_first && page.is_empty() && undecided == 0).await;
+    }
+}
+
+/// Makes files as long as their records that can be neither decoded nor ruled out, so that `stat` need not wait.
+///
+/// Such a write may have returned, so the size must cover it. But a size must not shrink if the write is dropped
+/// later. So the file is extended for good, as by `fallocate`, and is then left with zeros where the write failed.
+async fn keep_sizes(post: &Post, findings: impl Iterator<Item = &Finding>, heard: Seats) {
+    let code = post.group.code;
+    let is_stuck = |it: &&Finding| {
+        let is_undecodable = it.evidence.holders.len() < code.k() && heard.len() > code.k();
+        let is_old_write = it.header.epoch < post.group.epoch && !it.header.compacted;
+        it.verdict == Some(Verdict::Undecided) && it.is_from_caught_up && is_undecodable && is_old_write
+    };
+    for Finding { header, .. } in findings.filter(is_stuck) {
+        if post.step(|_, book| book.reach(header.file)).is_ok_and(|reach| reach < Reach::from(header)) {
+            tracing::warn!(rare = "file extended over a write in doubt", file = %header.file, size = header.end(),
+                "extending a file over a write that may have been acknowledged");
+            if timeout(POLL, post.server.peers.extend_over(post.group.id, header)).await != Ok(true) {
+                return;
+            }
+        }
     }
 }
 
@@ -289,7 +336,8 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Findin
     };
     let witnesses: Tally = answers.values().map(|polled| polled.standing).collect();
     let may_fill = !is_settled && witnesses.has_witness_set(code);
-    Finding { verdict: (!covered).then_some(verdict), may_fill, header, evidence }
+    let is_from_caught_up = heard.iter().all(|&(_, standing)| standing == Standing::CaughtUp);
+    Finding { verdict: (!covered).then_some(verdict), may_fill, header, evidence, is_from_caught_up }
 }
 
 /// Each user's records go in a request of their own, so that they do not wait for another's to be filled in.

@@ -111,7 +111,7 @@ impl Server {
 /// An absent record is dropped even if it could be filled in, since readers have been passing over it.
 fn decide(
     post: &Post,
-    Finding { header, evidence, verdict, may_fill }: &Finding,
+    Finding { header, evidence, verdict, may_fill, .. }: &Finding,
 ) -> Answer<Option<Decision>> {
     let is_source = |&seat: &Seat| evidence.may_supply(seat) || !post.group.member(seat).formers.is_empty();
     let sources = post.group.code.seats().filter(is_source).count();

@@ -1,0 +1,142 @@
+//! Every node dies in the middle of a checkpoint, and one server stays away. It may know that a write had returned.
+
+use std::fs;
+use std::ops::Range;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use checker::Outcome;
+use harness::{Node, Plan};
+use serde_json::Value;
+use soak::Trial;
+
+use crate::scene::*;
+
+/// Kills every node under load, and starts all but one server, which it returns once `status` names it as awaited.
+/// Two servers are frozen first, so that the last writes reach only k members.
+fn crash(code: &str) -> Result<(Trial, Node)> {
+    let plan = Plan {
+        code: Some(code.into()),
+        mount_flags: vec!["--deadline=40s".into()],
+        ..plan(&["--grace=30s"])
+    };
+    let mut trial = Trial::start(binary(), plan, PLAIN)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    Job::new(&mut trial, 16)?.checkpoint("finished")?;
+    Job::new(&mut trial, 32)?.checkpoint("interrupted")?;
+    let mut job = Job::new(&mut trial, 64)?;
+    trial.excusing_errors(|trial| {
+        others.iter().try_for_each(|&node| trial.cluster.pause(node))?;
+        thread::scope(|scope| {
+            scope.spawn(|| job.checkpoint("interrupted"));
+            let stalled = await_stalled(trial);
+            trial.cluster.kill_all(trial.cluster.plan().nodes())?;
+            stalled
+        })?;
+        trial.kill_load()
+    })?;
+    drop(job);
+    let absent = voters[0];
+    trial
+        .cluster
+        .plan()
+        .nodes()
+        .filter(|&node| node != absent)
+        .try_for_each(|node| trial.cluster.start(node))?;
+    await_status(&trial, "the server to be awaited", |status| {
+        server(&trial, status, absent)["awaited"] == true
+            && has_finding(&trial, status, absent, "server remove")
+    })?;
+    ensure!(trial.cluster.run(&["status"])?.contains("AWAITED"));
+    let is_logged =
+        || Ok(trial.cluster.plan().daemons().any(|node| trial.cluster.log(node).contains("is awaited")));
+    harness::wait_until("the leader to log it", is_logged)?;
+    Ok((trial, absent))
+}
+
+/// The ranges of one file that `fsck` finds in doubt. It must find nothing else there.
+fn ranges_in_doubt(trial: &Trial, name: &str) -> Result<Vec<Range<u64>>> {
+    let fsck = trial.cluster.command().args(["fsck", "--json"]).arg(format!("/load/{name}")).output()?;
+    let report: Value = serde_json::from_slice(&fsck.stdout)?;
+    ensure!(report["awaited_servers"][0].is_string(), "{report}");
+    let range = |problem: &Value| {
+        ensure!(problem["kind"] == "in_doubt", "{problem}");
+        Ok(serde_json::from_value(problem["range"].clone())?)
+    };
+    report["problems"].as_array().context("no list of problems")?.iter().map(range).collect()
+}
+
+/// With no operator, the rebuild finishes, and all works but reading the bytes in doubt.
+fn use_all_the_rest(trial: &mut Trial, absent: Node) -> Result<()> {
+    await_status(trial, "the rest of the rebuild", |status| {
+        let is_joining = servers(status).any(|server| server["state"] == "joining");
+        server(trial, status, absent)["seats"] == 0
+            && status["rebuild"]["remaining_bytes"] == 0
+            && !is_joining
+    })?;
+    for entry in fs::read_dir(trial.dir(0))? {
+        entry?.metadata()?;
+    }
+    assert_eq!(ranges_in_doubt(trial, "finished")?, []);
+    let doubts = ranges_in_doubt(trial, "interrupted")?;
+    let first = doubts.first().context("no write is in doubt")?.clone();
+
+    let mut user = trial.recorder(1)?;
+    for (name, doubts) in [("finished", &[][..]), ("interrupted", &doubts)] {
+        let (file, size) =
+            (user.open(name)?.context("it is gone")?, fs::metadata(trial.dir(1).join(name))?.len());
+        let mut start = 0;
+        for gap in doubts.iter().chain([&(size..size)]) {
+            let outcome = user.read(&file, start, gap.start.saturating_sub(start))?;
+            ensure!(matches!(outcome, Outcome::Data(_)), "{outcome}");
+            start = gap.end;
+        }
+    }
+    let file = user.open("interrupted")?.context("it is gone")?;
+    let outcome = trial.excusing_errors(|_| user.read(&file, first.start, 1))?;
+    ensure!(matches!(outcome, Outcome::Failed(_)), "a byte in doubt was read: {outcome}");
+    succeeded(user.write(&file, first.start, 1000)?)?;
+    ensure!(matches!(user.read(&file, first.start, 1000)?, Outcome::Data(_)));
+    Job::new(trial, 16)?.checkpoint("next")?;
+    ensure!(server(trial, &trial.cluster.status()?, absent)["awaited"] == true, "time alone ended the wait");
+    Ok(())
+}
+
+fn remove(mut trial: Trial, absent: Node) -> Result<()> {
+    trial.cluster.run(&["server", "remove", &trial.cluster.address(absent)])?;
+    await_rebuilt(&trial, absent)?;
+    trial.start_load()?;
+    trial.conclude().map(drop)
+}
+
+fn bring_back(mut trial: Trial, absent: Node) -> Result<()> {
+    trial.cluster.start(absent)?;
+    trial.start_load()?;
+    trial.conclude().map(drop)
+}
+
+#[test]
+fn only_the_bytes_in_doubt_wait_until_a_dead_server_is_removed() -> Result<()> {
+    let (mut trial, absent) = crash("4+2")?;
+    use_all_the_rest(&mut trial, absent)?;
+    remove(trial, absent)
+}
+
+#[test]
+fn writes_in_doubt_are_decided_when_the_server_returns() -> Result<()> {
+    let (trial, absent) = crash("4+2")?;
+    bring_back(trial, absent)
+}
+
+#[test]
+fn with_three_copies_a_group_waits_until_a_dead_server_is_removed() -> Result<()> {
+    let (trial, absent) = crash("1+2")?;
+    assert_eq!(trial.cluster.status()?["health"], "unavailable");
+    remove(trial, absent)
+}
+
+#[test]
+fn with_three_copies_a_group_goes_on_when_the_server_returns() -> Result<()> {
+    let (trial, absent) = crash("1+2")?;
+    bring_back(trial, absent)
+}

@@ -1,0 +1,149 @@
+//! Staged like the [`crate::regressions`]: a power cut in the middle of a write, from which one server does not return.
+//!
+//! The write is on k - 1 of the survivors. The silent server and an old disk could have completed it, so it is *in
+//! doubt*. Nothing else may wait, and everything must heal once the server is back or has been removed.
+
+use std::rc::Rc;
+
+use client::namespace::{Lock, LockFamily, LockMode};
+use futures::future::join;
+use protocol::cluster::{Retire, Retirement};
+use protocol::status::Health;
+use simhost::{Dice, Node};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, Daemon};
+use crate::regressions::passes;
+use crate::traps::{SECOND, members_then_spares, servers, set_paths};
+use crate::workload::{Worker, Workload};
+use crate::{Plan, inspection};
+
+/// The file is this long, and the write in doubt covers `IN_DOUBT` bytes from there on. All lie in the first chunk.
+const SIZE: u64 = 100;
+/// It has bytes in every column. A fragment that is empty needs no holder, so a shorter write might be filled in.
+const IN_DOUBT: u64 = 300;
+
+fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
+    move |dice| Plan { deadline: SECOND * 30, buffered: false, ..Plan::quiet(dice, code, servers) }
+}
+
+/// Cuts the power of every server and of a writer who holds a lock. Returns the server that is to stay off.
+async fn cut_power_during_a_write(cluster: &Cluster, workload: &Workload) -> Rc<Daemon> {
+    let machine = cluster.world.node("writer");
+    let mut writer = workload.worker_on(cluster, &machine).await;
+    writer.create("a", false).await.expect("all is well");
+    writer.write(0, SIZE).await.expect("all is well");
+    sleep(SECOND * 30).await;
+    let lock = writer.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
+    writer.open.as_ref().expect("it is open").lock(lock).await.expect("all is well");
+
+    let (all, writers) = (members_then_spares(cluster, &writer), [machine]);
+    set_paths(cluster, false, &all[cluster.plan.code.k()..], &writers);
+    assert!(timeout(SECOND / 2, writer.write(SIZE, IN_DOUBT)).await.is_err(), "it reaches only k members");
+    writers[0].power_off();
+    writers[0].reset_connections(1.0);
+    servers(cluster).iter().for_each(Node::power_off);
+    cluster.daemons().into_iter().find(|daemon| daemon.node == all[0]).expect("it is a server")
+}
+
+/// The servers that `status` names as awaited, by address.
+async fn awaited(cluster: &Cluster) -> Vec<String> {
+    let status = inspection::status(cluster).await.expect("the service is up");
+    status.servers.into_iter().filter(|server| server.awaited).map(|server| server.address).collect()
+}
+
+/// Checks that ten minutes decide nothing, and that only reads of the bytes in doubt fail.
+async fn use_all_the_rest(cluster: &Cluster, workload: &Workload, silent: &Daemon) -> Worker {
+    sleep(SECOND * 600).await;
+    assert_eq!(awaited(cluster).await, [silent.address()]);
+    let status = inspection::status(cluster).await.expect("the service is up");
+    assert_eq!((status.health, status.rebuild.remaining_bytes), (Health::Degraded, 0));
+    assert!(status.findings[0].contains("stripeline server remove"), "{:?}", status.findings);
+
+    let mut worker = workload.worker(cluster).await;
+    worker.create("a", false).await.expect("it opens");
+    assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT));
+    worker.read(0, SIZE).await.expect("these bytes are not in doubt");
+    worker.write(0, SIZE).await.expect("nor are these");
+    assert!(worker.read(SIZE, 1).await.is_none(), "the write may have returned");
+    let lock = worker.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
+    let locked = timeout(SECOND * 30, worker.open.as_ref().expect("it is open").lock(lock)).await;
+    locked.expect("the dead writer's lock passes on").expect("the service is up");
+
+    let report = fsck::check(&worker.client, "/", |_| {}).await.expect("the servers are up");
+    let range = SIZE..SIZE + IN_DOUBT;
+    assert_eq!(report.problems, [fsck::Problem::InDoubt { path: "/a".into(), range }]);
+    assert!(report.awaited_servers[0].contains(&silent.address()));
+    worker
+}
+
+#[test]
+fn a_write_in_doubt_holds_up_nothing_else_and_is_dropped_once_its_server_is_removed() {
+    for (code, count) in [("2+2", 5), ("4+2", 7), ("2+1", 5), ("3+3", 7)] {
+        passes(2, plan(code, count), async |cluster, workload| {
+            let dead = cut_power_during_a_write(cluster, workload).await;
+            cluster.scrap(&dead);
+            let worker = use_all_the_rest(cluster, workload, &dead).await;
+
+            let status = inspection::status(cluster).await.expect("the service is up");
+            let server = status.servers.iter().find(|server| server.awaited).expect("it is awaited").id;
+            assert_eq!(cluster.service().call(Retire { server, how: Retirement::Remove }).await, Ok(Ok(())));
+            inspection::await_health(cluster).await?;
+            assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT), "a size does not shrink");
+            worker.read(0, SIZE + IN_DOUBT).await.expect("the write is ruled out");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_write_in_doubt_is_decided_once_its_server_is_back() {
+    passes(3, plan("2+2", 5), async |cluster, workload| {
+        let silent = cut_power_during_a_write(cluster, workload).await;
+        let outage = cluster.hold_down(&silent, SECOND * 900);
+        let (_, worker) = join(outage, use_all_the_rest(cluster, workload, &silent)).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, SIZE + IN_DOUBT).await.expect("the write is decided");
+        let bytes = worker.open.as_ref().expect("it is open").read(SIZE, IN_DOUBT as usize).await;
+        assert!(
+            bytes.expect("all is well").iter().any(|&byte| byte != 0),
+            "it may have returned, so it is filled in"
+        );
+        Ok(())
+    });
+}
+
+/// The calm that follows demands full health, and there is no operator.
+#[test]
+fn a_write_in_doubt_needs_no_operator_once_it_is_overwritten_cut_off_or_deleted() {
+    for way in 0..3 {
+        passes(2, plan("2+2", 5), async |cluster, workload| {
+            let dead = cut_power_during_a_write(cluster, workload).await;
+            cluster.scrap(&dead);
+            let worker = use_all_the_rest(cluster, workload, &dead).await;
+            let done = match way {
+                0 => worker.write(SIZE, IN_DOUBT).await,
+                1 => worker.truncate(SIZE).await,
+                _ => worker.unlink("a").await,
+            };
+            done.expect("it does not wait");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_write_in_doubt_does_not_hold_up_stat_where_no_server_is_spare() {
+    passes(2, plan("4+2", 6), async |cluster, workload| {
+        let silent = cut_power_during_a_write(cluster, workload).await;
+        let calls = async {
+            sleep(SECOND * 120).await;
+            let mut worker = workload.worker(cluster).await;
+            worker.create("a", false).await.expect("it opens");
+            assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT));
+            worker.read(0, SIZE).await.expect("these bytes are not in doubt");
+        };
+        join(cluster.hold_down(&silent, SECOND * 300), calls).await;
+        Ok(())
+    });
+}
