@@ -526,9 +526,9 @@ then called its disk old again, which left two blank members and a group that ne
 into the lost part of its log stayed ahead of its head until it logged something new. Now catching up moves the head on. The seed itself was not replayed with the mend,
 but the staged case fails without it: `a_disk_that_went_back_once_is_not_called_old_at_its_next_restart`.
 
-## Open: an old disk and two servers silent for over a minute lost a write
+## An old disk and two servers silent for over a minute lost a write
 
-*Seed 22039904 at `c5f6033`. Not fixed.* At 2+2 a read found an empty file after 4,622 bytes had been acknowledged. The answer is wrong, and the checker is right.
+*Seed 22039904 at `c5f6033`.* At 2+2 a read found an empty file after 4,622 bytes had been acknowledged. The answer is wrong, and the checker is right.
 
 | Time | Event |
 |---|---|
@@ -537,14 +537,8 @@ but the staged case fails without it: `a_disk_that_went_back_once_is_not_called_
 | 65 s | Both are replaced. Their successors are waiting, so calls stall, as they should. |
 | 125 s | The minute of `LOST_AFTER` ends. `store2`, `store3` and one blank successor are a witness set, and none knows the write. The formers are released. |
 
-With the successors' wait tripled, as an experiment, the seed passes. This is the exception in [SEMANTICS.md](../docs/SEMANTICS.md#what-is-not-promised): an old disk
-beside a replaced server that is silent for a minute. The running servers cannot tell it from two servers destroyed in a power cut, after which the group should heal unaided.
-
-| Option | Why it was not taken |
-|---|---|
-| A longer wait | A longer hang brings the fault back. |
-| With k of 2 or more, time alone never makes a successor's standing blank | It should close this case, but not the one at 1+2. Two dead servers and a restart would then stop the group until an operator writes them off. It needs the model first, and was not tried. |
-| Excuse the answer, or shorten hangs while an old disk is unhealed | It would hide the fault, and weaken the test of long silences. |
+With the successors' wait tripled, as an experiment, the seed passed, but a longer hang would have brought the fault back. The timer is now gone:
+see [lost-servers.md](lost-servers.md). `an_old_disk_loses_no_write_however_long_the_other_holders_are_silent` stages it at 2+2 and 1+2, and read stale bytes at both before the fix.
 
 ## A voter that could have been repaired was set aside
 

@@ -1,5 +1,7 @@
 # A seat that changes hands is no loss
 
+*The timer described here lost a write, and [has been removed](lost-servers.md).*
+
 **The problem.** 43 of 100,000 seeds gave a wrong answer, each after a disk went back in time while another seat of its group
 changed hands. The model, once it let the two overlap, showed it in six steps (`without-waiting`). A write is on A and C. C is
 replaced by D, and A goes back. B, A and the blank D are a witness set, and none of them knows the write.

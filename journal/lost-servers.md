@@ -1,0 +1,43 @@
+# Only evidence makes a server lost
+
+**The problem.** A successor counted as blank once its formers had been silent for a minute ([handovers.md](handovers.md)). Beside one old disk, that
+[lost an acknowledged write](bugs.md#an-old-disk-and-two-servers-silent-for-over-a-minute-lost-a-write). The model shows it in seven steps at 1+2 and eight at 2+2 (`without-evidence-*`).
+
+**The rule.** The timer is deleted. The wait ends when the operator removes the former, as with Ceph's `osd lost`; when a new server takes its address; or when the formers have handed over
+all that they have. The last covers a former that says it has lost its records, or has only a rotten fragment. A read that fails for a passing reason therefore no longer answers `Missing`.
+Removal needed no new field: it empties the server's address in its groups, as a new server at that address already did.
+
+| Option | Why not |
+|---|---|
+| A longer wait | A longer hang brings the fault back. |
+| Keep the timer at 1+2 | The staged scenario loses the write there too. |
+| Trust a member that stopped cleanly | A copy of a directory is usually taken after a clean stop. |
+
+**The price** is paid where a dead server meets members that have restarted, or have only just taken over a seat. At 1+2 the group waits. With k of 2 or more, only a write that exactly k - 1 survivors hold is in doubt.
+With fewer, m + 1 lack it and it is absent. With more, it is filled in. A short write is often filled in even so, because a fragment with no bytes needs no holder.
+
+## Keeping the price to those bytes
+
+**The size.** A checkpoint's writes are at the end of its slabs, so a write in doubt often decides the size, and `stat` waited with the readers.
+
+| Option | Why not |
+|---|---|
+| Leave the write out | If it was acknowledged, the size breaks promise 3. |
+| Count it until it is dropped | The size would shrink with no truncate. Clients rely on that never happening, to tell holes from the end of the file, and so does `fallocate`. |
+| Let `stat` wait | The whole file is then useless, and `ls -l` hangs. |
+
+So a member extends the file for good, with an empty record in the doubtful write's generation. It does so only when a caller is waiting, and 15 s into the epoch. That delay decides nothing: it only spares
+the extension where a server is slow to start. If the write is dropped later, the file ends in zeros that no acknowledged write ever covered. I had not expected the checker to object, but it
+holds that a write which ends a file never shows as a hole. No answer to `stat` can satisfy both that and promise 3, so the checker now allows it for failed writes, in runs where a server has logged an extension.
+
+**Locks and permits** of a dead client pass on only once its writes are settled, lest a reader pass over one that is filled in later. No reader can pass over a write in doubt, so it now counts as settled.
+This is reasoned and staged, not modelled. One corner is left: an extension that is itself cut short by a change of epoch is a failed write of no bytes, which can lengthen the file after the lock has passed on.
+
+## The other two uses of the minute
+
+**Compactions.** One that a successor and a restarted member both lack is dropped once all n have answered with no mark. Only the minute kept a late mark from then reclaiming the other copy.
+Now the compactor's mark holds only in its own epoch, and in later ones the members count for themselves (`without-marks-in-epoch`). Beside a dead former, a compaction cannot be dropped, because that former may have the mark.
+Two staged tests then needed an operator for one death during a move. But the rule against filling it in was only ever needed where k + 1 members could lack it, so m holders now fill it in. At 1+2 it still waits, and holds up no call.
+
+**Letting a former follow its dead successor** (`unbar`), where there is no other spare. The former must first free its copy. That is safe if the other members could survive a further loss: m > 1, and all have caught up
+and hold and have marked everything older. The model loses a write without either condition (`without-spare-needs-*`). Otherwise the successor is awaited. So at 2+1 it always is.
