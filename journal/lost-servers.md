@@ -31,7 +31,11 @@ the extension where a server is slow to start. If the write is dropped later, th
 holds that a write which ends a file never shows as a hole. No answer to `stat` can satisfy both that and promise 3, so the checker now allows it for failed writes, in runs where a server has logged an extension.
 
 **Locks and permits** of a dead client pass on only once its writes are settled, lest a reader pass over one that is filled in later. No reader can pass over a write in doubt, so it now counts as settled.
-This is reasoned and staged, not modelled. One corner is left: an extension that is itself cut short by a change of epoch is a failed write of no bytes, which can lengthen the file after the lock has passed on.
+This is reasoned and staged, not modelled. Two corners are left, and in neither is an acknowledged write harmed.
+
+- `Fact::Settled` ([late-calls.md](late-calls.md)) would have the write in doubt dropped, though it may have been acknowledged. So that file's group is not given the fact. If a disk then goes back in time
+  while a member is silent, a failed write of the same holder that had been dropped can be filled in after the lock has passed on. The alternative was to keep the file locked, and a buffered one unopenable, until the operator acts.
+- An extension that is itself cut short by a change of epoch is a failed write of no bytes, and can lengthen the file after the lock has passed on.
 
 ## The other two uses of the minute
 
