@@ -53,9 +53,11 @@ def finish(process, tolerate=()):
 class Cluster:
     """Up inside a `with`, and gone with all its data afterwards."""
 
-    def __init__(self, setup, system="stripeline", servers=20, mounts=16, mbit=200, client_hosts=None, code=""):
+    def __init__(
+        self, setup, system="stripeline", servers=20, mounts=16, mbit=200, client_hosts=None, code="", racks=""
+    ):
         self.setup, self.servers, self.mbit = setup, servers, mbit
-        self.env = os.environ | {"STRIPELINE": str(setup.binary), "CODE": code}
+        self.env = os.environ | {"STRIPELINE": str(setup.binary), "CODE": code or setup.code, "RACKS": str(racks)}
         self.shape = [system, "--servers", servers, "--mounts", mounts, "--dir", setup.dir]
         self.shape += ["--client-hosts", client_hosts or mounts]
 

@@ -5,7 +5,6 @@ from dataclasses import replace
 from statistics import median
 from subprocess import DEVNULL
 
-from checkpoint import figures
 from cluster import Cluster, Job, finish, until
 
 IDLE_SECONDS = 15
@@ -27,20 +26,6 @@ def scaling(setup):
             "write_share": greatest_share([server["written_bytes"] for server in traffic]),
             "read_share": greatest_share([server["read_bytes"] for server in traffic]),
         }
-
-
-def stragglers(setup):
-    """A large cluster is seldom without a few slow servers, and some groups then hold two of them."""
-    job = Job(slab_mib=96)
-    for slow, stopped in (0, 0), (3, 0), (3, 1):
-        with Cluster(setup, servers=64, mounts=32, mbit=200, code="8+2") as cluster:
-            for server in range(10, 10 + slow):
-                cluster.rig("call", "cap_server", cluster.mbit // 4, server)
-            for server in range(20, 20 + stopped):
-                cluster.rig("pause", server)
-            write, skipped = cluster.write(job), cluster.skipped()
-            cluster.verify(job)
-        yield {"slow": slow, "stopped": stopped, "skipped": skipped, "median_rank_s": write["median_rank_s"]} | figures(write)
 
 
 def greatest_share(amounts):
