@@ -90,9 +90,10 @@ fn as_json(stripes: &Stripes) -> Value {
             return json!({ "kind": "directory", "code": code, "unit": unit, "count": count, "buffered": buffered });
         }
     };
+    let ids = Vec::from_iter(servers.keys().map(ToString::to_string));
     let servers = servers.iter().map(|(id, address)| json!({ "id": id.to_string(), "address": address }));
     let groups = groups.iter().map(|(id, members)| {
-        json!({ "id": id.0, "servers": Value::from_iter(members.iter().map(ToString::to_string)) })
+        json!({ "id": id.0, "servers": Value::from_iter(members.iter().filter_map(|&nth| ids.get(nth).cloned())) })
     });
     json!({
         "kind": "file",
@@ -138,7 +139,7 @@ fn as_text(stripes: &Stripes) -> Result<String> {
     }
     writeln!(text, "\n   group  servers, by seat")?;
     for (group, members) in groups {
-        let numbers = members.iter().map(|id| format!("{:3}", servers.range(..id).count()));
+        let numbers = members.iter().map(|number| format!("{number:3}"));
         writeln!(text, "  {group:6} {}", Vec::from_iter(numbers).join(" "))?;
     }
     Ok(text)

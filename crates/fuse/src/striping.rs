@@ -48,8 +48,9 @@ pub struct FileStripes {
     pub chunk: u32,
     /// Whether every mount buffers writes to it.
     pub buffered: bool,
-    /// Each group's members, by seat.
-    pub groups: BTreeMap<GroupId, Vec<ServerId>>,
+    /// Each group's members, by seat, as positions in `servers`. With their ids, 300 groups of 16+4 would not fit in an
+    /// extended attribute.
+    pub groups: BTreeMap<GroupId, Vec<usize>>,
     /// Where each server listens. There are as many as the stripe count.
     pub servers: BTreeMap<ServerId, String>,
 }
@@ -116,9 +117,11 @@ impl Volume {
             client::Stripes::Directory(striping) => Stripes::Directory(striping),
             client::Stripes::File { layout, groups, buffered } => {
                 let members = groups.iter().flat_map(|group| &group.members);
-                let servers = members.map(|member| (member.server, member.address.clone())).collect();
+                let servers: BTreeMap<_, _> =
+                    members.map(|member| (member.server, member.address.clone())).collect();
+                let positions: BTreeMap<_, _> = servers.keys().copied().zip(0..).collect();
                 let seated =
-                    |group: &protocol::Group| group.members.iter().map(|member| member.server).collect();
+                    |group: &protocol::Group| group.members.iter().map(|it| positions[&it.server]).collect();
                 let groups = groups.iter().map(|group| (group.id, seated(group))).collect();
                 let layout::Layout { code, first_code, unit, chunk, .. } = layout;
                 Stripes::File(FileStripes { code, first_code, unit, chunk, buffered, groups, servers })
