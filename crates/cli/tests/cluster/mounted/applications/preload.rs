@@ -53,6 +53,18 @@ fn every_kind_of_read_and_write_goes_around_the_mount() {
 }
 
 #[test]
+fn a_file_whose_first_chunk_has_another_code_goes_around_the_mount_too() {
+    let site = Site::new();
+    site.cluster.run(&["code", "set", "3+2", "--first-chunk", "1+2"]).unwrap();
+    let (source, bytes) = (site.workshop.path().join("source"), noise(13 << 20));
+    fs::write(&source, &bytes).unwrap();
+    let mut copy = site.run("dd");
+    copy.args([&format!("if={}", source.display()), "of=file", "bs=1000003"]);
+    assert!(site.through_mounts(|| drop(succeed(&mut copy))) < CHATTER);
+    assert!(fs::read(site.mount(1).join("file")).unwrap() == bytes);
+}
+
+#[test]
 fn a_short_read_leaves_the_rest_of_its_buffer_and_errno_alone() {
     play_around_the_mount("end_of_file", CHATTER);
 }
