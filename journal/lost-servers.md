@@ -16,6 +16,9 @@ Removal needed no new field: it empties the server's address in its groups, as a
 **The price** is paid where a dead server meets members that have restarted, or have only just taken over a seat. At 1+2 the group waits. With k of 2 or more, only a write that exactly k - 1 survivors hold is in doubt.
 With fewer, m + 1 lack it and it is absent. With more, it is filled in. A short write is often filled in even so, because a fragment with no bytes needs no holder.
 
+So at 1+2, one death just as another seat of the group moves also needs the operator. A former that had caught up, and has not restarted, could vouch that its book is not old. Its successor
+would then count as caught up, and that case would heal unaided. This needs the model first, and was not tried.
+
 ## Keeping the price to those bytes
 
 **The size.** A checkpoint's writes are at the end of its slabs, so a write in doubt often decides the size, and `stat` waited with the readers.
