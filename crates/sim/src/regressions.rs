@@ -369,6 +369,7 @@ fn a_former_can_follow_its_lost_successor_though_records_await_a_third_member() 
         6,
         |dice| Plan::quiet(dice, "2+1", 4),
         async |cluster, workload| {
+            cluster.has_operator.set(true);
             let (world, servers) = (&cluster.world, servers(cluster));
             abandon_a_write(cluster, workload, &servers[..1]).await;
             servers[0].pause();
@@ -442,6 +443,7 @@ fn no_group_is_born_on_a_server_that_could_still_forget_that_it_registered() {
         6,
         |dice| Plan::quiet(dice, "1+2", 3),
         async |cluster, _| {
+            cluster.has_operator.set(true);
             let old = cluster.with_role(Role::Store);
             cluster.add(Role::Store);
             let newcomer = servers(cluster).pop().expect("there are four");
@@ -465,6 +467,8 @@ fn a_move_that_begins_as_another_member_is_lost_leaves_the_group_available() {
             6,
             |dice| Plan::quiet(dice, code, 3),
             async |cluster, workload| {
+                // At 1+2, a successor that has yet to catch up and one that is waiting leave no witness set.
+                cluster.has_operator.set(code == "1+2");
                 fill(workload).await;
                 cluster.add(Role::Store);
                 sleep(SECOND * 2).await;

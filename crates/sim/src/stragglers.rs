@@ -233,7 +233,8 @@ fn a_read_that_waited_out_an_outage_returns_as_soon_after_it_as_a_write() {
         let (mut worker, span) = (workload.worker(cluster).await, cluster.plan.span);
         worker.create("a", false).await.expect("all is well");
         worker.write(0, span).await.expect("all is well");
-        // Every member answers, but they are no witness set until the lost one's successor has waited for it.
+        // Every member answers, but they are no witness set until the lost one is removed.
+        cluster.has_operator.set(true);
         cluster.scrap(&cluster.with_role(Role::Store)[0]);
         servers(cluster)[0].kill();
         cluster.add(Role::Store);
