@@ -2,10 +2,12 @@
 
 use std::io;
 
+use client::namespace::Access;
+
 /// A way into a file system. A door may have several entrances, and spreads the ranks over them.
 pub trait Door: Sync {
-    /// Opens a file for reading and writing, creating it if it is missing.
-    fn create(&self, rank: usize, path: &str) -> io::Result<Box<dyn OpenFile>>;
+    /// Opens a file for writing, and for reading if `access` says so. Creates it if it is missing.
+    fn create(&self, rank: usize, path: &str, access: Access) -> io::Result<Box<dyn OpenFile>>;
     /// Opens a file that exists, for reading.
     fn open(&self, rank: usize, path: &str) -> io::Result<Box<dyn OpenFile>>;
     /// Removes a name. The file lasts while it is open.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use client::namespace::OpenOptions;
+use client::namespace::{Access, OpenOptions};
 use client::{Client, Handle};
 use tokio::runtime;
 
@@ -35,8 +35,9 @@ impl Library {
 }
 
 impl Door for Library {
-    fn create(&self, rank: usize, path: &str) -> io::Result<Box<dyn OpenFile>> {
-        self.open_with(rank, async |client| client.create_path(path, OpenOptions::default()).await)
+    fn create(&self, rank: usize, path: &str, access: Access) -> io::Result<Box<dyn OpenFile>> {
+        let options = OpenOptions { access, ..OpenOptions::default() };
+        self.open_with(rank, async |client| client.create_path(path, options).await)
     }
 
     fn open(&self, rank: usize, path: &str) -> io::Result<Box<dyn OpenFile>> {

@@ -10,6 +10,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use client::namespace::Access;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -50,7 +51,9 @@ impl Meeting {
         if place == Place::ALONE {
             return Ok(meeting);
         }
-        meeting.file = Some(door.create(0, &meeting.path).map_err(failed_to("create", &meeting.path))?);
+        meeting.file = Some(
+            door.create(0, &meeting.path, Access::READ_WRITE).map_err(failed_to("create", &meeting.path))?,
+        );
         if place.leads() {
             meeting.post(Ok(Vec::new()))?;
             meeting.round = 1;

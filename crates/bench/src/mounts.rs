@@ -5,6 +5,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use client::namespace::Access;
+
 use crate::{Door, OpenFile};
 
 /// The same directory of one file system, as one or more mounts show it. Ranks take them in turn.
@@ -17,9 +19,10 @@ impl Mounts {
 }
 
 impl Door for Mounts {
-    fn create(&self, rank: usize, path: &str) -> io::Result<Box<dyn OpenFile>> {
+    fn create(&self, rank: usize, path: &str, access: Access) -> io::Result<Box<dyn OpenFile>> {
         let mut options = File::options();
-        Ok(Box::new(options.read(true).write(true).create(true).truncate(false).open(self.path(rank, path))?))
+        options.read(access.includes(Access::READ)).write(true).create(true).truncate(false);
+        Ok(Box::new(options.open(self.path(rank, path))?))
     }
 
     fn open(&self, rank: usize, path: &str) -> io::Result<Box<dyn OpenFile>> {

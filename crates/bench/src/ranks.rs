@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use client::namespace::Access;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -90,7 +91,8 @@ impl Crew<'_> {
     fn write(&self, rank: usize, tally: &mut Tally) -> Result<()> {
         let path = &self.job.path;
         let start = Instant::now();
-        let file = self.door.create(rank, path).map_err(failed_to("create", path))?;
+        // Several nodes may buffer their writes to a file only while nobody has it open for reading.
+        let file = self.door.create(rank, path, Access::WRITE).map_err(failed_to("create", path))?;
         tally.slowest_open = start.elapsed();
         if self.job.presize {
             file.set_size(self.job.bytes()).map_err(failed_to("set the size of", path))?;
