@@ -62,3 +62,14 @@ Of 600 writes beside a reader that streamed through the same file on another mou
 
 The lone reader reached 0.56 of the rate of 48 ranks, short of the goal of 0.6. Each cold 1 MiB read takes 8 ms there, so the window of 16 MiB may be what
 limits it. The window's limit is now 24 MiB, which has not been measured.
+
+## The limit on leases stopped a full-size restart
+
+On 64 servers at 16+4, 384 ranks read 128 GiB in 8 KiB calls. It took 65 s, where 1 MiB calls took 9 s. Most ranks finished in time, and a
+few crawled for a minute. The servers' logs showed why: two of the 64 had reached the limit of 16,384 leases for one user.
+
+Two mistakes met there. Each lookup was a lease of its own, so the limit was really one on speed: about 7,000 lookups a second, and a wide code
+sends twice as many. And a reader could not tell that refusal from the one that makes way for a writer, so it gave up read-ahead for a minute.
+No test on one machine had a server that was so busy for two seconds.
+
+Now a holder's lookups in one chunk are one lease, the limit is doubled, and a reader that meets it pauses for one term.

@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::quorum::read_quorum;
 use protocol::store::{Decide, Learn, Refusal, Request};
+use protocol::users::Limit;
 use protocol::wire::Call;
 use protocol::{Header, Seat, Seats};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -208,6 +209,9 @@ impl Servers {
             Miss::Refused(Refusal::Overtaken) => Err(Stop::Again),
             Miss::Refused(Refusal::Deleted) => Err(Error::Stale.into()),
             Miss::Refused(Refusal::Denied | Refusal::NoLease) => Err(Error::Denied.into()),
+            Miss::Refused(Refusal::OverLimit(limit @ Limit::ReadLeases)) => {
+                Err(Error::OverLimit(*limit).into())
+            }
             _ => Ok(()),
         }
     }

@@ -3,7 +3,7 @@
 //! They are kept in memory alone, across epochs. A server that starts has forgotten them, so it waits for one term
 //! before it takes its seats. Leases are granted and checked inside the step that reads or changes the records.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,19 +11,22 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::read_lease::{CONTENTION_PAUSE, HolderId, READER_TERM, SERVER_TERM};
 use protocol::store::{Answer, Lookup, Refusal};
+use protocol::users::Limit;
 use protocol::{Cut, FileId, Header, Sabotage, overlap, sabotaged};
 use tokio::time::{Instant, sleep_until};
 
-/// The most leases of one user. Beyond it, that user reads without read-ahead.
-const LEASES_PER_USER_MAX: usize = 16 << 10;
+/// The most leases of one user. Beyond it, that user's readers do without read-ahead for a moment.
+///
+/// A lease lasts one term and covers a chunk, so at 16+4 this is reached by a server that sends about 3.5 GiB/s.
+const LEASES_PER_USER_MAX: usize = 32 << 10;
 /// The most leases of all users, and the most released holders that are remembered.
 const LEASES_MAX: usize = 128 << 10;
 
-/// A lease's file, the file offset of its chunk, and a serial number.
-type Key = (FileId, u64, u64);
+/// A lease's file, the file offset of its chunk, and its holder.
+type Key = (FileId, u64, HolderId);
 
+/// All of one holder's lookups in one chunk. They are adjacent, because a holder reads in sequence.
 struct Lease {
-    holder: HolderId,
     user: u32,
     range: Range<u32>,
 }
@@ -42,7 +45,6 @@ impl LeaseHorizon {
 
 pub(crate) struct ReadLeases {
     horizon: LeaseHorizon,
-    serial: u64,
     leases: Expiring<Key, Lease>,
     per_user: BTreeMap<u32, usize>,
     /// A release outlasts the holder's leases, and also stops a lookup that it has overtaken from getting one.
@@ -56,7 +58,6 @@ impl ReadLeases {
         let term = if sabotaged(Sabotage::NoLeaseMargin) { READER_TERM } else { SERVER_TERM };
         Self {
             horizon,
-            serial: 0,
             leases: Expiring::new(term),
             per_user: BTreeMap::new(),
             released: Expiring::new(term),
@@ -75,20 +76,33 @@ impl ReadLeases {
     pub(crate) fn grant(&mut self, holder: HolderId, user: u32, lookup: &Lookup) -> Answer<()> {
         self.expire();
         let is_contended = self.contended.entries.contains_key(&lookup.file);
-        let is_full = self.leases.entries.len() >= LEASES_MAX
-            || self.per_user.get(&user).is_some_and(|&count| count >= LEASES_PER_USER_MAX);
         if is_contended && !sabotaged(Sabotage::LeaseDespiteWriter)
-            || is_full
             || self.released.entries.contains_key(&holder)
         {
-            tracing::debug!(rare = "read lease denied", file = %lookup.file, is_contended, is_full);
+            tracing::debug!(rare = "read lease denied", file = %lookup.file, is_contended);
             return if sabotaged(Sabotage::AnswerWithoutLease) { Ok(()) } else { Err(Refusal::NoLease) };
         }
-        self.serial += 1;
+        let (key, asked) = ((lookup.file, lookup.chunk, holder), &lookup.range);
+        let lease = match self.leases.remove(key) {
+            Some(Lease { user, range }) => {
+                Lease { user, range: range.start.min(asked.start)..range.end.max(asked.end) }
+            }
+            None => {
+                self.count_new_lease(user)?;
+                Lease { user, range: asked.clone() }
+            }
+        };
+        self.leases.insert(key, lease);
         *self.horizon.0.lock() = Instant::now() + SERVER_TERM;
-        *self.per_user.entry(user).or_default() += 1;
-        let lease = Lease { holder, user, range: lookup.range.clone() };
-        self.leases.insert((lookup.file, lookup.chunk, self.serial), lease);
+        Ok(())
+    }
+
+    fn count_new_lease(&mut self, user: u32) -> Answer<()> {
+        let held = self.per_user.get(&user).copied().unwrap_or(0);
+        if held >= LEASES_PER_USER_MAX || self.leases.entries.len() >= LEASES_MAX {
+            return Err(Refusal::OverLimit(Limit::ReadLeases));
+        }
+        self.per_user.insert(user, held + 1);
         Ok(())
     }
 
@@ -127,11 +141,13 @@ impl ReadLeases {
             return Ok(());
         }
         self.expire();
-        let mut leases =
-            self.leases.entries.range((file, *chunks.start(), 0)..=(file, *chunks.end(), u64::MAX));
-        let is_leased = leases.any(|(&(_, chunk, _), lease)| {
+        let mut leases = self
+            .leases
+            .entries
+            .range((file, *chunks.start(), HolderId(0))..=(file, *chunks.end(), HolderId(u64::MAX)));
+        let is_leased = leases.any(|(&(_, chunk, holder), (_, lease))| {
             overlap(&lease.range, &changed_in(chunk)).is_some()
-                && !self.released.entries.contains_key(&lease.holder)
+                && !self.released.entries.contains_key(&holder)
         });
         if !is_leased {
             return Ok(());
@@ -155,29 +171,37 @@ impl ReadLeases {
     }
 }
 
-/// A map whose entries all live equally long, so that they expire in the order of their insertion.
+/// A map whose entries all live equally long.
 struct Expiring<K, V> {
     lifetime: Duration,
-    entries: BTreeMap<K, V>,
-    deadlines: VecDeque<(Instant, K)>,
+    /// Each value with its deadline.
+    entries: BTreeMap<K, (Instant, V)>,
+    deadlines: BTreeSet<(Instant, K)>,
 }
 
 impl<K: Copy + Ord, V> Expiring<K, V> {
     fn new(lifetime: Duration) -> Self {
-        Self { lifetime, entries: BTreeMap::new(), deadlines: VecDeque::new() }
+        Self { lifetime, entries: BTreeMap::new(), deadlines: BTreeSet::new() }
     }
 
-    /// A key that is already there keeps its deadline.
+    /// A key that is already there keeps its value and its deadline.
     fn insert(&mut self, key: K, value: V) {
-        if self.entries.insert(key, value).is_none() {
-            self.deadlines.push_back((Instant::now() + self.lifetime, key));
-        }
+        let deadline = Instant::now() + self.lifetime;
+        self.entries.entry(key).or_insert_with(|| {
+            self.deadlines.insert((deadline, key));
+            (deadline, value)
+        });
+    }
+
+    fn remove(&mut self, key: K) -> Option<V> {
+        let (deadline, value) = self.entries.remove(&key)?;
+        self.deadlines.remove(&(deadline, key));
+        Some(value)
     }
 
     fn pop_expired(&mut self, now: Instant) -> Option<V> {
-        let &(_, key) = self.deadlines.front().filter(|(deadline, _)| *deadline <= now)?;
-        self.deadlines.pop_front();
-        self.entries.remove(&key)
+        let &(_, key) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now)?;
+        self.remove(key)
     }
 }
 
@@ -223,11 +247,27 @@ mod tests {
         assert_eq!(wait().await, SERVER_TERM);
     }
 
-    #[test]
-    fn one_user_cannot_take_all_the_leases() {
+    #[tokio::test(start_paused = true)]
+    async fn one_user_cannot_take_all_the_leases() {
         let mut leases = ReadLeases::new(LeaseHorizon::after_start());
-        (0..LEASES_PER_USER_MAX).for_each(|_| leases.grant(HolderId(1), 1, &lookup()).unwrap());
-        assert_eq!(leases.grant(HolderId(2), 1, &lookup()), Err(Refusal::NoLease));
-        assert_eq!(leases.grant(HolderId(3), 2, &lookup()), Ok(()));
+        let last = LEASES_PER_USER_MAX as u64;
+        (0..last).for_each(|holder| leases.grant(HolderId(holder), 1, &lookup()).unwrap());
+        assert_eq!(leases.grant(HolderId(last), 1, &lookup()), Err(Refusal::OverLimit(Limit::ReadLeases)));
+        assert_eq!(leases.grant(HolderId(last), 2, &lookup()), Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_holders_lookups_in_one_chunk_are_one_lease_that_runs_from_the_last() {
+        let mut leases = ReadLeases::new(LeaseHorizon::after_start());
+        leases.grant(HolderId(1), 0, &Lookup { range: 20..30, ..lookup() }).unwrap();
+        tokio::time::advance(SERVER_TERM / 2).await;
+        leases.grant(HolderId(1), 0, &lookup()).unwrap();
+        assert_eq!(leases.per_user[&0], 1);
+
+        tokio::time::advance(SERVER_TERM / 2).await;
+        assert_eq!(leases.admit_cut(FileId(7), &cut(1029)), Err(Refusal::Leased));
+        tokio::time::advance(SERVER_TERM / 2).await;
+        assert_eq!(leases.admit_cut(FileId(7), &cut(0)), Ok(()));
+        assert!(leases.per_user.is_empty());
     }
 }

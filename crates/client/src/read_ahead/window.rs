@@ -140,6 +140,7 @@ impl Window {
                 Ok(coverage) if coverage.holes.is_none() => return Some(bytes.into()),
                 // Another rank may be about to fill the hole, and should not have to wait.
                 Ok(_) => file.read_ahead().pause(SERVER_TERM),
+                Err(Error::OverLimit(_)) => file.read_ahead().pause(SERVER_TERM),
                 Err(Error::Denied) => file.read_ahead().yield_to_writer(),
                 Err(error) => tracing::debug!(%error, file = %file.id(), "cannot read ahead"),
             }
