@@ -9,7 +9,8 @@ space and stalls no group. But it sends twice the messages for each record, need
 ## Which code is the default
 
 The widest of 2+2, 4+2, 8+2, 12+3 and 16+4 that leaves a domain spare (`DEFAULT_CODES` in `layout/src/code.rs`). The last three take the same
-space. This table is provisional: 12+4 and 8+3 are simulated too, and have yet to be measured against it on a mix of work.
+space. The two wide ones need 32 servers as well. If 3% of servers are slow, as on the machines that we have measured, a cluster of 20 has two slow ones
+12% of the time, one of 32 has them 25%, and one of 64 has them 58%. A small cluster would pay for the messages always, and gain seldom. The line is a judgement. This table is provisional: 12+4 and 8+3 are simulated too, and have yet to be measured against it on a mix of work.
 
 64 servers in 16 racks cannot give a group 20 domains. There were two choices.
 

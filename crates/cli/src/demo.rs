@@ -40,7 +40,7 @@ impl Demo {
         let spinner = progress::spinner("starting the cluster");
         let cluster = Cluster::launch(local::this_program()?, Plan::servers(self.servers))?;
         drop(spinner);
-        let (servers, code) = (self.servers, Code::default_for(self.servers)?);
+        let (servers, code) = (self.servers, Code::default_for(self.servers, self.servers)?);
         println!(
             "A metadata node and {servers} storage servers are up, with code {code}, in {}.",
             cluster.dir().display()

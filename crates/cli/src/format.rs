@@ -100,7 +100,7 @@ pub fn check_shape(servers: usize, code: Option<Code>) -> Result<(), Usage> {
             "a file system needs at least {MIN_DOMAINS} storage servers, so that its metadata survives the loss of any one"
         )));
     }
-    let usual = Code::default_for(servers).map_err(|error| Usage(error.to_string()))?;
+    let usual = Code::default_for(servers, servers).map_err(|error| Usage(error.to_string()))?;
     match code.unwrap_or(usual) {
         code if code.n() <= servers => Ok(()),
         code => Err(Usage(format!("code {code} needs at least {} storage servers, not {servers}", code.n()))),

@@ -15,6 +15,9 @@ pub const MAX_SEATS: usize = 32;
 /// The codes that `format` chooses from, as (k, m), narrowest first. `journal/wide-codes.md` says why these.
 const DEFAULT_CODES: [(usize, usize); 5] = [(2, 2), (4, 2), (8, 2), (12, 3), (16, 4)];
 
+/// A smaller cluster seldom has two slow servers at once, so more than two parities would not repay their messages.
+const WIDE_CODE_SERVERS_MIN: usize = 32;
+
 /// With a code of more seats than this, a file's first chunk goes to a narrower group.
 const FIRST_CHUNK_SEATS_MAX: usize = 11;
 
@@ -57,9 +60,11 @@ impl Code {
         if usable { Ok(Code { k: k as u8, m: m as u8 }) } else { Err(Error::Code { k, m }) }
     }
 
-    /// The widest usual code that leaves a failure domain spare for rebuilding. Three get copies.
-    pub fn default_for(domains: usize) -> Result<Code, Error> {
-        match DEFAULT_CODES.into_iter().rfind(|(k, m)| k + m < domains) {
+    /// The widest usual code that suits so many servers, and leaves a failure domain spare for rebuilding.
+    /// Three or four domains get copies.
+    pub fn default_for(servers: usize, domains: usize) -> Result<Code, Error> {
+        let fits = |&(k, m): &(usize, usize)| k + m < domains && (m <= 2 || servers >= WIDE_CODE_SERVERS_MIN);
+        match DEFAULT_CODES.into_iter().rfind(fits) {
             Some((k, m)) => Code::new(k, m),
             None if domains >= Code::COPIES.n() => Ok(Code::COPIES),
             None => Err(Error::TooFewDomains(domains)),

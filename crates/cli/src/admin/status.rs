@@ -183,8 +183,8 @@ fn servers(status: &Status) -> String {
 /// The code that `format` would choose now, if that has more parity or takes less space, and is no worse in the other.
 pub fn suggested_code(status: &Status) -> Option<Code> {
     let up = status.servers.iter().filter(|server| server.state == ServerState::Up);
-    let domains = up.map(|server| &server.domain).collect::<BTreeSet<_>>().len();
-    let (now, usual) = (status.code?, Code::default_for(domains).ok()?);
+    let domains = up.clone().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
+    let (now, usual) = (status.code?, Code::default_for(up.count(), domains).ok()?);
     (usual != now && usual.m() >= now.m() && usual.k() * now.n() >= now.k() * usual.n()).then_some(usual)
 }
 

@@ -60,7 +60,9 @@ impl Service {
 /// The command that makes the first groups.
 pub fn command(survey: &Survey, code: Option<Code>) -> Result<Command, String> {
     let domains = survey.serving().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
-    let code = code.map_or_else(|| Code::default_for(domains), Ok).map_err(|error| error.to_string())?;
+    let code = code
+        .map_or_else(|| Code::default_for(survey.serving().count(), domains), Ok)
+        .map_err(|error| error.to_string())?;
     let (Tuning { unit, chunk, .. }, first_code) = (survey.tuning.clone(), code.for_first_chunk());
     let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
     let groups = missing_groups(survey, &charter, &charter.codes()).map_err(|error| error.to_string())?;

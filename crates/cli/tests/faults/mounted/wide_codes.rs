@@ -8,9 +8,10 @@ use soak::Trial;
 
 use crate::scene::*;
 
-/// A cluster with the default code for its failure domains, which must be `code`.
+/// A cluster with that code. A large one must choose it by default.
 fn start(servers: usize, domains: usize, grace: &str, code: &str) -> Result<Trial> {
-    let plan = Plan { servers, domains: Some(domains), code: None, ..plan(&[grace]) };
+    let asked = (servers < 32).then(|| code.to_owned());
+    let plan = Plan { servers, domains: Some(domains), code: asked, ..plan(&[grace]) };
     let trial = Trial::start(binary(), plan, PLAIN)?;
     assert_eq!(trial.cluster.status()?["code"], code);
     Ok(trial)

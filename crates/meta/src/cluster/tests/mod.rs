@@ -50,7 +50,8 @@ struct Cluster {
 impl Cluster {
     /// With the default code, but none wider than 8+2.
     async fn formatted(servers: u64) -> Self {
-        Self::with_code(servers, Code::default_for(servers.min(11) as usize).unwrap()).await
+        let counted = servers.min(11) as usize;
+        Self::with_code(servers, Code::default_for(counted, counted).unwrap()).await
     }
 
     async fn with_code(servers: u64, code: Code) -> Self {
