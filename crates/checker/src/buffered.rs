@@ -1,12 +1,11 @@
 //! The contract of buffered writes, as changes to a history that is then judged by the strict rules.
 //!
 //! Each change is one thing that the user gives up. A descriptor that can read must see every write that has returned,
-//! on any node, even before that write is synced. But a history does not say why a write was never synced, so the first
-//! row is wider than the contract: such a write may be missed, or take effect late, even if its node is healthy.
+//! on any node, even before that write is synced.
 //!
 //! | what is given up | how the history changes |
 //! |---|---|
-//! | A write may be lost unless its descriptor's next sync succeeds. | The write never returned. |
+//! | A write that was not synced may be lost with its node, or with an error. | The write never returned. |
 //! | Another node's `stat` need not cover a write until it is synced. | The `stat` began before the write. |
 //! | Write-only nodes may overwrite each other in any order until they sync. | The first write lasted until the second began. |
 //! | A node without its lease may miss what other nodes have not synced. | As in the two rows above. |
@@ -22,6 +21,8 @@ pub struct Caller {
     pub descriptor: u64,
     /// What it is promised.
     pub view: View,
+    /// Whether, during this call or later, its node may have died, lost its lease or had a buffered write fail.
+    pub may_lose_buffer: bool,
 }
 
 /// What a caller is promised about the unsynced writes of other nodes.
@@ -48,8 +49,19 @@ impl Caller {
     }
 }
 
+/// How to judge a write that was never synced, and that its node had no cause to lose.
+///
+/// Both are allowed by the contract, and each catches what the other misses, so a history must pass both.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Unsynced {
+    /// It must stay. But a call that may miss it is moved back to before it, and so may miss newer writes too.
+    Kept,
+    /// It counts as never having returned, and no other call is moved for its sake.
+    Pending,
+}
+
 /// `callers` has one entry for each event.
-pub(crate) fn relax(history: &History, callers: &[Caller]) -> History {
+pub(crate) fn relax(history: &History, callers: &[Caller], unsynced: Unsynced) -> History {
     assert_eq!(history.events().len(), callers.len(), "each event has a caller");
     let mut calls: Vec<(&Event, Caller)> = history.events().iter().zip(callers.iter().copied()).collect();
     calls.sort_by_key(|(event, _)| event.start);
@@ -61,14 +73,19 @@ pub(crate) fn relax(history: &History, callers: &[Caller]) -> History {
             later.filter(|(_, (event, _))| event.start > change.end && event.call.file() == Some(*file))
         };
         let is_own = |caller: &Caller| (caller.node, caller.descriptor) == (writer.node, writer.descriptor);
-        let sync = later()
+        let own_sync = later()
             .map(|(_, call)| call)
             .find(|(event, caller)| is_own(caller) && matches!(event.call, Call::Sync { .. }));
-        let Some((sync, _)) = sync.filter(|(sync, _)| sync.outcome == Outcome::Done) else {
+        let stored_by = match own_sync {
+            Some((sync, _)) if sync.outcome == Outcome::Done => Some(sync.end),
+            _ if unsynced == Unsynced::Kept => stored_without_own_sync(&calls, change, writer),
+            _ => None,
+        };
+        let Some(stored_by) = stored_by else {
             (relaxed[index].end, relaxed[index].outcome) = (u64::MAX, Outcome::Pending);
             continue;
         };
-        for (other, (event, caller)) in later().take_while(|(_, (event, _))| event.start <= sync.end) {
+        for (other, (event, caller)) in later().take_while(|(_, (event, _))| event.start <= stored_by) {
             match event.call {
                 _ if !caller.may_miss(writer) => {}
                 Call::Read { .. } | Call::Stat { .. } => {
@@ -82,6 +99,29 @@ pub(crate) fn relax(history: &History, callers: &[Caller]) -> History {
         }
     }
     relaxed.into_iter().collect()
+}
+
+/// The time by which a write was on the servers, though its own descriptor did not sync it. `None` if it may be lost.
+///
+/// A sync through any descriptor covers all of the node's writes to the file. It shows nothing once the node has
+/// reported an error, because a descriptor that is opened after that is not told again.
+fn stored_without_own_sync(calls: &[(&Event, Caller)], write: &Event, writer: Caller) -> Option<u64> {
+    let on_file = || calls.iter().filter(|(event, _)| event.call.file() == write.call.file());
+    let first_error = on_file()
+        .filter(|(event, caller)| caller.node == writer.node && event.end > write.start)
+        .filter(|(event, _)| {
+            matches!(event.call, Call::Write { .. } | Call::Sync { .. } | Call::Allocate { .. })
+        })
+        .find(|(event, _)| matches!(event.outcome, Outcome::Failed(_)))
+        .map(|(event, _)| event.start);
+    let is_safe = !writer.may_lose_buffer && first_error.is_none();
+    let shows_it_stored = |(event, caller): &&(&Event, Caller)| match event.call {
+        Call::Sync { .. } => caller.node == writer.node && first_error.is_none_or(|error| event.end < error),
+        Call::Read { .. } => is_safe && caller.node != writer.node && caller.view == View::Reading,
+        _ => false,
+    };
+    let later = on_file().filter(|(event, _)| event.start > write.end && event.is_definite());
+    later.filter(shows_it_stored).map(|(event, _)| event.end).min().or(is_safe.then_some(u64::MAX))
 }
 
 fn overlap(a: &Call, b: &Call) -> bool {

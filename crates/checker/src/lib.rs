@@ -32,14 +32,18 @@ pub use history::{Call, Event, History, Outcome, Ticket};
 pub use locks::{LockedFile, Turn};
 pub use verdict::{Kind, Summary, Violation};
 
+use buffered::Unsynced;
 use std::collections::BTreeMap;
 use timeline::Timeline;
 
 /// Like [`check`], by the contract of buffered writes. `callers` has one entry for each event.
 pub fn check_buffered(history: &History, callers: &[Caller]) -> Result<Summary, Violation> {
-    let mut relaxed = buffered::relax(history, callers);
-    relaxed.has_writes_in_doubt = history.has_writes_in_doubt;
-    check(&relaxed).map(|_| Summary::of(history))
+    for unsynced in [Unsynced::Pending, Unsynced::Kept] {
+        let mut relaxed = buffered::relax(history, callers, unsynced);
+        relaxed.has_writes_in_doubt = history.has_writes_in_doubt;
+        check(&relaxed)?;
+    }
+    Ok(Summary::of(history))
 }
 
 /// Judges a history in which every file began empty and every name absent.

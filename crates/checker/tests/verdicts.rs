@@ -228,9 +228,19 @@ fn a_tie_does_not_let_a_failed_write_show_and_then_vanish() {
     assert_eq!(verdict(history), Some(Kind::Disagreement));
 }
 
-/// Judges buffered calls, each with its node and its view. Each node has one descriptor.
+/// Judges buffered calls, each with its node and its view. Each node has one descriptor, and may have died.
 fn buffered_verdict(calls: &[(u32, View, Event)]) -> Option<Kind> {
-    let callers = Vec::from_iter(calls.iter().map(|&(node, view, _)| Caller { node, descriptor: 0, view }));
+    buffered_verdict_with(calls, |_, caller| caller)
+}
+
+/// The same, with a change to each caller, by its place in the list.
+fn buffered_verdict_with(
+    calls: &[(u32, View, Event)],
+    change: impl Fn(usize, Caller) -> Caller,
+) -> Option<Kind> {
+    let callers =
+        calls.iter().map(|&(node, view, _)| Caller { node, descriptor: 0, view, may_lose_buffer: true });
+    let callers = Vec::from_iter(callers.enumerate().map(|(nth, caller)| change(nth, caller)));
     let history = History::from_iter(calls.iter().map(|(.., event)| event.clone()));
     check_buffered(&history, &callers).err().map(|violation| violation.kind)
 }
@@ -251,6 +261,57 @@ fn a_buffered_write_may_be_lost_only_if_its_sync_does_not_succeed() {
     assert_eq!(with(Outcome::Failed("no space".into())), None);
     assert_eq!(with(Outcome::Pending), None);
     assert_eq!(with(Outcome::Done), Some(Kind::TooShort));
+}
+
+fn healthy(_: usize, caller: Caller) -> Caller {
+    Caller { may_lose_buffer: false, ..caller }
+}
+
+#[test]
+fn a_write_that_was_never_synced_may_be_lost_only_with_its_node_or_with_an_error() {
+    let unsynced = (0, View::Reading, write(1..2, 0..100, 1));
+    for node in [0, 1] {
+        let calls = [unsynced.clone(), (node, View::Reading, stat(5..6, 0))];
+        assert_eq!(buffered_verdict(&calls), None);
+        assert_eq!(buffered_verdict_with(&calls, healthy), Some(Kind::TooShort));
+    }
+    let with = |node, outcome| {
+        let calls =
+            [unsynced.clone(), (node, View::Reading, sync(3..4, outcome)), (2, View::Reading, stat(5..6, 0))];
+        buffered_verdict_with(&calls, healthy)
+    };
+    assert_eq!(with(0, Outcome::Failed("no space".into())), None);
+    assert_eq!(with(1, Outcome::Failed("no space".into())), Some(Kind::TooShort));
+    assert_eq!(with(0, Outcome::Pending), Some(Kind::TooShort), "killing the program loses nothing");
+}
+
+#[test]
+fn a_sync_through_another_descriptor_covers_a_write_unless_an_error_came_first() {
+    let with = |first| {
+        let calls = [
+            (0, View::Reading, write(1..2, 0..100, 1)),
+            (0, View::Reading, first),
+            (0, View::Reading, sync(5..6, Outcome::Done)),
+            (1, View::Reading, stat(7..8, 1)),
+        ];
+        buffered_verdict_with(&calls, |nth, caller| Caller { descriptor: nth as u64, ..caller })
+    };
+    assert_eq!(with(write(3..4, 0..1, 2)), Some(Kind::TooShort));
+    assert_eq!(with(failed(write(3..4, 0..1, 2))), None);
+}
+
+#[test]
+fn a_write_only_node_may_miss_a_write_that_was_never_synced_but_not_a_newer_one_that_was() {
+    let with = |size| {
+        let calls = [
+            (0, View::WriteOnly, write(1..2, 0..100, 1)),
+            (1, View::WriteOnly, write(3..4, 0..50, 2)),
+            (1, View::WriteOnly, sync(5..6, Outcome::Done)),
+            (2, View::WriteOnly, stat(7..8, size)),
+        ];
+        buffered_verdict_with(&calls, healthy)
+    };
+    assert_eq!([100, 50, 0].map(with), [None, None, Some(Kind::TooShort)]);
 }
 
 #[test]

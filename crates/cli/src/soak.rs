@@ -166,7 +166,7 @@ impl Judge {
         history.widen(self.clock_error.map_or(0, |error| error.as_nanos() as u64));
         history.failures().take(10).for_each(|event| eprintln!("{event}"));
         let summary =
-            if self.buffered { soak::check_buffered(&history, &[]) } else { checker::check(&history) };
+            if self.buffered { soak::check_buffered(&history, None) } else { checker::check(&history) };
         println!("No promise was broken in {}.", summary?);
         Ok(())
     }

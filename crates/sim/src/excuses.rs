@@ -83,10 +83,8 @@ impl Excuses {
 
     /// Whether some fault excuses a call that has failed just now.
     pub(crate) fn cover(&self, call: &FailedCall, plan: &Plan, history: &History) -> bool {
-        let client = Target::Client(call.machine.clone());
         let met = |target: &Target| self.disturbed_for(target, call.began).is_some();
-        let was_delayed =
-            || !plan.is_patient() && (met(&Target::Daemons) || met(&client) || plan.is_sluggish());
+        let was_delayed = || self.may_have_timed_out(call.machine, call.began, plan);
         // A descriptor that has lost its lock or its file keeps failing, so this looks back to its open.
         let may_have_lapsed = || {
             let since = call.open.map_or(call.began, |(_, opened)| opened);
@@ -107,6 +105,19 @@ impl Excuses {
             }
             _ => false,
         }
+    }
+
+    /// Whether a write that a client sent in the background after `since` may have failed, with no call to say so.
+    pub(crate) fn may_have_failed_a_write(&self, machine: &Arc<str>, since: Duration, plan: &Plan) -> bool {
+        self.may_have_lapsed(machine, since)
+            || self.may_have_timed_out(machine, since, plan)
+            || self.disturbed_for(&Target::Space, since).is_some()
+    }
+
+    fn may_have_timed_out(&self, machine: &Arc<str>, since: Duration, plan: &Plan) -> bool {
+        let met = |target: Target| self.disturbed_for(&target, since).is_some();
+        !plan.is_patient()
+            && (met(Target::Daemons) || met(Target::Client(machine.clone())) || plan.is_sluggish())
     }
 
     /// Whether a client may have lost its lease after `since`.

@@ -9,21 +9,29 @@ pub(crate) fn is_write_only(client: u32) -> bool {
     !client.is_multiple_of(3)
 }
 
-/// `cut_off` are the times during which a mount may have been without its lease.
+/// `cut_off` are the times during which a mount may have been dead, without its lease or unable to write. If they are
+/// not known, any write that was not synced may be lost.
 ///
 /// A journal does not name the mount, so each client counts as a node. A client syncs each file before it opens the
 /// next, so it counts as one descriptor too.
-pub fn check_buffered(history: &History, cut_off: &[RangeInclusive<u64>]) -> Result<Summary, Violation> {
+pub fn check_buffered(
+    history: &History,
+    cut_off: Option<&[RangeInclusive<u64>]>,
+) -> Result<Summary, Violation> {
     let caller = |event: &Event| {
-        let view =
-            if cut_off.iter().any(|window| event.start <= *window.end() && *window.start() <= event.end) {
-                View::CutOff
-            } else if is_write_only(event.client) && !matches!(event.call, Call::Read { .. }) {
-                View::WriteOnly
-            } else {
-                View::Reading
-            };
-        Caller { node: event.client, descriptor: 0, view }
+        let view = if cut_off
+            .into_iter()
+            .flatten()
+            .any(|window| event.start <= *window.end() && *window.start() <= event.end)
+        {
+            View::CutOff
+        } else if is_write_only(event.client) && !matches!(event.call, Call::Read { .. }) {
+            View::WriteOnly
+        } else {
+            View::Reading
+        };
+        let may_lose_buffer = cut_off.is_none_or(|windows| windows.iter().any(|it| event.start <= *it.end()));
+        Caller { node: event.client, descriptor: 0, view, may_lose_buffer }
     };
     checker::check_buffered(history, &Vec::from_iter(history.events().iter().map(caller)))
 }

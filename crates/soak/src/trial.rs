@@ -286,7 +286,7 @@ impl Trial {
             history.note_write_in_doubt();
         }
         let summary = match self.is_buffered() {
-            true => crate::check_buffered(&history, &self.excused)?,
+            true => crate::check_buffered(&history, Some(&self.excused))?,
             false => checker::check(&history)?,
         };
         let mut errors: Vec<_> = history.failures().filter(|call| !self.is_excused(call)).collect();

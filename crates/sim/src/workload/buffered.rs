@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use checker::{Call, Caller, History, Summary, View, Violation};
+use checker::{Call, Caller, Event, History, Summary, View, Violation};
 use client::namespace::Access;
 use simhost::Dice;
 
@@ -19,7 +19,15 @@ impl Workload {
         if !self.0.plan.buffered {
             return checker::check(&ledger.history);
         }
-        checker::check_buffered(&ledger.history, &ledger.callers)
+        let with_hindsight = |(event, caller): (&Event, &Caller)| {
+            let (machine, later) =
+                ledger.clients[caller.node as usize..].split_first().expect("it is enrolled");
+            let (has_died, since) = (later.contains(machine), Duration::from_nanos(event.start));
+            let may_have_failed = self.excuses().may_have_failed_a_write(machine, since, &self.0.plan);
+            Caller { may_lose_buffer: caller.may_lose_buffer || has_died || may_have_failed, ..*caller }
+        };
+        let callers = ledger.history.events().iter().zip(&ledger.callers).map(with_hindsight);
+        checker::check_buffered(&ledger.history, &Vec::from_iter(callers))
     }
 }
 
@@ -91,6 +99,6 @@ impl Worker {
             } else {
                 View::Reading
             };
-        Caller { node: self.number, descriptor: self.descriptor, view }
+        Caller { node: self.number, descriptor: self.descriptor, view, may_lose_buffer: view == View::CutOff }
     }
 }
