@@ -58,7 +58,7 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
         Found::create(directory, identity)?;
     }
     let mut rows = Found::open(directory, identity)?;
-    let (index, is_rebuilt) = load_index(directory, identity, options, rows.as_mut())?;
+    let (index, origin) = load_index(directory, identity, options, rows.as_mut())?;
     let rows = rows.filter(|rows| rows.last.end == index.summary.boundary);
 
     let Replayed { changes, end, is_next_lost, repair } =
@@ -70,11 +70,10 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
     let state = State::new(index, changes, end);
     check_blobs_exist(&state, &segments, options)?;
 
-    if is_rebuilt {
+    if origin == Origin::Rebuilt {
         directory.rename(index::DRAFT, index::FILE)?;
         directory.sync()?;
     }
-    let is_beyond_rebuilding = !is_rebuilt && directory.has(INDEX_SUSPECT)?;
     directory.remove(INDEX_SUSPECT)?;
     if let Some(repair) = repair {
         write_repair(directory, &segments, repair)?;
@@ -84,7 +83,7 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
     }
     let shared = Shared::new(host.clone(), options.clone(), identity, directory.clone(), segments, state);
     resume(&shared, rows, end).map_err(|error| match error {
-        Error::Io(error) if is_beyond_rebuilding => {
+        Error::Io(error) if origin == Origin::BeyondRebuilding => {
             Error::Unreadable(format!("the index fails again, and cannot be rebuilt: {error}"))
         }
         error => error,
@@ -92,39 +91,51 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
     Ok(shared)
 }
 
-/// The index as of the last checkpoint, and whether it is a new one that is still called [`index::DRAFT`].
+/// Where the index that is in use came from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    /// It is the old one. If it fails, it can be rebuilt, at least once there is room.
+    Kept,
+    /// It is a new one, and is still called [`index::DRAFT`].
+    Rebuilt,
+    /// It is the old one, which has failed before, and the row log is damaged too.
+    BeyondRebuilding,
+}
+
+/// The index as of the last checkpoint.
 fn load_index(
     directory: &Arc<Directory>,
     identity: Identity,
     options: &Options,
     rows: Option<&mut Found>,
-) -> Result<(Snapshot, bool)> {
+) -> Result<(Snapshot, Origin)> {
     let open = || Index::open(directory, identity, options.cache_bytes);
     let (exists, is_suspect) = (directory.has(index::FILE)?, directory.has(INDEX_SUSPECT)?);
     if exists && !is_suspect {
         let index = open()?;
         let indexed = index.summary.boundary;
         match &rows {
-            Some(Found { last, .. }) if last.end == indexed => return Ok((index, false)),
+            Some(Found { last, .. }) if last.end == indexed => return Ok((index, Origin::Kept)),
             // A crash came between the two halves of a checkpoint.
             Some(Found { last, last_changes, .. }) if last.start == indexed => {
-                return Ok((index.absorb(last_changes, last.end, last.litter.clone())?, false));
+                return Ok((index.absorb(last_changes, last.end, last.litter.clone())?, Origin::Kept));
             }
             Some(Found { last, .. }) if last.end.lsn >= indexed.lsn => {
                 tracing::warn!("the index is an old copy")
             }
-            _ => return Ok((index, false)),
+            _ => return Ok((index, Origin::Kept)),
         }
     }
     let no_rows = || Error::Corrupt(format!("the file `{}` is missing or damaged", row_log::FILE));
     match rows.ok_or_else(no_rows).and_then(|rows| rebuild(directory, identity, options, rows)) {
-        Ok(index) => Ok((index, true)),
+        Ok(index) => Ok((index, Origin::Rebuilt)),
         // The index may have been blamed for a failure that has passed.
         Err(error @ (Error::Corrupt(_) | Error::Unreadable(_) | Error::Full)) if exists && is_suspect => {
             tracing::warn!("cannot rebuild the index: {error}");
+            let origin = if matches!(error, Error::Full) { Origin::Kept } else { Origin::BeyondRebuilding };
             open()
                 .and_then(read_through)
-                .map(|index| (index, false))
+                .map(|index| (index, origin))
                 .map_err(|cause| both_failed(&cause, error))
         }
         Err(error) => directory.remove(index::DRAFT).and(Err(both_failed(&"it is missing or old", error))),

@@ -196,6 +196,25 @@ fn a_lost_index_is_rebuilt_even_with_a_bad_sector_in_the_row_log() {
     });
 }
 
+/// Seed 22098409 at `c5f6033`. A voter is set aside for good if its vault says that it is damaged.
+#[test]
+fn a_suspect_index_on_a_disk_that_is_full_and_failing_is_not_called_beyond_repair() {
+    for seed in 0..60 {
+        simulate(seed, async |node| {
+            let expected = populate(&node, seed).await;
+            file(&node, "index.suspect");
+            node.set_capacity(node.used() + seed % 6 * BLOCK as u64);
+            node.fail_writes(0.1);
+            if let Err(error @ (Error::Corrupt(_) | Error::Unreadable(_))) = open(&node).await {
+                panic!("seed {seed}: {error}");
+            }
+            node.set_capacity(Node::DEFAULT_CAPACITY);
+            node.fail_writes(0.0);
+            assert_whole(&node, &expected).await;
+        });
+    }
+}
+
 #[test]
 fn the_index_is_rebuilt_after_any_power_cut() {
     for seed in 0..12 {
