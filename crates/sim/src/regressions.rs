@@ -295,6 +295,7 @@ fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_
         |dice| Plan { page: 2, span: 30_000, ..Plan::quiet(dice, "2+2", 4) },
         async |cluster, workload| {
             let (world, first) = (&cluster.world, servers(cluster));
+            cluster.has_operator.set(true);
             // With one member lost and one restarted, the record is undecided until the lost one is replaced.
             abandon_a_write(cluster, workload, &first[1..]).await;
             cluster.scrap(&cluster.with_role(Role::Store)[3]);
@@ -388,6 +389,7 @@ fn a_former_can_follow_its_lost_successor_though_another_member_has_restarted() 
         |dice| Plan::quiet(dice, "1+2", 4),
         async |cluster, workload| {
             let (world, servers) = (&cluster.world, servers(cluster));
+            cluster.has_operator.set(true);
             fill(workload).await;
             servers[0].pause();
             world.next_rare("replace").await;
