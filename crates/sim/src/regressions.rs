@@ -530,3 +530,18 @@ fn a_disk_that_went_back_once_is_not_called_old_at_its_next_restart() {
         },
     );
 }
+
+/// Bent seeds 22100296 and 22100677 at `c5f6033`. With one parity a write needs the new member, which first outwaits
+/// the read leases of its predecessor.
+#[test]
+fn a_write_that_waits_for_the_leases_of_a_moved_seat_outlasts_a_short_deadline() {
+    let plan = |dice: &Dice| Plan { deadline: SECOND * 2, ..Plan::quiet(dice, "2+1", 3) };
+    passes(4, plan, async |cluster, workload| {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        cluster.add(Role::Store);
+        cluster.world.next_rare("fence lifted").await;
+        let written = worker.write(0, cluster.plan.span).await;
+        written.ok_or_else(|| Failure::Error("a write failed, with no fault".into()))
+    });
+}

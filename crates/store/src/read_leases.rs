@@ -31,8 +31,8 @@ struct Lease {
     range: Range<u32>,
 }
 
-/// When every lease that a server has ever granted will have ended. It lasts as long as the process, so that a store
-/// which is opened again after a disk error need not wait unless it has granted a lease lately.
+/// When every lease that a server has granted, or has taken over with a seat, will have ended. It lasts as long as the
+/// process, so that a store which is opened again after a disk error need not wait unless it has done either lately.
 #[derive(Clone)]
 pub struct LeaseHorizon(Arc<Mutex<Instant>>);
 
@@ -40,6 +40,13 @@ impl LeaseHorizon {
     /// Call it once the process has the lock on its directory, so that no earlier process is still granting leases.
     pub fn after_start() -> Self {
         Self(Arc::new(Mutex::new(Instant::now() + SERVER_TERM)))
+    }
+
+    /// Allows for a lease that begins now, and returns its end.
+    pub(crate) fn extend(&self) -> Instant {
+        let end = Instant::now() + SERVER_TERM;
+        *self.0.lock() = end;
+        end
     }
 }
 
@@ -93,7 +100,7 @@ impl ReadLeases {
             }
         };
         self.leases.insert(key, lease);
-        *self.horizon.0.lock() = Instant::now() + SERVER_TERM;
+        self.horizon.extend();
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use vault::Tables;
 
 use crate::book::{self, Effects, Result, Tenure, Trust};
 use crate::chores::{self, Decisions, Post};
+use crate::read_leases::LeaseHorizon;
 use crate::server::{Server, refusal};
 use crate::unfinished::Unfinished;
 
@@ -50,6 +51,7 @@ pub(crate) struct Member {
     pub(crate) fenced: bool,
     /// When the read leases that its predecessor granted have ended: one term after its fence lifted.
     pub(crate) earlier_leases_end: Option<Instant>,
+    pub(crate) lease_horizon: LeaseHorizon,
     /// See [`Trust::heir`].
     pub(crate) heir: bool,
     /// How many of its formers, the latest first, this run has no more to learn from.
@@ -230,15 +232,23 @@ impl Member {
         !self.group.member(self.tenure.seat).formers.is_empty()
     }
 
-    /// Whether it takes unmarked records, from a writer or a settler. With a fenced member among its holders, a
+    /// Refuses unless it takes unmarked records, from a writer or a settler. With a fenced member among its holders, a
     /// record could be read here and then missed in an earlier epoch.
-    pub(crate) fn takes_records(&self) -> bool {
-        self.takes_changes() && self.standing.takes_records(self.group.code)
+    pub(crate) fn admit_record(&self) -> Answer<()> {
+        if self.fenced || !self.standing.takes_records(self.group.code) {
+            return Err(Refusal::NotReady);
+        }
+        self.admit_change()
     }
 
-    /// Whether no reader can rely on its predecessor any longer, to answer a lookup or to keep a lease.
-    pub(crate) fn takes_changes(&self) -> bool {
-        !self.fenced && self.earlier_leases_end.is_none_or(|end| Instant::now() >= end)
+    /// Refuses while a reader may hold a lease from its predecessor. Waiting for a lease is no fault, so a writer that
+    /// gets this refusal extends its deadline.
+    pub(crate) fn admit_change(&self) -> Answer<()> {
+        if self.earlier_leases_end.is_some_and(|end| Instant::now() < end) {
+            Err(Refusal::Leased)
+        } else {
+            Ok(())
+        }
     }
 
     /// The standing that its answers carry.
@@ -331,7 +341,7 @@ impl Server {
                 let term = self.begin_term(&group, seat, book::head(tables, tenure)?);
                 let member = match before.filter(|before| before.tenure == tenure) {
                     Some(before) => Member { group, term, ..before },
-                    None => join(tables, tenure, group, term)?,
+                    None => join(tables, tenure, group, term, self.config.lease_horizon.clone())?,
                 };
                 seats.members.insert(tenure.group, member);
             }
@@ -390,7 +400,13 @@ impl Server {
 
 /// Takes a seat for the first time in this run. Only in a group that was born during this run can the
 /// server know that it has missed nothing.
-fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> Result<Member> {
+fn join(
+    tables: &mut Tables,
+    tenure: Tenure,
+    group: Arc<Group>,
+    term: Term,
+    lease_horizon: LeaseHorizon,
+) -> Result<Member> {
     let joined = group.member(tenure.seat).joined;
     let newborn = joined == Epoch::FIRST;
     let replacement = tenure.since > Epoch::FIRST;
@@ -414,6 +430,7 @@ fn join(tables: &mut Tables, tenure: Tenure, group: Arc<Group>, term: Term) -> R
         standing,
         fenced: trust.fenced,
         earlier_leases_end: None,
+        lease_horizon,
         heir: trust.heir,
         formers_read: 0,
         formers_copied: BTreeSet::new(),

@@ -202,10 +202,9 @@ impl Server {
         let at = At { group: write.group, epoch: write.header.epoch };
         self.check_fragment(at, &write.header, &fragment)?;
         let stored = self.on_file(at, write.header.file, |member, book| {
-            if !member.takes_records() {
-                return Ok(Err(Refusal::NotReady));
-            }
-            if let Err(refusal) = self.leases.lock().admit_record(&write.header) {
+            if let Err(refusal) =
+                member.admit_record().and_then(|()| self.leases.lock().admit_record(&write.header))
+            {
                 return Ok(Err(refusal));
             }
             let refuse = |limit, file| {
@@ -341,11 +340,12 @@ impl Server {
         self.vault.room().await;
         let note = |(at, file, fact)| {
             self.in_epoch(at, |member, book| {
-                if !member.takes_changes() {
+                if member.fenced {
                     return Ok(Err(Refusal::NotReady));
                 }
                 if let Fact::Cut(cut) = &fact
-                    && let Err(refusal) = self.leases.lock().admit_cut(file, cut)
+                    && let Err(refusal) =
+                        member.admit_change().and_then(|()| self.leases.lock().admit_cut(file, cut))
                 {
                     return Ok(Err(refusal));
                 }

@@ -9,11 +9,10 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use protocol::cluster::GraveCursor;
 use protocol::quorum::{Standing, Tally, fence_quorum};
-use protocol::read_lease::SERVER_TERM;
 use protocol::store::{Answer, Cursor, Follow, Learn, News, Page, Refusal, Start};
 use protocol::{Sabotage, Seat, sabotaged};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{Post, succeed};
 use crate::book::{self, Book, Result, Trust};
@@ -157,7 +156,7 @@ impl Member {
             tracing::debug!(rare = "fence lifted", group = %self.group.id);
             self.fenced = false;
             self.earlier_leases_end =
-                (!sabotaged(Sabotage::ForgetLeasesAtFence)).then(|| Instant::now() + SERVER_TERM);
+                (!sabotaged(Sabotage::ForgetLeasesAtFence)).then(|| self.lease_horizon.extend());
             book.set_trust(self.trust());
         }
     }

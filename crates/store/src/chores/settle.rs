@@ -85,10 +85,9 @@ impl Server {
         self.check_fragment(at, &header, &fragment)?;
         self.vault.room().await;
         let filled = self.on_file(at, header.file, |member, book| {
-            if !member.takes_records() {
-                return Ok(Err(Refusal::NotReady));
-            }
-            if let Err(refusal) = self.leases.lock().admit_record(&header) {
+            if let Err(refusal) =
+                member.admit_record().and_then(|()| self.leases.lock().admit_record(&header))
+            {
                 return Ok(Err(refusal));
             }
             book.fill(&header, fragment).map(Ok)
