@@ -16,7 +16,7 @@ use crate::members::Members;
 use crate::objects::Object;
 use crate::{Problem, Report};
 
-/// A record that was overwritten or cut during the check looks lost, and so does a change of epoch.
+/// A change of epoch during the check can make a chunk look out of reach.
 const LOOKS: usize = 3;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
@@ -55,9 +55,11 @@ async fn look(members: &Members, object: &Object<'_>) -> Report {
             report.problems.push(Problem::Unchecked { path: path(), group: group.id });
             break;
         };
-        let examine = |source| async move { (source, condition(members, group, source).await) };
+        let examine =
+            |source| async move { (source, condition_if_live(members, group, object, source).await) };
         let mut examined = stream::iter(&plan.sources).map(examine).buffered(RECORDS_AT_ONCE);
         while let Some((Source { spans, .. }, condition)) = examined.next().await {
+            let Some(condition) = condition else { continue };
             report.records += 1;
             report.bytes += spans.iter().map(|span| span.len() as u64).sum::<u64>();
             let ranges = spans.iter().map(in_file);
@@ -134,6 +136,31 @@ async fn look_up(
 fn count(answers: &[(Seat, Found)], header: &Header, holding: Holding) -> usize {
     let holds = |record: &&Sighting| record.header == *header && record.holding == holding;
     answers.iter().flat_map(|(_, found)| &found.records).filter(holds).count()
+}
+
+/// `None` if the record seems lost only because it was overwritten, cut or compacted after it was looked up. On a range
+/// that is rewritten all the time, that can happen at every look.
+async fn condition_if_live(
+    members: &Members,
+    group: &Group,
+    object: &Object<'_>,
+    source: &Source,
+) -> Option<Condition> {
+    let condition = condition(members, group, source).await;
+    if !matches!(condition, Condition::Lost | Condition::Unreachable) {
+        return Some(condition);
+    }
+    let mut left = source.header.range();
+    while !left.is_empty() {
+        let group = members.group(group.id);
+        match look_up(members, &group, object, left.clone(), &mut Report::default()).await {
+            Some(plan) if plan.sources.iter().all(|live| live.header != source.header) => {
+                left.start = plan.end
+            }
+            _ => return Some(condition),
+        }
+    }
+    None
 }
 
 async fn condition(members: &Members, group: &Group, source: &Source) -> Condition {

@@ -545,3 +545,36 @@ fn a_write_that_waits_for_the_leases_of_a_moved_seat_outlasts_a_short_deadline()
         written.ok_or_else(|| Failure::Error("a write failed, with no fault".into()))
     });
 }
+
+#[test]
+fn fsck_finds_no_problem_in_files_that_are_overwritten_truncated_and_deleted_meanwhile() {
+    let plan = |dice: &Dice| Plan { compact_after: SECOND, compact_slack: 0, ..Plan::quiet(dice, "2+2", 5) };
+    passes(3, plan, async |cluster, workload| {
+        let machine = cluster.world.node("checker");
+        let (checker, mut writer) =
+            (workload.worker_on(cluster, &machine).await, workload.worker(cluster).await);
+        machine.set_link_latency(Some(Latency { usual: 40, ..Latency::QUICK }));
+        writer.create("a", false).await.expect("all is well");
+        let overwrite = async {
+            loop {
+                writer.write(0, 100).await;
+                sleep(SECOND / 50).await;
+            }
+        };
+        let check = async {
+            for _ in 0..10 {
+                workload.burst();
+                let report = fsck::check(&checker.client, "/", |_| {}).await.expect("the servers are up");
+                if let Some(problem) = report.problems.first() {
+                    return Err(Failure::Error(format!("a false alarm: {problem}")));
+                }
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            checked = check => checked,
+            never = overwrite => never,
+        }
+    });
+}
