@@ -570,3 +570,34 @@ bytes on several nodes: `a_disjoint_descriptor_does_not_read_buffered_bytes_that
 *Seed 22045529 at `c5f6033`.* A read began under an exclusive permit, and noted the size. While it was at the servers, the permit was recalled and another node truncated the file.
 The servers rightly returned nothing, and the client padded that with zeros up to the noted size. A read that would be padded now starts again without the buffer if the permit
 or the lease has ended meanwhile: `a_read_that_outlasts_its_permit_does_not_pad_a_truncated_file_with_zeros`.
+
+## A sound voter was set aside on a disk that was full and failing
+
+*Seed 22098409 at `c5f6033`.* A failed write made the index suspect, and the full disk kept it from being rebuilt. So the old one was used, and when one more write
+failed it was called beyond repair. Now only a damaged row log makes it so: `a_suspect_index_on_a_disk_that_is_full_and_failing_is_not_called_beyond_repair`.
+
+## At 2+1, a write missed a deadline of 2 s after a seat had moved
+
+*Seed 22034130, and bent seeds 22100296 and 22100677, at `c5f6033`.* We first blamed the 2.2 s that a server waits when it starts. The traces show the same wait in
+another place: a new member outwaits its predecessor's read leases, while `status` says that all is well. It refused writes as not ready, and with one parity no write can go around it.
+It now says that it waits for a lease, which already gives a write 2.2 s more: `a_write_that_waits_for_the_leases_of_a_moved_seat_outlasts_a_short_deadline`.
+Reading that code showed that a store which was opened again after a disk error forgot this wait. That is fixed too, but has no test.
+
+## fsck called overwritten bytes lost
+
+The audit saw four problems once, and did not keep them. In the simulator, `fsck` beside a writer who keeps rewriting one range reported it lost at once: at each of three looks
+the record was reclaimed between the lookup and the fetch. A record is now lost only if a lookup after the fetch still finds it live:
+`fsck_finds_no_problem_in_files_that_are_overwritten_truncated_and_deleted_meanwhile`. We cannot tell whether this is what the audit saw.
+
+## Open: a slow read can miss a write that is dropped under an unseen cover
+
+*`model/check walks-succession-2+2` fails S1, since `45da025` at the latest. Not fixed, and not seen outside the model.* It needs no loss. At 2+2:
+
+1. A write v1 has returned. Nobody has marked it, and a new epoch has begun.
+2. A reader hears B and D, who hold v1.
+3. A write v2 covers v1. B and D mark v2, and reclaim v1.
+4. The settler polls for v1. The chunk is so crowded that the bounded scans of B and D miss v2's mark, so they say that they lack v1. A and C drop it.
+5. The reader hears A and C, who have v2 unmarked. Both records now look absent, so it returns what was there before v1.
+
+With `coverUnseen=0` the same walks pass. A member whose scan stops short could abstain, but then a record in a crowded chunk might never be decided. Or it could refuse to drop a record while
+it holds a higher unmarked one, but a steady writer could then keep a lock waiting. Neither has been built.
