@@ -218,6 +218,8 @@ Pinned by `a_truncate_that_two_losses_take_away_is_reported_until_the_file_is_tr
 *Found by seed 1082913.* A replacement read its former's book, failed to reach the former before that, and started over. Each time
 it inherited again what the settler had just dropped, so it never finished. A book is now read once in a run, unless the reader is fenced. Pinned by
 `a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_gone`.
+That test no longer fails without the rule: since only evidence ends the wait for a former, it drops nothing until that former is removed.
+A member that has caught up now takes no new header in any case, which the model checks (`without-caught-up-rule`).
 
 ## A dead settler was never replaced
 
