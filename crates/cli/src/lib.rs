@@ -153,12 +153,7 @@ impl From<clap::Error> for Usage {
 }
 
 /// Carries out the command that the process was started with.
-mod flood;
 pub fn main() -> ExitCode {
-    if let [_, flood, gib, fragment] = &Vec::from_iter(std::env::args())[..] && flood == "flood" {
-        flood::run(gib.parse().unwrap(), fragment.parse().unwrap());
-        return ExitCode::SUCCESS;
-    }
     let Some(error) = run().err().filter(|error| !error.is::<output::Unread>()) else {
         return ExitCode::SUCCESS;
     };

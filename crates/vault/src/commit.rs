@@ -64,7 +64,7 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
         writer = commit_patiently(shared, writer).await?;
-        let next = timeout(Duration::from_millis(crate::knob!("MARKER", 2)), shared.commit_due.until(|| urgency() == Urgency::Now));
+        let next = timeout(END_MARKER_DELAY, shared.commit_due.until(|| urgency() == Urgency::Now));
         if shared.unless_stopped(next).await?.is_err() {
             let job = shared.clone();
             writer = shared.host.unblock(move || writer.mark_end(&job).map(|()| writer)).await?;
@@ -81,20 +81,7 @@ async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Wr
         let coalescing = writer.coalescing.filter(|_| shared.may_coalesce());
         let commit = move || (writer.commit(&job), writer);
         (outcome, writer) = match coalescing {
-            Some(_) if crate::knob!("INLINE", 0) == 1 => {
-                let began = std::time::Instant::now();
-                let done = commit();
-                tokio::task::yield_now().await;
-                tokio::task::yield_now().await;
-                let rest = Duration::from_micros(crate::knob!("PACE", 0)).saturating_sub(began.elapsed());
-                if !rest.is_zero() {
-                    std::thread::sleep(rest);
-                    tokio::task::yield_now().await;
-                    tokio::task::yield_now().await;
-                }
-                done
-            }
-            Some(period) => shared.host.unblock_coalescing(period * crate::knob!("PERIOD", 1) as u32, commit).await,
+            Some(period) => shared.host.unblock_coalescing(period, commit).await,
             None => shared.host.unblock(commit).await,
         };
         if shared.committed().lsn != stalled.0 {
@@ -178,8 +165,8 @@ impl Writer {
 
 fn coalescing_after(shared: &Shared, batch: &Batch) -> Option<Duration> {
     let waiters = shared.take_waiters();
-    let is_of_small_writes = waiters >= crate::knob!("WAITERS", COALESCING_WAITERS_MIN)
-        && batch.outline.length() / waiters <= crate::knob!("PERWAITER", COALESCING_BYTES_PER_WAITER_MAX >> 10) << 10;
+    let is_of_small_writes = waiters >= COALESCING_WAITERS_MIN
+        && batch.outline.length() / waiters <= COALESCING_BYTES_PER_WAITER_MAX;
     shared.options.coalescing_period.filter(|_| is_of_small_writes && shared.may_coalesce())
 }
 

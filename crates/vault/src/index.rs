@@ -220,7 +220,7 @@ impl Snapshot {
     pub(crate) fn absorb(&self, overlay: &Overlay, boundary: Boundary, litter: Litter) -> Result<Self> {
         let summary = Summary { boundary, litter, ..self.summary };
         self.index.commit(summary, |rows, summary| {
-            for (key, value) in overlay.sorted_changes() {
+            for (key, value) in overlay.changes() {
                 match value {
                     Some(value) => insert(rows, summary, key, value)?,
                     None => summary.row_bytes -= rows.remove(key)?.map_or(0, |old| length(key, old.value())),

@@ -252,9 +252,3 @@ impl Vault {
         }
     }
 }
-
-macro_rules! knob { ($name:literal, $default:expr) => {{
-    static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |v| v.parse().unwrap()));
-    *V
-}} }
-pub(crate) use knob;

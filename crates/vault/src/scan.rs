@@ -160,11 +160,11 @@ struct Merge<'a, R> {
     rows: R,
     beneath: Beneath<'a>,
     /// The next row of each.
-    upper: Option<(&'a [u8], &'a [u8])>,
+    upper: Option<(&'a RawKey, &'a Vec<u8>)>,
     lower: Option<Row<'a>>,
 }
 
-impl<'a, R: DoubleEndedIterator<Item = (&'a [u8], &'a [u8])>> Iterator for Merge<'a, R> {
+impl<'a, R: DoubleEndedIterator<Item = (&'a RawKey, &'a Vec<u8>)>> Iterator for Merge<'a, R> {
     type Item = Result<Row<'a>>;
 
     fn next(&mut self) -> Option<Self::Item> {

@@ -25,7 +25,7 @@ impl Slate {
 }
 
 fn grow(old: &[u8], needed: usize) -> MmapMut {
-    let length = if needed <= FIRST_BYTES { FIRST_BYTES } else { needed.next_power_of_two().max(16 * HUGE_PAGE) };
+    let length = if needed <= FIRST_BYTES { FIRST_BYTES } else { needed.next_power_of_two().max(HUGE_PAGE) };
     let mut map = MmapMut::map_anon(length).expect("there is memory for a batch");
     if length >= HUGE_PAGE
         && let Err(error) = map.advise(Advice::HugePage)

@@ -61,7 +61,7 @@ impl Litter {
             let end = if is_last { log.end.offset } else { segments.reader(segment)?.length()? };
             (start / ZONE..end.div_ceil(ZONE)).for_each(|zone| litter.add(segment, zone, Cause::Indexed));
         }
-        for key in overlay.deleted_in(BLOBS.number) {
+        for key in overlay.deleted_in(&BLOBS.span(..)) {
             let blob = BLOBS.decode_key(key)?;
             litter.add(blob.segment, blob.offset / ZONE, Cause::Freed);
         }

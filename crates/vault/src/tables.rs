@@ -36,7 +36,7 @@ pub(crate) const BLOBS: Table<Position, u64> = Table { number: FIRST_PRIVATE, ty
 
 /// The name of a table with keys `K` and values `V`.
 pub struct Table<K, V> {
-    pub(crate) number: u8,
+    number: u8,
     types: PhantomData<fn() -> (K, V)>,
 }
 
