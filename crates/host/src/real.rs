@@ -314,6 +314,26 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn bytes_that_callers_keep_are_never_overwritten_and_stop_no_other_read() {
+        const LENGTH: usize = 1 << 20;
+        let scratch = tempfile::tempdir().unwrap();
+        let bytes: Vec<u8> = (0..2 * LENGTH).map(|at| (at % 251) as u8).collect();
+        fs::write(scratch.path().join("file"), &bytes).unwrap();
+        let file = Computer::new().open_disk(scratch.path()).unwrap().open("file", Access::Direct).unwrap();
+        let has_ring = Ring::start(&Handle::current()).is_ok();
+
+        // Together they are twice as long as the stage.
+        let mut kept = Vec::new();
+        for offset in (0..64).map(|block| block * BLOCK) {
+            kept.push((offset, file.try_read(offset as u64, LENGTH).await));
+        }
+        drop(file);
+        for (offset, read) in kept {
+            assert!(read.as_deref() == has_ring.then(|| &bytes[offset..offset + LENGTH]), "offset {offset}");
+        }
+    }
+
+    #[tokio::test]
     async fn reads_without_a_thread_give_the_right_blocks_or_nothing() {
         let scratch = tempfile::tempdir().unwrap();
         let bytes: Vec<u8> = (0..300 * BLOCK).map(|at| (at % 251) as u8).collect();
