@@ -7,7 +7,8 @@ use memmap2::{Advice, MmapMut};
 /// A slate starts with this much. Pages that are never written cost nothing.
 const FIRST_BYTES: usize = 64 << 10;
 /// One that outgrows that takes huge pages, which the kernel pins and hands to the disk at a fraction of the cost.
-const HUGE_PAGE: usize = 2 << 20;
+/// It is then long enough for a full batch, because each move would have the kernel clear as many pages again.
+const LARGE_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(crate) struct Slate(Option<MmapMut>);
@@ -25,9 +26,10 @@ impl Slate {
 }
 
 fn grow(old: &[u8], needed: usize) -> MmapMut {
-    let length = if needed <= FIRST_BYTES { FIRST_BYTES } else { needed.next_power_of_two().max(HUGE_PAGE) };
+    let length =
+        if needed <= FIRST_BYTES { FIRST_BYTES } else { needed.next_power_of_two().max(LARGE_BYTES) };
     let mut map = MmapMut::map_anon(length).expect("there is memory for a batch");
-    if length >= HUGE_PAGE
+    if length >= LARGE_BYTES
         && let Err(error) = map.advise(Advice::HugePage)
     {
         tracing::debug!(%error, "no huge pages for a batch");
