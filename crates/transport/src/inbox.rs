@@ -3,12 +3,15 @@
 //! Small frames are read many at a time, and copied out so that one which is kept pins no others. The
 //! rest of a large frame is read straight into its final buffer, which has a little room to spare for
 //! the next prefix: a stream of large frames takes one read each. A body is allocated only once the
-//! owner has accepted its prefix, and the read-ahead is freed whenever the socket runs dry.
+//! owner has accepted its prefix, and the read-ahead is given up whenever the socket runs dry.
+//! The thread keeps it for its next connection, so that all of them read into the same cached memory.
 
+use std::cell::Cell;
 use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
+use bytes::BufMut;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::Message;
@@ -19,6 +22,11 @@ const READ_AHEAD: usize = 32 << 10;
 const SPARE: usize = 256;
 /// Up to this length, copying a body from the read-ahead is cheaper than a read of its own.
 const SMALL: usize = READ_AHEAD / 2;
+
+thread_local! {
+    /// An empty read-ahead buffer that no connection is using.
+    static IDLE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub(crate) struct Inbox {
     reader: Box<dyn AsyncRead + Send + Unpin>,
@@ -94,16 +102,29 @@ impl Inbox {
             }
             _ => {
                 let room = if self.expects_small { READ_AHEAD } else { SPARE };
-                self.ahead.reserve_exact(room - self.ahead.len());
-                pin!(self.reader.read_buf(&mut self.ahead)).poll(context)
+                if self.ahead.capacity() == 0 {
+                    self.ahead = IDLE_BUFFER.take();
+                }
+                self.ahead.reserve_exact(READ_AHEAD - self.ahead.len());
+                let wanted = room - self.ahead.len();
+                pin!(self.reader.read_buf(&mut (&mut self.ahead).limit(wanted))).poll(context)
             }
         };
         if read.is_pending() {
-            self.ahead.shrink_to_fit();
+            self.give_up_buffer();
         }
         Poll::Ready(match ready!(read)? {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed it")),
             read => Ok(read),
         })
+    }
+
+    /// Keeps only the few bytes of an unfinished prefix.
+    fn give_up_buffer(&mut self) {
+        if self.ahead.capacity() >= READ_AHEAD {
+            let unfinished = self.ahead.to_vec();
+            self.ahead.clear();
+            IDLE_BUFFER.set(std::mem::replace(&mut self.ahead, unfinished));
+        }
     }
 }
