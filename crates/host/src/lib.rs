@@ -156,6 +156,14 @@ impl Host {
         outcome
     }
 
+    /// Blocks this thread, and so all its tasks, for `time`. Then runs the tasks whose messages have arrived meanwhile.
+    pub async fn pause_thread(&self, time: Duration) {
+        if !time.is_zero() {
+            self.0.block_on_latch(&Latch::default(), time);
+            task::run_other_tasks().await;
+        }
+    }
+
     /// A handle for a series of blocking jobs that allocate much. Allocators keep a heap for each thread, so
     /// such jobs would leave memory behind on every thread that they visited.
     pub fn with_own_thread(&self) -> Self {

@@ -25,6 +25,8 @@ use crate::segments::{Position, SegmentId};
 use crate::slate::Slate;
 
 pub(crate) const HEADER_BYTES: u64 = 105;
+/// Room for the changes of about eight fragments, so that most batches allocate it once.
+const CHANGE_BYTES_EXPECTED: usize = 8 << 10;
 
 /// A point in the order of changes: the sequence number of a batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -232,7 +234,7 @@ impl Batch {
             slate,
             blob_sum: Digest::new(CrcAlgorithm::Crc32Iscsi),
             parity: Parity::default(),
-            changes: Vec::new(),
+            changes: Vec::with_capacity(CHANGE_BYTES_EXPECTED),
         }
     }
 

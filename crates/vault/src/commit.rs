@@ -6,10 +6,6 @@
 //! So a header shows that the batch before it was synced. When no batch follows soon, an *end marker* is written in
 //! its place. Without one, recovery could not tell several bad sectors in the last batch's blobs from a torn write.
 //! (One is repaired from the batch's `parity`, marker or not.)
-//!
-//! A write that arrives during a commit cannot be committed before that one ends, so there is no hurry to receive it.
-//! While batches are made of many small writes, the runtime's thread therefore sleeps through each commit, and then takes
-//! all that has arrived in one go (`Options::coalescing_period`).
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -21,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::aligned::AlignedBuffer;
 use crate::batch::{Batch, Header, Lsn, fill};
 use crate::blocks::{BLOCK_BYTES, block_floor};
+use crate::coalescing::Coalescing;
 use crate::error::{Error, Result};
 use crate::runway::Runway;
 use crate::signal::Urgency;
@@ -32,9 +29,6 @@ const BATCHES_PER_JOB: usize = 64;
 const SLATE_LIFE: Duration = Duration::from_secs(1);
 /// The log is idle for this long before it gets an end marker, so that a busy log never pays for one.
 const END_MARKER_DELAY: Duration = Duration::from_millis(2);
-/// Wake-ups are coalesced after a batch that had at least this many waiters, and at most this many bytes for each.
-const COALESCING_WAITERS_MIN: u64 = 3;
-const COALESCING_BYTES_PER_WAITER_MAX: u64 = 32 << 10;
 /// How often, and for how long, a batch that finds no room is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(250);
 const FULL_PATIENCE: Duration = Duration::from_secs(30);
@@ -45,8 +39,7 @@ pub(crate) struct Writer {
     /// What the block in which the next batch begins holds before it.
     lead: Vec<u8>,
     runway: Runway,
-    /// How often the runtime's thread wakes during the next commit, if it is to sleep through that.
-    coalescing: Option<Duration>,
+    coalescing: Coalescing,
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
@@ -63,6 +56,9 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
             shared.state.lock().drop_slates();
         }
         shared.unless_stopped(shared.commit_due.until_due(shared.options.commit_delay, urgency)).await?;
+        if writer.coalescing_period(shared).is_some() {
+            shared.host.pause_thread(writer.coalescing.pause()).await;
+        }
         writer = commit_patiently(shared, writer).await?;
         let next = timeout(END_MARKER_DELAY, shared.commit_due.until(|| urgency() == Urgency::Now));
         if shared.unless_stopped(next).await?.is_err() {
@@ -76,15 +72,16 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
 async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Writer> {
     let mut stalled = (shared.committed().lsn, Instant::now());
     loop {
-        let job = shared.clone();
+        let (job, began) = (shared.clone(), Instant::now());
         let outcome;
-        let coalescing = writer.coalescing.filter(|_| shared.may_coalesce());
+        let coalescing = writer.coalescing_period(shared);
         let commit = move || (writer.commit(&job), writer);
         (outcome, writer) = match coalescing {
             Some(period) => shared.host.unblock_coalescing(period, commit).await,
             None => shared.host.unblock(commit).await,
         };
-        if shared.committed().lsn != stalled.0 {
+        if let batches @ 1.. = shared.committed().lsn.0 - stalled.0.0 {
+            writer.coalescing.note_commit_time(began.elapsed() / batches as u32);
             stalled = (shared.committed().lsn, Instant::now());
         }
         match outcome {
@@ -100,7 +97,7 @@ impl Writer {
     /// For a vault whose batches are all checkpointed, so that the last one's second copy is of no more use.
     pub(crate) fn new(shared: &Shared) -> Self {
         let lead = vec![0; (shared.committed().next.offset % BLOCK_BYTES) as usize];
-        Self { file: None, lead, runway: Runway::default(), coalescing: None }
+        Self { file: None, lead, runway: Runway::default(), coalescing: Coalescing::default() }
     }
 
     /// Writes an end marker, and returns without a sync: nothing is promised on the strength of it.
@@ -119,11 +116,16 @@ impl Writer {
         Ok(())
     }
 
+    /// How often the runtime's thread wakes during the next commit, if it is to sleep through that.
+    fn coalescing_period(&self, shared: &Shared) -> Option<Duration> {
+        shared.options.coalescing_period.filter(|_| self.coalescing.is_worthwhile() && shared.may_coalesce())
+    }
+
     /// Commits one batch, and more for as long as they are urgent.
     fn commit(&mut self, shared: &Shared) -> Result<()> {
         for round in 0..BATCHES_PER_JOB {
             let Some((mut batch, indexed)) = next_batch(shared, round == 0) else { break };
-            self.coalescing = coalescing_after(shared, &batch);
+            self.coalescing.note_batch(shared.take_waiters(), batch.outline.length());
             if let Err(error) = self.append(shared, &mut batch, indexed) {
                 shared.state.lock().sealed.push_front(batch);
                 return Err(error);
@@ -131,7 +133,7 @@ impl Writer {
             shared.directory.measure();
             shared.note_committed(batch.outline.end());
             let _unmapped_after_the_lock = std::mem::replace(&mut shared.state.lock().spare, batch.slate);
-            if self.coalescing.is_some() {
+            if self.coalescing_period(shared).is_some() {
                 // The writes that have arrived meanwhile are still in their sockets, and belong in the next batch.
                 break;
             }
@@ -161,13 +163,6 @@ impl Writer {
         self.file = (!outline.ends_segment).then_some(file);
         shared.directory.check()
     }
-}
-
-fn coalescing_after(shared: &Shared, batch: &Batch) -> Option<Duration> {
-    let waiters = shared.take_waiters();
-    let is_of_small_writes = waiters >= COALESCING_WAITERS_MIN
-        && batch.outline.length() / waiters <= COALESCING_BYTES_PER_WAITER_MAX;
-    shared.options.coalescing_period.filter(|_| is_of_small_writes && shared.may_coalesce())
 }
 
 /// Also says where the last checkpoint is.

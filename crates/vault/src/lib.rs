@@ -19,6 +19,7 @@ mod aligned;
 mod batch;
 mod blocks;
 mod checkpoint;
+mod coalescing;
 mod commit;
 mod directory;
 mod error;

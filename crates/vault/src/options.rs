@@ -29,8 +29,8 @@ pub struct Options {
     pub commit_delay: Duration,
     /// How long after a change a checkpoint starts, at the latest. Freed space comes back after it.
     pub checkpoint_delay: Duration,
-    /// If set, the runtime's thread wakes only this often while a batch of many small writes is committed. Its other
-    /// tasks wait that long, unless they call [`crate::Vault::stay_responsive`].
+    /// If set, the runtime's thread wakes only this often while a batch of many small writes is committed, and may
+    /// pause for up to 3 ms before each such commit. Its other tasks wait that long, unless they call [`crate::Vault::stay_responsive`].
     pub coalescing_period: Option<Duration>,
 }
 

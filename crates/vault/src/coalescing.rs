@@ -1,0 +1,91 @@
+//! Decides when the runtime's thread sleeps, so that it takes many small writes at one wake-up and in one commit.
+//!
+//! A wake-up and a commit each cost several times as much as a small write. There are two ways to have fewer.
+//!
+//! - A write that arrives during a commit cannot be committed before that one ends, so there is no hurry to receive it.
+//!   While batches are made of several small writes, the thread therefore sleeps through each commit.
+//! - When commits take much longer than the fastest recent one, they are queueing for the disk or for a core. Frequent
+//!   commits then only lengthen those queues, so the thread also pauses before each commit, to gather more writes.
+//!
+//! The pause grows with the queueing delay, so a machine that has none never pauses, however slow its disk is. It also
+//! grows with the number of writers, because a few writers would all be waiting long before it ended.
+
+use std::time::Duration;
+
+/// Wake-ups are coalesced while batches have at least this many waiters, and at most this many bytes for each.
+const WAITERS_MIN: f64 = 2.0;
+const BYTES_PER_WAITER_MAX: f64 = (32 << 10) as f64;
+/// The weight of the latest batch in the moving averages.
+const WEIGHT: f64 = 1.0 / 8.0;
+/// The fastest commit's time is multiplied by this at each batch, because the disk may have become slower for good.
+const FASTEST_GROWTH: f64 = 1.0 + 1.0 / 1024.0;
+/// A commit may take this many times as long as the fastest without having queued.
+const JITTER_FACTOR: f64 = 2.0;
+/// The pause is the least of three: this many times the queueing delay, so much for each waiter beyond
+/// [`WAITERS_MIN`], and a fixed limit.
+const PAUSE_PER_QUEUEING_DELAY: f64 = 4.0;
+const PAUSE_PER_WAITER: Duration = Duration::from_micros(300);
+const PAUSE_MAX: Duration = Duration::from_millis(3);
+
+/// What recent batches were like. All but the fastest commit are moving averages.
+#[derive(Default)]
+pub(crate) struct Coalescing {
+    waiters: f64,
+    bytes: f64,
+    commit_time: Duration,
+    fastest_commit: Option<Duration>,
+}
+
+impl Coalescing {
+    pub(crate) fn note_batch(&mut self, waiters: u64, bytes: u64) {
+        self.waiters += WEIGHT * (waiters as f64 - self.waiters);
+        self.bytes += WEIGHT * (bytes as f64 - self.bytes);
+    }
+
+    pub(crate) fn note_commit_time(&mut self, time: Duration) {
+        self.commit_time = self.commit_time.mul_f64(1.0 - WEIGHT) + time.mul_f64(WEIGHT);
+        let fastest = self.fastest_commit.map_or(time, |fastest| fastest.mul_f64(FASTEST_GROWTH));
+        self.fastest_commit = Some(fastest.min(time));
+    }
+
+    /// Whether recent batches were made of several small writes.
+    pub(crate) fn is_worthwhile(&self) -> bool {
+        self.waiters >= WAITERS_MIN && self.bytes <= self.waiters * BYTES_PER_WAITER_MAX
+    }
+
+    /// How long to gather more writes before the next commit.
+    pub(crate) fn pause(&self) -> Duration {
+        let unqueued = self.fastest_commit.unwrap_or_default().mul_f64(JITTER_FACTOR);
+        let by_delay = self.commit_time.saturating_sub(unqueued).mul_f64(PAUSE_PER_QUEUEING_DELAY);
+        let by_waiters = PAUSE_PER_WAITER.mul_f64((self.waiters - WAITERS_MIN).max(0.0));
+        by_delay.min(by_waiters).min(PAUSE_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After one commit of 200 µs, and then `batches` that each have so many waiters and take so many µs.
+    fn pause_after(batches: u32, waiters: u64, micros: u64) -> Duration {
+        let mut coalescing = Coalescing::default();
+        coalescing.note_commit_time(Duration::from_micros(200));
+        for _ in 0..batches {
+            coalescing.note_batch(waiters, 4096 * waiters);
+            coalescing.note_commit_time(Duration::from_micros(micros));
+        }
+        coalescing.pause()
+    }
+
+    #[test]
+    fn only_many_writers_whose_commits_are_queueing_are_made_to_wait() {
+        assert_eq!(pause_after(100, 20, 2000), PAUSE_MAX);
+        assert_eq!(pause_after(100, 20, 350), Duration::ZERO);
+        assert_eq!(pause_after(100, 2, 2000), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_disk_that_stays_slow_is_no_longer_taken_for_a_queue() {
+        assert_eq!(pause_after(2000, 20, 2000), Duration::ZERO);
+    }
+}
