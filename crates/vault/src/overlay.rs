@@ -33,14 +33,22 @@ pub(crate) struct Overlay {
     tables: Vec<TableChanges>,
     /// Disjoint runs, by first key.
     runs: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// Never zero after a change, even one that was undone, because the log still needs its checkpoint.
     bytes: usize,
 }
 
 #[derive(Clone, Default)]
 struct TableChanges {
-    rows: BTreeMap<RawKey, Vec<u8>>,
+    rows: BTreeMap<RawKey, Row>,
     /// No key is both here and in `rows`.
     deleted: BTreeSet<RawKey>,
+}
+
+#[derive(Clone)]
+struct Row {
+    value: Vec<u8>,
+    /// Whether it is known that no row with this key lies beneath the overlay. Deleting it then leaves no trace.
+    is_new: bool,
 }
 
 fn table_of(key: &[u8]) -> usize {
@@ -56,22 +64,30 @@ impl Overlay {
         Self { tables: self.tables.clone(), runs: Mutex::default(), ..*self }
     }
 
-    pub(crate) fn apply(&mut self, (key, value): Change) {
+    pub(crate) fn apply(&mut self, change: Change) {
+        self.apply_knowing(change, false);
+    }
+
+    /// `is_absent` says that the key has no row now, here or beneath.
+    pub(crate) fn apply_knowing(&mut self, (key, value): Change, is_absent: bool) {
         if self.tables.len() <= table_of(key) {
             self.tables.resize_with(table_of(key) + 1, TableChanges::default);
         }
         let TableChanges { rows, deleted } = &mut self.tables[table_of(key)];
         let (old_length, is_known) = match value {
             Some(value) => match rows.entry(RawKey::from_slice(key)) {
-                Entry::Occupied(mut row) => (overwrite(row.get_mut(), value), true),
+                Entry::Occupied(mut row) => (overwrite(&mut row.get_mut().value, value), true),
                 Entry::Vacant(row) => {
-                    row.insert(value.to_vec());
-                    (0, deleted.remove(key))
+                    let was_deleted = deleted.remove(key);
+                    row.insert(Row { value: value.to_vec(), is_new: is_absent && !was_deleted });
+                    (0, was_deleted)
                 }
             },
             None => {
-                let (old, was_deleted) = (rows.remove(key), !deleted.insert(RawKey::from_slice(key)));
-                (old.as_ref().map_or(0, Vec::len), old.is_some() || was_deleted)
+                let old = rows.remove(key);
+                let leaves_trace = !old.as_ref().is_some_and(|row| row.is_new);
+                let was_deleted = leaves_trace && !deleted.insert(RawKey::from_slice(key));
+                (old.as_ref().map_or(0, |row| row.value.len()), old.is_some() || was_deleted)
             }
         };
         if !is_known {
@@ -94,14 +110,14 @@ impl Overlay {
     pub(crate) fn changes(&self) -> impl Iterator<Item = Change<'_>> {
         let deletes = self.tables.iter().flat_map(|table| &table.deleted).map(|key| (&key[..], None));
         let rows = self.tables.iter().flat_map(|table| &table.rows);
-        deletes.chain(rows.map(|(key, value)| (&key[..], Some(&value[..]))))
+        deletes.chain(rows.map(|(key, row)| (&key[..], Some(&row.value[..]))))
     }
 
     /// The key's value or its absence, if this overlay decides it.
     pub(crate) fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
         let table = self.tables.get(table_of(key))?;
         match table.rows.get(key) {
-            Some(value) => Some(Some(value)),
+            Some(row) => Some(Some(&row.value)),
             None => table.deleted.contains(key).then_some(None),
         }
     }
@@ -121,7 +137,9 @@ impl Overlay {
         span: &Span,
     ) -> impl DoubleEndedIterator<Item = (&RawKey, &Vec<u8>)> + use<'_> {
         let (tables, span) = (self.tables_in(span), span.clone());
-        tables.flat_map(move |table| table.rows.range::<[u8], _>(span.bounds()))
+        tables
+            .flat_map(move |table| table.rows.range::<[u8], _>(span.bounds()))
+            .map(|(key, row)| (key, &row.value))
     }
 
     fn tables_in(&self, span: &Span) -> std::slice::Iter<'_, TableChanges> {

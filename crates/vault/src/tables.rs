@@ -140,9 +140,22 @@ impl<'a> Tables<'a> {
 
     /// Sets the value of a key.
     pub fn put<K: Key, V: Serialize>(&mut self, table: Table<K, V>, key: &K, value: &V) {
+        self.put_encoded(&table.encode_key(key), value, false);
+    }
+
+    /// Like [`Self::put`], for a key that the caller knows to have no row. If the row is deleted again before the next
+    /// checkpoint, as most in a queue are, it costs that checkpoint nothing.
+    pub fn insert<K: Key, V: Serialize>(&mut self, table: Table<K, V>, key: &K, value: &V) {
+        let key = table.encode_key(key);
+        debug_assert!(!matches!(self.state.view().get(&key), Ok(Some(_))), "an inserted key has no row");
+        self.put_encoded(&key, value, true);
+    }
+
+    fn put_encoded(&mut self, key: &[u8], value: &impl Serialize, is_absent: bool) {
         let buffer = std::mem::take(&mut self.state.value_buffer);
         let mut buffer = postcard::to_extend(value, buffer).expect("a table's values suit postcard");
-        self.change((&table.encode_key(key), Some(&buffer)));
+        self.log((key, Some(&buffer)));
+        self.state.live.apply_knowing((key, Some(&buffer)), is_absent);
         buffer.clear();
         buffer.shrink_to(VALUE_BUFFER_MAX);
         self.state.value_buffer = buffer;
@@ -211,12 +224,16 @@ impl<'a> Tables<'a> {
     }
 
     pub(crate) fn change(&mut self, change: Change) {
+        self.log(change);
+        self.state.live.apply(change);
+    }
+
+    fn log(&mut self, change: Change) {
         if self.before.is_none() {
             self.before = Some(self.urgencies());
         }
         self.state.revisions[usize::from(change.0[0])] += 1;
         self.state.filling.push_change(change);
-        self.state.live.apply(change);
     }
 
     fn urgencies(&self) -> (Urgency, Urgency) {

@@ -214,7 +214,11 @@ impl Book<'_, '_> {
             return Ok(());
         }
         let mut budget = self.tuning.scan_limit;
-        let around = self.surroundings(&self.summary_for(header)?, header, header.range(), &mut budget)?;
+        let summary = self.summary_for(header)?;
+        // A record that is known to overlap no other can neither cover one nor be covered by one.
+        let rivals =
+            if known.is_some() && !summary.may_overlap { summary.without_records() } else { summary };
+        let around = self.surroundings(&rivals, header, header.range(), &mut budget)?;
         if around.covered {
             return self.replace(known.as_ref(), None);
         }
@@ -306,7 +310,7 @@ impl Book<'_, '_> {
     /// The surroundings of a record that is about to be stored, for which only higher records matter. Most records
     /// are the highest in their chunk, and need no scan at all.
     fn above(&mut self, summary: &Summary, header: &Header) -> Result<Surroundings> {
-        let no_records = Summary { floor: summary.floor, ..Summary::default() };
+        let no_records = summary.without_records();
         let summary = if header.version > summary.highest { &no_records } else { summary };
         let around = self.surroundings(summary, header, header.range(), &mut { self.tuning.scan_limit })?;
         if around.is_partial && !around.covered {
@@ -425,7 +429,7 @@ impl Book<'_, '_> {
         }
         match change(|entry| !entry.is_marked()) {
             Some(true) => {
-                self.tables.put(UNMARKED, &key, &Unmarked { user: header.user, end: header.range().end });
+                self.tables.insert(UNMARKED, &key, &Unmarked { user: header.user, end: header.range().end });
                 self.effects.unmarked = true;
             }
             Some(false) => self.tables.delete(UNMARKED, &key),
@@ -478,6 +482,9 @@ impl Book<'_, '_> {
             summary.classes |= 1 << key.class;
             summary.longest = summary.longest.max(header.range().len() as u32);
             summary.highest = summary.highest.max(header.version);
+            if exists {
+                summary.widen(header.range());
+            }
             self.count(&mut summary.records, exists, 1)?;
         }
         if let Some(marked) = marked {
@@ -498,6 +505,18 @@ impl Book<'_, '_> {
 }
 
 impl Summary {
+    /// The same chunk, for a scan that is known to find nothing.
+    fn without_records(&self) -> Self {
+        Self { floor: self.floor, ..Self::default() }
+    }
+
+    /// Takes the range of a new record into the bounds.
+    fn widen(&mut self, range: Range<u32>) {
+        self.may_overlap |= overlap(&self.bounds, &range).is_some();
+        let bounds = if self.bounds.is_empty() { &range } else { &self.bounds };
+        self.bounds = bounds.start.min(range.start)..bounds.end.max(range.end);
+    }
+
     pub(super) fn unmarked(&self) -> u64 {
         // `summarize` checks that this cannot go below zero.
         self.records.saturating_sub(self.marked)

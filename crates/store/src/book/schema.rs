@@ -248,6 +248,10 @@ pub(super) struct Summary {
     pub(super) classes: u16,
     /// No record of the chunk is longer than this. Where all have one length, a scan reads none that ends before its range.
     pub(super) longest: u32,
+    /// No record of the chunk has a byte outside this range.
+    pub(super) bounds: Range<u32>,
+    /// False while each record has lain outside the `bounds` of those before it, as when a chunk is written in sequence.
+    pub(super) may_overlap: bool,
     pub(super) records: u64,
     /// How many of them are marked, and the sum of those records' lengths.
     pub(super) marked: u64,

@@ -91,3 +91,20 @@ fn a_scan_that_finds_nothing_hides_no_row_from_later_reads() {
         }
     });
 }
+
+#[test]
+fn an_inserted_row_stays_deleted_whatever_lay_beneath_it() {
+    simulate(0, async |node| {
+        let vault = open(&node).await.unwrap();
+        let (replaced, checkpointed, brief) = (1, 2, 3);
+        vault.lock().put(ROWS, &replaced, &vec![1]);
+        vault.lock().insert(ROWS, &checkpointed, &vec![2]);
+        settle().await;
+        vault.lock().delete(ROWS, &replaced);
+        [replaced, brief].iter().for_each(|key| vault.lock().insert(ROWS, key, &vec![3]));
+        [replaced, checkpointed, brief].iter().for_each(|key| vault.lock().delete(ROWS, key));
+        assert_eq!(vault.lock().range(ROWS, ..).count(), 0);
+        settle().await;
+        assert_eq!(vault.lock().range(ROWS, ..).count(), 0);
+    });
+}
