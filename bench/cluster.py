@@ -121,12 +121,15 @@ class Cluster:
     def read(self, job):
         return finish(self.start(job, "read"))
 
-    def read_cold(self, job):
-        """Through fresh mounts, and with nothing in the servers' page cache."""
+    def empty_caches(self):
+        """Makes fresh mounts, and leaves nothing in the servers' page cache."""
         self.rig("remount")
         if self.setup.shrink == 1:
             os.sync()
             Path("/proc/sys/vm/drop_caches").write_text("1")
+
+    def read_cold(self, job):
+        self.empty_caches()
         return self.read(job)
 
     def verify(self, job):
