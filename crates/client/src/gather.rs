@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Servers;
 use crate::gauge::Proof;
-use crate::peer::{Peer, Urgency};
+use crate::peer::Peer;
 use crate::servers::Roster;
 
 /// Gathering gives up after this many hedges with nobody left to ask.
@@ -179,11 +179,7 @@ impl Gathering<'_> {
         sources.rotate_left(turn);
         sources.extend(self.roster.formers.iter().map(|(other, peer)| {
             let reading = peer.reading(now);
-            (
-                *other != seat || reading.down || reading.is_outlier(f64::INFINITY, Proof::TO_LEAVE),
-                *other,
-                peer,
-            )
+            (*other != seat || reading.is_outlier(f64::INFINITY, Proof::TO_LEAVE), *other, peer)
         }));
         sources.sort_by_key(|&(doubtful, other, _)| (doubtful, other != seat));
         let last_resorts = code.seats().filter(|&other| self.lacking.contains(other));
@@ -199,8 +195,7 @@ impl Gathering<'_> {
         blocks: Range<u32>,
     ) -> BoxFuture<'static, (Seat, Option<Bytes>)> {
         let (group, header, priority) = (self.roster.group.id, self.header.clone(), self.priority);
-        let reply =
-            peer.gauged(Fetch { group, header, seat, blocks, priority }, Bytes::new(), Urgency::Ordinary);
+        let reply = peer.gauged(Fetch { group, header, seat, blocks, priority }, Bytes::new());
         reply.map(move |reply| (seat, reply.ok().map(|((), sealed)| sealed))).boxed()
     }
 }

@@ -1,8 +1,9 @@
-//! Tells a server that is slow from one that is merely busy.
+//! What a client has measured of one server: its latency, and its delivery rate.
 //!
-//! Latency cannot: the busiest healthy server has the longest queue. Throughput cannot either: once writers
-//! wait for a slow server, all servers deliver at its rate. So a gauge measures bytes delivered *per second
-//! spent waiting for them*, which is high both for an idle server and for a healthy one with a backlog.
+//! Latency says when an answer can be expected, but it cannot tell a slow server from a busy one, because the busiest
+//! healthy server has the longest queue. Throughput cannot either: once writers wait for a slow server, all servers
+//! deliver at its rate. So the rate here is bytes delivered *per second spent waiting for them*, which is high both for
+//! an idle server and for a healthy one with a backlog.
 
 use std::time::Duration;
 
@@ -16,58 +17,44 @@ const SILENCE: Duration = Duration::from_millis(600);
 pub(crate) const LEAST_COST: usize = 4096;
 /// A server whose connection failed is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
-/// An outlier becomes a laggard once it has spent this long as one, and answering. A stalled connection is silent.
-const LAG_PROOF: Duration = Duration::from_secs(1);
-/// One sighting of an outlier stands for no more than the first of these. After the second with none, it starts afresh.
-const SIGHTING: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
-/// A server counts as a laggard for this long after it was last found behind.
-const LAG_MEMORY: Duration = Duration::from_secs(20);
+/// An outlier's rate is this many times lower than the median of its group.
+const OUTLIER_FACTOR: f64 = 4.0;
 
-/// What it takes to call a server an outlier.
+/// For how many seconds, within [`MEMORY`], a client must have waited for a server before it calls it an outlier.
 #[derive(Clone, Copy)]
-pub(crate) struct Proof {
-    /// One has waited for it this many seconds, within [`MEMORY`].
-    waited: f64,
-    /// It delivers this many times less than the median of its group.
-    factor: f64,
-}
+pub(crate) struct Proof(f64);
 
 impl Proof {
-    /// Reading around a server costs only some decoding.
-    pub(crate) const TO_AVOID: Self = Self { waited: 0.15, factor: 4.0 };
+    /// Reading around a server costs only some decoding, and deferring its fragments only some memory.
+    pub(crate) const TO_AVOID: Self = Self(0.15);
     /// Not waiting for one lets its backlog grow, until it is skipped. That costs k reads to heal.
-    pub(crate) const TO_LEAVE: Self = Self { waited: 0.55, factor: 4.0 };
+    pub(crate) const TO_LEAVE: Self = Self(0.55);
+}
+
+/// Why a client is waiting for a server.
+#[derive(Clone, Copy)]
+pub(crate) enum Wait {
+    /// A call has been sent.
+    Answer,
+    /// A fragment has been deferred until the server can take it.
+    Turn,
 }
 
 pub(crate) struct Gauge {
-    outstanding: usize,
+    calls: u32,
+    deferred: u32,
+    /// The seconds with any call or deferred fragment, and the answers and bytes that they brought. All three fade.
     waited: f64,
+    answers: f64,
     delivered: f64,
     updated: Instant,
-    /// Since when it has owed an answer and given none, and how large its last one was.
-    quiet: (Instant, f64),
+    /// Since when it has owed an answer and given none. If it owes none, this is when it gave the last.
+    quiet_since: Instant,
+    last_cost: f64,
     failed: Option<Instant>,
-    /// How much it has toward [`LAG_PROOF`], and when it was last seen as an outlier.
-    spell: (Duration, Instant),
-    lagged: Option<Instant>,
-    pub(crate) reads: Latency,
-    pub(crate) writes: Latency,
-}
-
-/// How long calls have lately taken. It fades, so that a server that is being passed over is tried again.
-pub(crate) struct Latency {
-    mean: Duration,
-    noted: Instant,
-}
-
-impl Latency {
-    pub(crate) fn note(&mut self, took: Duration, now: Instant) {
-        *self = Self { mean: (self.expected(now) + took) / 2, noted: now };
-    }
-
-    pub(crate) fn expected(&self, now: Instant) -> Duration {
-        self.mean.mul_f64(fading(self.noted, now))
-    }
+    write_latency: Duration,
+    read_latency: Duration,
+    last_read: Instant,
 }
 
 /// A gauge at one moment.
@@ -75,98 +62,106 @@ impl Latency {
 pub(crate) struct Reading {
     waited: f64,
     /// Bytes for each second of waiting, if there was any.
-    pub(crate) rate: Option<f64>,
+    rate: Option<f64>,
     pub(crate) down: bool,
-    /// It is a *laggard*: it was down, or an outlier for long, and it has been late now and then ever since.
-    pub(crate) lags: bool,
-    /// The wait to expect.
-    pub(crate) write_time: Duration,
+    /// How long the calls in flight should take from first to last, if there are any.
+    pub(crate) queue_time: Option<Duration>,
+    /// How long it has had no call in flight.
+    pub(crate) idle: Duration,
+    /// How long its last write took.
+    pub(crate) write_latency: Duration,
+    /// How long a read should take: its recent latency, plus the queue. That latency fades, so that a server that is
+    /// being passed over is tried again.
+    pub(crate) read_time: Duration,
 }
 
 impl Gauge {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
-            outstanding: 0,
+            calls: 0,
+            deferred: 0,
             waited: 0.0,
+            answers: 0.0,
             delivered: 0.0,
             updated: now,
-            quiet: (now, 0.0),
+            quiet_since: now,
+            last_cost: 0.0,
             failed: None,
-            spell: (Duration::ZERO, now),
-            lagged: None,
-            reads: Latency { mean: Duration::ZERO, noted: now },
-            writes: Latency { mean: Duration::ZERO, noted: now },
+            write_latency: Duration::ZERO,
+            read_latency: Duration::ZERO,
+            last_read: now,
         }
     }
 
-    pub(crate) fn begin(&mut self, now: Instant) {
+    pub(crate) fn begin(&mut self, wait: Wait, now: Instant) {
         self.advance(now);
-        if self.outstanding == 0 {
-            self.quiet.0 = now;
+        match wait {
+            Wait::Answer if self.calls == 0 => (self.calls, self.quiet_since) = (1, now),
+            Wait::Answer => self.calls += 1,
+            Wait::Turn => self.deferred += 1,
         }
-        self.outstanding += 1;
+    }
+
+    pub(crate) fn end(&mut self, wait: Wait, now: Instant) {
+        self.advance(now);
+        match wait {
+            Wait::Answer => self.calls -= 1,
+            Wait::Turn => self.deferred -= 1,
+        }
     }
 
     pub(crate) fn is_awaited(&self) -> bool {
-        self.outstanding > 0
-    }
-
-    /// The call was answered, failed or was withdrawn.
-    pub(crate) fn end(&mut self, now: Instant) {
-        self.advance(now);
-        self.outstanding -= 1;
+        self.calls > 0
     }
 
     pub(crate) fn deliver(&mut self, bytes: usize, now: Instant) {
-        self.quiet = (now, bytes.max(LEAST_COST) as f64);
-        self.delivered += self.quiet.1;
+        self.advance(now);
+        (self.quiet_since, self.last_cost) = (now, bytes.max(LEAST_COST) as f64);
+        self.answers += 1.0;
+        self.delivered += self.last_cost;
         self.failed = None;
     }
 
-    pub(crate) fn note_outlier(&mut self, now: Instant) {
-        let (mut spent, gap) = (self.spell.0, now.saturating_duration_since(self.spell.1));
-        if gap >= SIGHTING.1 {
-            spent = Duration::ZERO;
-        } else if self.silence(now) < SILENCE {
-            spent += gap.min(SIGHTING.0);
-        }
-        self.spell = (spent, now);
-        if spent >= LAG_PROOF {
-            self.note_lag(now);
-        }
+    pub(crate) fn note_write(&mut self, took: Duration) {
+        self.write_latency = took;
     }
 
-    pub(crate) fn note_lag(&mut self, now: Instant) {
-        self.lagged = Some(now);
+    pub(crate) fn note_read(&mut self, took: Duration, now: Instant) {
+        (self.read_latency, self.last_read) = ((self.faded_read_latency(now) + took) / 2, now);
     }
 
     pub(crate) fn fail(&mut self, now: Instant) {
         self.failed = Some(now);
-        self.note_lag(now);
     }
 
     pub(crate) fn read(&mut self, now: Instant) -> Reading {
         self.advance(now);
-        let silence = self.silence(now);
-        let at_most = if silence >= SILENCE { self.quiet.1 / silence.as_secs_f64() } else { f64::INFINITY };
-        let rate = (self.waited > 1e-6).then(|| at_most.min(self.delivered / self.waited));
+        let quiet = now.saturating_duration_since(self.quiet_since);
+        let (silence, idle) =
+            if self.is_awaited() { (quiet, Duration::ZERO) } else { (Duration::ZERO, quiet) };
+        let at_most = if silence >= SILENCE { self.last_cost / silence.as_secs_f64() } else { f64::INFINITY };
+        let per_answer = Duration::from_secs_f64(self.waited / self.answers.max(1.0));
+        let queue_time = self.is_awaited().then(|| silence.max(per_answer * self.calls));
         Reading {
             waited: self.waited,
-            rate,
+            rate: (self.waited > 1e-6).then(|| at_most.min(self.delivered / self.waited)),
             down: self.failed.is_some_and(|at| now < at + SHUNNED),
-            lags: self.lagged.is_some_and(|at| now < at + LAG_MEMORY),
-            write_time: self.writes.expected(now).max(silence),
+            queue_time,
+            idle,
+            write_latency: self.write_latency,
+            read_time: self.faded_read_latency(now) + queue_time.unwrap_or_default(),
         }
     }
 
-    fn silence(&self, now: Instant) -> Duration {
-        if self.is_awaited() { now.saturating_duration_since(self.quiet.0) } else { Duration::ZERO }
+    fn faded_read_latency(&self, now: Instant) -> Duration {
+        self.read_latency.mul_f64(fading(self.last_read, now))
     }
 
     fn advance(&mut self, now: Instant) {
         let kept = fading(self.updated, now);
-        let newly = if self.outstanding > 0 { MEMORY * (1.0 - kept) } else { 0.0 };
+        let newly = if self.calls + self.deferred > 0 { MEMORY * (1.0 - kept) } else { 0.0 };
         self.waited = self.waited * kept + newly;
+        self.answers *= kept;
         self.delivered *= kept;
         self.updated = self.updated.max(now);
     }
@@ -186,13 +181,14 @@ impl Reading {
         rates.get(rates.len() / 2).copied().unwrap_or(f64::INFINITY)
     }
 
-    /// Orders servers by how much a write would rather do without them.
-    pub(crate) fn badness(&self) -> (bool, Duration) {
-        (self.down, self.write_time)
+    /// How long a write should take.
+    pub(crate) fn write_time(&self) -> Duration {
+        self.write_latency.max(self.queue_time.unwrap_or_default())
     }
 
+    /// Whether it is down, or far slower than a group whose [`Self::median`] this is.
     pub(crate) fn is_outlier(&self, median: f64, proof: Proof) -> bool {
-        self.waited >= proof.waited && self.rate.is_some_and(|rate| rate * proof.factor < median)
+        self.down || self.waited >= proof.0 && self.rate.is_some_and(|rate| rate * OUTLIER_FACTOR < median)
     }
 }
 
@@ -207,10 +203,10 @@ mod tests {
         for ms in 0..3000 {
             let now = start + Duration::from_millis(ms);
             if ms % period == 0 {
-                gauge.begin(now);
+                gauge.begin(Wait::Answer, now);
             }
             if ms >= latency && (ms - latency).is_multiple_of(period) {
-                gauge.end(now);
+                gauge.end(Wait::Answer, now);
                 gauge.deliver(128 << 10, now);
             }
         }

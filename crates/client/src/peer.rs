@@ -12,11 +12,12 @@ use protocol::users::ROOT;
 use protocol::wire::{self, Call};
 use protocol::{FileId, MAX_MARKS, Mark, ServerId};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use transport::{Link, Message};
 
 use crate::Wallet;
-use crate::gauge::{Gauge, Reading};
+use crate::gauge::{Gauge, Reading, Wait};
+use crate::stragglers::Target;
 
 /// How long marks wait for a write to ride on.
 const MARK_DELAY: Duration = Duration::from_millis(200);
@@ -38,17 +39,13 @@ pub enum Miss {
     /// The answer made no sense.
     #[error(transparent)]
     Malformed(#[from] wire::Malformed),
+    /// The write had returned, and gave up on this member before its fragment was sent.
+    #[error("the server was skipped")]
+    Skipped,
 }
 
 /// A reply and its bulk.
 pub(crate) type Reply<C> = Result<(<C as Call>::Reply, Bytes), Miss>;
-
-/// Whether a request goes ahead of those that are queued on its link.
-#[derive(Clone, Copy)]
-pub(crate) enum Urgency {
-    Ordinary,
-    Urgent,
-}
 
 pub(crate) struct Peer {
     server: ServerId,
@@ -58,6 +55,10 @@ pub(crate) struct Peer {
     /// A guest's.
     wallet: Option<Arc<Wallet>>,
     gauge: Mutex<Gauge>,
+    /// Told when a gauged call ends.
+    call_ended: Notify,
+    /// Held by the deferred fragment that is next. The others queue for it, oldest first.
+    turn: tokio::sync::Mutex<()>,
     /// Bytes of unacknowledged fragments whose writes have returned.
     trailing: AtomicUsize,
     /// Told when `trailing` falls.
@@ -79,6 +80,8 @@ impl Peer {
             bypass: link(),
             wallet,
             gauge: Mutex::new(Gauge::new(Instant::now())),
+            call_ended: Notify::new(),
+            turn: Default::default(),
             trailing: AtomicUsize::new(0),
             relieved: Notify::new(),
             outbox: Mutex::default(),
@@ -91,15 +94,6 @@ impl Peer {
         call: C,
         bulk: Bytes,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
-        self.send(call, bulk, Urgency::Ordinary)
-    }
-
-    fn send<C: Call<Request = Request>>(
-        &self,
-        call: C,
-        bulk: Bytes,
-        urgency: Urgency,
-    ) -> impl Future<Output = Reply<C>> + Send + use<C> {
         let bulk = if bulk.is_empty() { Vec::new() } else { vec![bulk] };
         let request = call.into();
         let link = self.link_for(&request);
@@ -108,10 +102,7 @@ impl Peer {
             Some(wallet) => wire::encode(&Envelope { to, user, body: wallet.present(request) }),
             None => wire::encode(&Envelope { to, user, body: request }),
         };
-        let pending = match urgency {
-            Urgency::Ordinary => link.call(Message { head, bulk }),
-            Urgency::Urgent => link.call_urgently(Message { head, bulk }),
-        };
+        let pending = link.call(Message { head, bulk });
         let reply = async move {
             let message = pending.await?;
             let reply = wire::decode::<Answer<C::Reply>>(&message.head)??;
@@ -138,22 +129,21 @@ impl Peer {
         self: &Arc<Self>,
         call: C,
         bulk: Bytes,
-        urgency: Urgency,
     ) -> impl Future<Output = Reply<C>> + Send + use<C> {
         let (sent, began) = (bulk.len(), Instant::now());
-        let reply = self.send(call, bulk, urgency);
-        let waiting = Waiting::begin(self.clone());
+        let reply = self.call(call, bulk);
+        let waiting = Waiting::begin(self.clone(), Wait::Answer);
         async move {
             let reply = reply.await;
-            let (mut gauge, now) = (waiting.0.gauge.lock(), Instant::now());
+            let (mut gauge, now) = (waiting.peer.gauge.lock(), Instant::now());
             match &reply {
                 Ok((_, received)) if received.is_empty() => {
                     gauge.deliver(sent, now);
-                    gauge.writes.note(now - began, now);
+                    gauge.note_write(now - began);
                 }
                 Ok((_, received)) => {
                     gauge.deliver(received.len(), now);
-                    gauge.reads.note(now - began, now);
+                    gauge.note_read(now - began, now);
                 }
                 Err(Miss::Refused(refusal)) if *refusal != Refusal::Stranger => gauge.deliver(sent, now),
                 Err(_) => gauge.fail(now),
@@ -167,24 +157,21 @@ impl Peer {
         self.gauge.lock().read(now)
     }
 
-    /// The bytes that it would take in this time, as it has lately been going.
-    pub(crate) fn delivers_in(&self, time: Duration) -> usize {
-        self.reading(Instant::now())
-            .rate
-            .map_or(usize::MAX, |rate| (rate * time.as_secs_f64()) as usize)
-            .max(1)
+    /// Waits until a deferred fragment may be sent. The next one waits until the guard is dropped.
+    pub(crate) async fn await_turn(self: &Arc<Self>, target: Target) -> impl Send {
+        let _waiting = Waiting::begin(self.clone(), Wait::Turn);
+        let turn = self.turn.lock().await;
+        loop {
+            let call_ended = self.call_ended.notified();
+            match target.delay(&self.reading(Instant::now())) {
+                Duration::ZERO => return turn,
+                delay => _ = timeout(delay, call_ended).await,
+            }
+        }
     }
 
-    pub(crate) fn read_time(&self, now: Instant) -> Duration {
-        self.gauge.lock().reads.expected(now)
-    }
-
-    pub(crate) fn note_outlier(&self, now: Instant) {
-        self.gauge.lock().note_outlier(now);
-    }
-
-    pub(crate) fn note_lag(&self, now: Instant) {
-        self.gauge.lock().note_lag(now);
+    pub(crate) fn has_deferred(&self) -> bool {
+        self.turn.try_lock().is_err()
     }
 
     pub(crate) fn trailing(&self) -> usize {
@@ -239,19 +226,25 @@ impl Peer {
     }
 }
 
-/// A call that the gauge counts as outstanding.
-struct Waiting(Arc<Peer>);
+/// A wait that the gauge counts, for as long as this lives.
+struct Waiting {
+    peer: Arc<Peer>,
+    wait: Wait,
+}
 
 impl Waiting {
-    fn begin(peer: Arc<Peer>) -> Self {
-        peer.gauge.lock().begin(Instant::now());
-        Self(peer)
+    fn begin(peer: Arc<Peer>, wait: Wait) -> Self {
+        peer.gauge.lock().begin(wait, Instant::now());
+        Self { peer, wait }
     }
 }
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        self.0.gauge.lock().end(Instant::now());
+        self.peer.gauge.lock().end(self.wait, Instant::now());
+        if matches!(self.wait, Wait::Answer) {
+            self.peer.call_ended.notify_waiters();
+        }
     }
 }
 

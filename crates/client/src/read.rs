@@ -223,16 +223,18 @@ impl Reading<'_> {
 
     /// Whom to ask first, and for which columns.
     ///
-    /// Any k fragments will do. So a read that needs most of them anyway goes around the members with the
-    /// longest queues, which evens out the load. A narrow read does that only for an outlier.
+    /// Any k fragments will do. So a read that needs most of them anyway goes around the members whose
+    /// answers it expects last, which evens out the load. A narrow read does that only for an outlier.
     fn first_wave(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Seats> {
         let (code, now) = (self.roster.group.code, Instant::now());
         let stripe = Stripe { code, chunk: self.piece.chunk, range: range.clone(), salt: 0 };
         let owners: Seats = stripe.seats_for(range.clone()).into_iter().collect();
         let may_detour = owners.len() == code.k() && range.len() >= DETOUR_BYTES;
         let wait = |seat| match (may_detour, owners.contains(seat)) {
-            (true, true) => self.roster.peer(seat).read_time(now),
-            (true, false) => self.roster.peer(seat).read_time(now).mul_f32(DETOUR_FACTOR) + DETOUR_TIME,
+            (true, true) => self.roster.peer(seat).reading(now).read_time,
+            (true, false) => {
+                self.roster.peer(seat).reading(now).read_time.mul_f32(DETOUR_FACTOR) + DETOUR_TIME
+            }
             (false, true) => Duration::ZERO,
             (false, false) => DETOUR_TIME,
         };

@@ -18,7 +18,7 @@ use protocol::wire::Call;
 use protocol::{Header, Seat, Seats};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
-use crate::peer::{Miss, Reply, Urgency};
+use crate::peer::{Miss, Reply};
 use crate::servers::Roster;
 use crate::{Error, Servers};
 
@@ -101,12 +101,12 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
     }
 
     pub(crate) fn ask(&mut self, seat: Seat, call: C, bulk: Bytes) {
-        self.ask_with(Urgency::Ordinary, seat, call, bulk);
+        self.expect(seat, self.roster.peer(seat).gauged(call, bulk));
     }
 
-    pub(crate) fn ask_with(&mut self, urgency: Urgency, seat: Seat, call: C, bulk: Bytes) {
+    /// Like [`Self::ask`], for a call that the caller makes in its own time.
+    pub(crate) fn expect(&mut self, seat: Seat, reply: impl Future<Output = Reply<C>> + Send + 'static) {
         self.waiting.insert(seat);
-        let reply = self.roster.peer(seat).gauged(call, bulk, urgency);
         self.calls.push(reply.map(move |reply| (seat, reply)).boxed());
     }
 

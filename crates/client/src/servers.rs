@@ -107,8 +107,7 @@ impl Roster {
     pub(crate) fn outliers(&self, proof: Proof) -> Seats {
         let readings = self.readings();
         let median = Reading::median(&readings);
-        let is_outlier = |reading: Reading| reading.down || reading.is_outlier(median, proof);
-        self.group.code.seats().filter(|seat| is_outlier(readings[seat.index()])).collect()
+        self.group.code.seats().filter(|seat| readings[seat.index()].is_outlier(median, proof)).collect()
     }
 }
 

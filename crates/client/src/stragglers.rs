@@ -1,88 +1,81 @@
-//! Which members of a group a write does not wait for, and which it does not even send to.
+//! Keeps the queues of slow servers short, by making their fragments wait in the client.
 //!
-//! A large cluster always has some slow servers, so some groups have more than the code can spare. Their writes
-//! must sit out a slow server's whole queue, and every rank passes through them. So a server that has once
-//! fallen far behind is sent what it could be spared only while it answers promptly.
+//! A write needs k + 1 members, so it can do without m - 1. But a large cluster always has some slow servers, and a
+//! few groups have more than that. A write to such a group waits behind all that every client has sent to a slow
+//! server, and every rank passes through every group. So a fragment that its write can do without is *deferred* while
+//! its server misses a latency [`Target`]. It is sent when its turn comes, usually after the write has
+//! returned, or at once if the write turns out to need it.
+//!
+//! Deferring a fragment loses nothing, so it needs no proof that the server is slow, and it works from a mount's
+//! first writes. Giving a fragment up is a separate decision, which `write.rs` makes on much more evidence.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use protocol::{Seat, Seats};
-use tokio::time::Instant;
+use protocol::Seat;
 
 use crate::gauge::{Proof, Reading};
-use crate::peer::Urgency;
 use crate::servers::Roster;
 
-/// An answer is prompt if it takes no more than so many times the group's median, or than this.
-const PROMPT: (u32, Duration) = (4, Duration::from_millis(50));
+/// A client's calls to one server may queue for this many times the group's median write time.
+const QUEUE_FACTOR: u32 = 4;
+/// They may always queue for this long, so a cluster that answers in a few milliseconds defers nothing by chance.
+const QUEUE_TIME_MIN: Duration = Duration::from_millis(50);
+/// An outlier's latency is held to the group's median, or to this if that is more.
+const OUTLIER_LATENCY_MIN: Duration = Duration::from_millis(20);
+/// After an answer that missed the target, a client pauses for this many times the excess, up to the maximum.
+const PAUSE_FACTOR: u32 = 4;
+const PAUSE_MAX: Duration = Duration::from_secs(1);
 
-/// A group's members as their gauges show them, at one moment.
-pub(crate) struct Stragglers<'a> {
-    roster: &'a Roster,
-    readings: Vec<Reading>,
-    /// The outliers and the laggards, the worst first.
-    seats: Vec<Seat>,
+/// How much waiting a server may cause before its fragments are deferred.
+#[derive(Clone, Copy)]
+pub(crate) struct Target {
+    /// Bounds this client's own calls in flight.
+    queue_time: Duration,
+    /// Bounds the queue that all clients share. With many clients, even one fragment from each is a long queue, so each
+    /// must also pause between fragments.
+    latency: Duration,
 }
 
-impl<'a> Stragglers<'a> {
-    /// Each outlier is noted as one, which in time makes it a laggard.
-    pub(crate) fn judge(roster: &'a Roster) -> Self {
-        let readings = roster.readings();
-        let median = Reading::median(&readings);
-        let straggles = |&seat: &Seat| {
-            let reading = readings[seat.index()];
-            let is_outlier = reading.down || reading.is_outlier(median, Proof::TO_LEAVE);
-            if is_outlier {
-                roster.peer(seat).note_outlier(Instant::now());
+/// The members whose fragments a write defers, the slowest first.
+pub(crate) fn choose(roster: &Roster) -> Vec<(Seat, Target)> {
+    let (code, readings) = (roster.group.code, roster.readings());
+    let (usual_time, usual_rate) = (median_write_time(&readings), Reading::median(&readings));
+    let straggler = |(seat, reading): (Seat, &Reading)| {
+        let target = Target::new(usual_time, reading.is_outlier(usual_rate, Proof::TO_AVOID));
+        (roster.peer(seat).has_deferred() || !target.delay(reading).is_zero()).then_some((seat, target))
+    };
+    let mut stragglers: Vec<_> = code.seats().zip(&readings).filter_map(straggler).collect();
+    stragglers.sort_by_key(|(seat, _)| {
+        let reading = readings[seat.index()];
+        Reverse((reading.down, reading.write_time()))
+    });
+    stragglers.truncate(code.m() - 1);
+    stragglers
+}
+
+fn median_write_time(readings: &[Reading]) -> Duration {
+    let mut times: Vec<_> = readings.iter().map(Reading::write_time).collect();
+    *times.select_nth_unstable((readings.len() - 1) / 2).1
+}
+
+impl Target {
+    fn new(median: Duration, is_outlier: bool) -> Self {
+        let queue_time = (median * QUEUE_FACTOR).max(QUEUE_TIME_MIN);
+        let latency = if is_outlier { median.max(OUTLIER_LATENCY_MIN) } else { queue_time };
+        Self { queue_time, latency }
+    }
+
+    /// Zero if the server can take a deferred fragment now. Otherwise, look again after this long or its next answer.
+    pub(crate) fn delay(self, server: &Reading) -> Duration {
+        match server.queue_time {
+            _ if server.down => PAUSE_MAX,
+            Some(queue_time) if queue_time > self.queue_time => PAUSE_MAX,
+            Some(_) => Duration::ZERO,
+            None => {
+                let pause = server.write_latency.saturating_sub(self.latency) * PAUSE_FACTOR;
+                pause.min(PAUSE_MAX).saturating_sub(server.idle)
             }
-            is_outlier || reading.lags
-        };
-        let mut seats: Vec<_> = roster.group.code.seats().filter(straggles).collect();
-        seats.sort_by_key(|seat| Reverse(readings[seat.index()].badness()));
-        Self { roster, readings, seats }
-    }
-
-    pub(crate) fn contains(&self, seat: Seat) -> bool {
-        self.seats.contains(&seat)
-    }
-
-    /// A write that cannot skip anyone else goes ahead of those that can, and of trailing fragments.
-    pub(crate) fn urgency(&self) -> Urgency {
-        if self.seats.is_empty() || self.seats.len() < self.spare() {
-            return Urgency::Ordinary;
         }
-        tracing::debug!(rare = "urgent write");
-        Urgency::Urgent
-    }
-
-    /// Of those that the code can spare, the ones that have used up their budget, or lag and are late again.
-    pub(crate) fn choose_skipped(&self, budget: usize) -> Seats {
-        let is_laden = |&seat: &Seat| {
-            let (peer, reading) = (self.roster.peer(seat), self.readings[seat.index()]);
-            let is_late = reading.lags && reading.write_time > self.prompt();
-            if is_late {
-                peer.note_lag(Instant::now());
-            }
-            is_late || peer.trailing() >= budget
-        };
-        self.seats.iter().copied().take(self.spare()).filter(is_laden).collect()
-    }
-
-    /// Whether a straggler that a write waits for has turned out worse than one that it skipped.
-    pub(crate) fn chose_badly(&self, skipped: Seats, awaited: Seats) -> bool {
-        let badness = |seat: Seat| self.readings[seat.index()].badness();
-        let worst_awaited = awaited.iter().filter(|&seat| self.contains(seat)).map(badness).max();
-        worst_awaited >= skipped.iter().map(badness).min()
-    }
-
-    fn spare(&self) -> usize {
-        self.roster.group.code.m() - 1
-    }
-
-    fn prompt(&self) -> Duration {
-        let mut times: Vec<_> = self.readings.iter().map(|reading| reading.write_time).collect();
-        times.sort();
-        (times[(times.len() - 1) / 2] * PROMPT.0).max(PROMPT.1)
     }
 }

@@ -19,19 +19,18 @@ use protocol::{
     Epoch, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version, WriterId,
     sabotaged,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::gauge::LEAST_COST;
-use crate::peer::{Miss, Trailing, Urgency};
+use crate::gauge::{LEAST_COST, Proof};
+use crate::peer::{Miss, Trailing};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
-use crate::stragglers::Stragglers;
+use crate::stragglers::{self, Target};
 use crate::{Error, Result, Servers};
 
 /// How long a write waits before it asks again those that failed.
 const RETRY: Duration = Duration::from_millis(100);
-/// Trailing fragments may queue for this long. Only an urgent write overtakes them.
-const BACKLOG: Duration = Duration::from_millis(250);
 /// Only an outlier may use more than one part in this many of its budget. The rest lets it recover unskipped.
 const HEALTHY_SHARE: usize = 4;
 /// The longest that a complete write waits for its stragglers.
@@ -40,6 +39,9 @@ const PATIENCE: Duration = Duration::from_millis(600);
 const RECHECK: Duration = Duration::from_millis(50);
 /// The same, for a mark that waits for the last acknowledgement.
 const RECHECK_TAIL: Duration = Duration::from_secs(1);
+/// An outlier's fragment is given up once it has been deferred for this long after its write returned. That is longer
+/// than a healthy connection stalls on a full link.
+const DEFERRAL_MAX: Duration = Duration::from_secs(5);
 
 /// Draws the versions of one open file. They only rise.
 pub(crate) struct Writer {
@@ -209,7 +211,8 @@ pub(crate) async fn send(
     held_back: &HeldBack,
 ) -> std::result::Result<Heard, Stop> {
     let round = Round::new(servers, roster, RETRY);
-    let mut sending = Sending { servers, roster, header, fragments, round, acks: BTreeMap::new() };
+    let (acks, deferred) = Default::default();
+    let mut sending = Sending { servers, roster, header, fragments, round, acks, deferred };
     sending.reach_quorum(held_back).await?;
     let heard = Heard {
         highest: sending.acks.values().map(|ack| ack.highest).max().unwrap_or_default(),
@@ -226,20 +229,49 @@ struct Sending<'a> {
     fragments: &'a [Bytes],
     round: Round<'a, Write>,
     acks: BTreeMap<Seat, Ack>,
+    deferred: Deferred,
+}
+
+/// A write's deferred fragments, the slowest member's first. A signal sends one at once, and dropping its sender gives
+/// it up. Neither has any effect on a fragment whose turn has come.
+#[derive(Default)]
+struct Deferred(Vec<(Seat, oneshot::Sender<()>)>);
+
+impl Deferred {
+    /// Sends the fragment that is likely to be acknowledged first.
+    fn send_one(&mut self) {
+        while let Some((_, signal)) = self.0.pop() {
+            if signal.send(()).is_ok() {
+                return tracing::debug!(rare = "deferred fragment needed");
+            }
+        }
+    }
+
+    fn send_all_but(&mut self, kept: Seats) {
+        for (_, signal) in self.0.extract_if(.., |(seat, _)| !kept.contains(*seat)) {
+            // An error means that its turn has come already.
+            _ = signal.send(());
+        }
+    }
+
+    fn give_up(&mut self, seat: Seat) {
+        self.0.retain(|&(other, _)| other != seat);
+    }
 }
 
 impl Sending<'_> {
     async fn reach_quorum(&mut self, held_back: &HeldBack) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
-        let stragglers = Stragglers::judge(self.roster);
-        let mut skipped = stragglers.choose_skipped(self.servers.options().trailing_budget);
-        let urgency = stragglers.urgency();
+        for (seat, target) in stragglers::choose(self.roster) {
+            self.defer(seat, target);
+        }
+        let deferred = self.round.waiting();
+        code.seats().filter(|&seat| !deferred.contains(seat)).for_each(|seat| self.offer(seat));
         let mut full = Seats::default();
-        code.seats().filter(|&seat| !skipped.contains(seat)).for_each(|seat| self.offer(seat, urgency));
         while !self.acks.values().map(|ack| ack.standing).collect::<Tally>().completes_write(code) {
             match self.round.next().await? {
                 Event::Answer(seat, ack, _) => drop(self.acks.insert(seat, ack)),
-                Event::Told(seat) => self.offer(seat, Urgency::Ordinary),
+                Event::Told(seat) => self.offer(seat),
                 Event::Missed(seat, miss) => {
                     // The record is offered again at each tick, so a limit is back-pressure and no error.
                     if let Miss::Refused(Refusal::OverLimit(limit)) = miss {
@@ -252,80 +284,78 @@ impl Sending<'_> {
                     if full.len() >= code.m() {
                         return Err(Error::Full.into());
                     }
-                    // Now the write cannot do without those that it meant to skip.
-                    std::mem::take(&mut skipped).iter().for_each(|seat| self.offer(seat, urgency));
+                    self.deferred.send_one();
                 }
-                Event::Tick => self.offer_again(&mut skipped),
+                Event::Tick => self.offer_again(),
             }
         }
         Ok(())
     }
 
-    fn offer(&mut self, seat: Seat, urgency: Urgency) {
-        let write = Write {
-            group: self.roster.group.id,
-            header: self.header.clone(),
-            priority: self.servers.options().priority,
-            marks: self.roster.peer(seat).take_marks(),
-        };
-        self.round.ask_with(urgency, seat, write, self.fragments[seat.index()].clone());
+    fn request(&self) -> Write {
+        let (group, priority) = (self.roster.group.id, self.servers.options().priority);
+        Write { group, header: self.header.clone(), priority, marks: Vec::new() }
     }
 
-    /// Offers the record to those that failed, and to those whose standing may have risen since they answered.
-    fn offer_again(&mut self, skipped: &mut Seats) {
+    fn offer(&mut self, seat: Seat) {
+        let write = Write { marks: self.roster.peer(seat).take_marks(), ..self.request() };
+        self.round.ask(seat, write, self.fragments[seat.index()].clone());
+    }
+
+    fn defer(&mut self, seat: Seat, target: Target) {
+        let (peer, fragment) = (self.roster.peer(seat).clone(), self.fragments[seat.index()].clone());
+        let (write, (signal, needed)) = (self.request(), oneshot::channel());
+        tracing::debug!(rare = "deferred a fragment", %seat);
+        self.deferred.0.push((seat, signal));
+        self.round.expect(seat, async move {
+            let turn = tokio::select! {
+                biased;
+                needed = needed => needed.map(|()| None).map_err(|_| Miss::Skipped)?,
+                turn = peer.await_turn(target) => Some(turn),
+            };
+            let reply = peer.gauged(write, fragment);
+            drop(turn);
+            reply.await
+        });
+    }
+
+    /// Offers the record to those that failed, and to those whose standing may have risen since they answered. If a
+    /// member is late, one deferred fragment goes as a hedge.
+    fn offer_again(&mut self) {
         let waiting = self.round.waiting();
-        if waiting.is_empty() || Stragglers::judge(self.roster).chose_badly(*skipped, waiting) {
-            *skipped = Seats::default();
+        if self.round.is_overdue() {
+            self.deferred.send_one();
         }
         for seat in self.roster.group.code.seats() {
-            let worth_it = match self.acks.get(&seat) {
-                Some(ack) => {
-                    ack.standing < Standing::CaughtUp && self.acks.len() > self.roster.group.code.k()
-                }
-                None => !skipped.contains(seat),
-            };
+            let worth_it = self.acks.get(&seat).is_none_or(|ack| {
+                ack.standing < Standing::CaughtUp && self.acks.len() > self.roster.group.code.k()
+            });
             if worth_it && !waiting.contains(seat) {
-                self.offer(seat, Urgency::Ordinary);
+                self.offer(seat);
             }
         }
     }
 
-    /// The record is complete. This is the backpressure that skipping would otherwise remove: the write
-    /// waits a while for each straggler that has no room in its budget, and is no outlier.
+    /// The record is complete, and its other fragments trail behind the write.
     async fn leave_stragglers(self) {
-        let Self { servers, roster, header, fragments, round, mut acks } = self;
+        let Self { servers, roster, header, fragments, round, mut acks, deferred } = self;
         acks.retain(|_, ack| ack.holds(header));
         let waiting = round.waiting();
         let receipts = acks.values().fold(Receipt::default(), |all, ack| all ^ ack.receipt);
         let holders = acks.into_keys().collect();
         let mark = Mark { group: roster.group.id, header: header.clone(), holders, receipts };
-        let calls = round.into_stragglers();
-        let mut tail = Tail { servers: servers.clone(), roster: roster.clone(), mark, calls, waiting };
-
-        let share = servers.options().trailing_budget / HEALTHY_SHARE;
-        let (mut trailing, patience) = (Vec::new(), Instant::now() + PATIENCE);
+        let (servers, roster, calls) = (servers.clone(), roster.clone(), round.into_stragglers());
+        let mut tail = Tail { servers, roster, mark, calls, waiting, deferred, trailing: Vec::new() };
+        let deadline = Instant::now() + PATIENCE;
         for seat in waiting.iter() {
-            let (peer, cost) = (roster.peer(seat), fragments[seat.index()].len().max(LEAST_COST));
-            while tail.waiting.contains(seat) {
-                let relieved = peer.relieved.notified();
-                let has_room = peer.trailing() < peer.delivers_in(BACKLOG).min(share);
-                if has_room || Instant::now() >= patience || Stragglers::judge(roster).contains(seat) {
-                    trailing.push(peer.trail(cost));
-                    break;
-                }
-                tokio::select! {
-                    biased;
-                    () = tail.hear_one() => {}
-                    () = relieved => {}
-                    () = sleep(RECHECK) => {}
-                }
-            }
+            tail.await_room(seat, fragments[seat.index()].len().max(LEAST_COST), deadline).await;
         }
         if tail.waiting.is_empty() {
             tail.post_marks();
             tail.count_skipped();
         } else {
-            servers.host().detach(tail.finish(trailing, servers.unfinished()));
+            let servers = tail.servers.clone();
+            servers.host().detach(tail.finish(servers.unfinished()));
         }
     }
 }
@@ -337,21 +367,60 @@ struct Tail {
     mark: Mark,
     calls: Calls<Write>,
     waiting: Seats,
+    deferred: Deferred,
+    trailing: Vec<(Seat, Trailing)>,
 }
 
 impl Tail {
-    async fn finish(mut self, _trailing: Vec<Trailing>, unfinished: impl Send) {
-        // A mark without the straggler would have it heal a fragment that is on its way.
-        while timeout(RECHECK_TAIL, self.hear_all()).await.is_err() {
-            let stragglers = Stragglers::judge(&self.roster);
-            if self.waiting.iter().all(|seat| stragglers.contains(seat)) {
-                break;
+    /// Adds a member's fragment to its server's backlog. This is the backpressure that a quorum would otherwise remove:
+    /// the write waits while a healthy server's backlog is full. It never waits for an outlier, whose deferred
+    /// fragment is given up instead if its whole budget is used.
+    async fn await_room(&mut self, seat: Seat, cost: usize, deadline: Instant) {
+        let (peer, budget) = (self.roster.peer(seat).clone(), self.servers.options().trailing_budget);
+        while self.waiting.contains(seat) {
+            let relieved = peer.relieved.notified();
+            let has_room = peer.trailing() < budget / HEALTHY_SHARE;
+            if has_room || Instant::now() >= deadline || self.outliers().contains(seat) {
+                if peer.trailing() >= budget || peer.reading(Instant::now()).down {
+                    self.deferred.give_up(seat);
+                }
+                return self.trailing.push((seat, peer.trail(cost)));
+            }
+            tokio::select! {
+                biased;
+                () = self.hear_one() => {}
+                () = relieved => {}
+                () = sleep(RECHECK) => {}
             }
         }
+    }
+
+    async fn finish(mut self, unfinished: impl Send) {
+        let deferral_ends = Instant::now() + DEFERRAL_MAX;
+        // A mark without a healthy member would have it heal a fragment that is on its way.
+        self.hear_all_but_outliers(Instant::now() + RECHECK_TAIL).await;
         self.post_marks();
         drop(unfinished);
+        self.hear_all_but_outliers(deferral_ends).await;
+        self.deferred = Deferred::default();
         self.hear_all().await;
         self.count_skipped();
+    }
+
+    /// Until the deadline, outliers are waited for too. After it, only their fragments stay deferred.
+    async fn hear_all_but_outliers(&mut self, mut deadline: Instant) {
+        while !self.waiting.is_empty() && timeout_at(deadline, self.hear_all()).await.is_err() {
+            let outliers = self.outliers();
+            if self.waiting.iter().all(|seat| outliers.contains(seat)) {
+                return;
+            }
+            self.deferred.send_all_but(outliers);
+            deadline = Instant::now() + RECHECK_TAIL;
+        }
+    }
+
+    fn outliers(&self) -> Seats {
+        self.roster.outliers(Proof::TO_LEAVE)
     }
 
     async fn hear_all(&mut self) {
@@ -363,6 +432,7 @@ impl Tail {
     async fn hear_one(&mut self) {
         if let Some((seat, reply)) = self.calls.next().await {
             self.waiting.remove(seat);
+            self.trailing.retain(|&(other, _)| other != seat);
             if let Ok((ack, _)) = reply
                 && ack.holds(&self.mark.header)
                 && !self.mark.holders.contains(seat)

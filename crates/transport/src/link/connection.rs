@@ -69,7 +69,7 @@ impl<'a> Connection<'a> {
 
     fn take_requests(&mut self, context: &mut Context<'_>) {
         while self.outbox.len() < BATCH {
-            let Some(((_, call), (request, answer))) = self.queue.lock().poll_next(context) else { return };
+            let Some((call, (request, answer))) = self.queue.lock().poll_next(context) else { return };
             self.outbox.push(call, request);
             self.sent.insert(call, answer);
         }

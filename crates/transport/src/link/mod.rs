@@ -1,8 +1,8 @@
 //! The caller's end: one connection to one service, made when it is first needed and again when it fails.
 //!
-//! Requests are sent at most once, in the order of their calls unless one is urgent. Until a request's turn
-//! comes it stays where its [`Pending`] can withdraw it, so a stuck peer holds only what callers still wait
-//! for, and one batch. Every call ends, with a reply or with its connection.
+//! Requests are sent at most once, in the order of their calls. Until a request's turn comes it stays where its
+//! [`Pending`] can withdraw it, so a stuck peer holds only what callers still wait for, and one batch.
+//! Every call ends, with a reply or with its connection.
 
 mod connection;
 mod dialer;
@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
 
 use futures::FutureExt;
 use host::{Host, Task};
@@ -23,12 +22,7 @@ use crate::frame::CallId;
 use crate::{Credential, Error, Message, Service};
 use dialer::Dialer;
 
-/// An urgent request overtakes those that have waited for less than this. So none waits for ever.
-const HEAD_START: Duration = Duration::from_millis(500);
-
 type Answer = oneshot::Sender<Result<Message, Error>>;
-/// A call's place in the queue.
-type Place = (Instant, CallId);
 
 /// A way to call one service of one node. The connection closes when the last clone and call are gone.
 #[derive(Clone)]
@@ -44,7 +38,7 @@ struct Inner {
 #[derive(Default)]
 struct Queue {
     last: CallId,
-    calls: BTreeMap<Place, (Message, Answer)>,
+    calls: BTreeMap<CallId, (Message, Answer)>,
     /// Set while the link's task has room for more.
     waker: Option<Waker>,
     /// Until then, calls fail at once, as the last attempt to connect did.
@@ -70,18 +64,9 @@ impl Link {
 
     /// Queues a request at once. There is no time-out and no retry, and callers bound their own queues.
     pub fn call(&self, request: Message) -> Pending {
-        self.call_as_of(Instant::now() + HEAD_START, request)
-    }
-
-    /// Like [`Self::call`], but ahead of the recent requests that have not begun to be sent.
-    pub fn call_urgently(&self, request: Message) -> Pending {
-        self.call_as_of(Instant::now(), request)
-    }
-
-    fn call_as_of(&self, due: Instant, request: Message) -> Pending {
         let (answer, reply) = oneshot::channel();
         let call = if request.fits() {
-            self.enqueue(due, request, answer)
+            self.enqueue(request, answer)
         } else {
             drop(answer.send(Err(Error::TooLarge { address: self.0.address.clone() })));
             None
@@ -89,7 +74,7 @@ impl Link {
         Pending { link: self.clone(), call, reply }
     }
 
-    fn enqueue(&self, due: Instant, request: Message, answer: Answer) -> Option<Place> {
+    fn enqueue(&self, request: Message, answer: Answer) -> Option<CallId> {
         let mut queue = self.0.queue.lock();
         if let Some((_, error)) = queue.back_off.as_ref().filter(|(until, _)| Instant::now() < *until) {
             drop(answer.send(Err(error.clone())));
@@ -97,11 +82,11 @@ impl Link {
         }
         let call = queue.last.next();
         queue.last = call;
-        queue.calls.insert((due, call), (request, answer));
+        queue.calls.insert(call, (request, answer));
         let waker = queue.waker.take();
         drop(queue);
         waker.into_iter().for_each(Waker::wake);
-        Some((due, call))
+        Some(call)
     }
 }
 
@@ -110,7 +95,7 @@ impl Link {
 pub struct Pending {
     link: Link,
     /// `None` once there is nothing to withdraw.
-    call: Option<Place>,
+    call: Option<CallId>,
     reply: oneshot::Receiver<Result<Message, Error>>,
 }
 
@@ -150,7 +135,7 @@ impl Queue {
         Poll::Ready(())
     }
 
-    fn poll_next(&mut self, context: &mut Context<'_>) -> Option<(Place, (Message, Answer))> {
+    fn poll_next(&mut self, context: &mut Context<'_>) -> Option<(CallId, (Message, Answer))> {
         self.poll_wanted(context).is_ready().then(|| self.calls.pop_first())?
     }
 }
