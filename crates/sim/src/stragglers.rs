@@ -64,26 +64,49 @@ fn no_call_waits_long_for_a_server_whose_answers_are_lost() {
     });
 }
 
+/// The slow server has seconds of fragments waiting for it when a second server stops, and writes come to need it.
 #[test]
-fn writes_are_urgent_only_once_they_can_spare_nobody() {
-    passes(
-        1,
-        |dice| Plan::quiet(dice, "2+3", 5),
-        async |cluster, workload| {
-            let (servers, mut worker) = (servers(cluster), workload.worker(cluster).await);
-            worker.create("a", false).await.expect("all is well");
-            for (victim, is_urgent) in servers.iter().zip([false, true]) {
-                victim.pause();
-                for _ in 0..8 {
-                    worker.write(0, 100).await.expect("two servers can be spared");
-                    sleep(SECOND / 4).await;
-                }
-                assert_eq!(cluster.world.count_rare("urgent write") > 0, is_urgent);
-            }
-            servers[..2].iter().for_each(Node::resume);
-            Ok(())
-        },
-    );
+fn a_write_that_needs_a_slow_server_does_not_wait_behind_its_backlog() {
+    let plan = |dice: &Dice| Plan { trailing_budget: 4 << 20, ..Plan::quiet(dice, "2+2", 4) };
+    passes(4, plan, async |cluster, workload| {
+        let (servers, mut worker) = (servers(cluster), workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        servers[0].set_link_latency(Some(Latency { usual: 200, ..Latency::QUICK }));
+        for _ in 0..150 {
+            worker.write(0, 100).await.expect("one server can be spared");
+            sleep(SECOND / 50).await;
+        }
+        assert!(cluster.world.count_rare("deferred a fragment") > 100);
+        servers[1].pause();
+        for _ in 0..8 {
+            let began = Instant::now();
+            worker.write(0, 100).await.expect("three servers answer");
+            assert!(began.elapsed() <= LONGEST_WRITE, "a write took {:?}", began.elapsed());
+        }
+        servers[1].resume();
+        servers[0].set_link_latency(None);
+        Ok(())
+    });
+}
+
+/// The budget is small, so the healthy servers' backlogs would fill if they were charged for the stopped one's.
+#[test]
+fn once_a_stopped_server_is_known_no_write_waits_at_all() {
+    let plan = |dice: &Dice| Plan { trailing_budget: 64 << 10, ..Plan::quiet(dice, "2+3", 5) };
+    passes(2, plan, async |cluster, workload| {
+        let (servers, mut worker) = (servers(cluster), workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        servers[0].pause();
+        let known = Instant::now() + LONGEST_WRITE;
+        for _ in 0..100 {
+            let began = Instant::now();
+            worker.write(0, 100).await.expect("two servers can be spared");
+            assert!(began < known || began.elapsed() < SECOND / 20, "a write took {:?}", began.elapsed());
+            sleep(SECOND / 50).await;
+        }
+        servers[0].resume();
+        Ok(())
+    });
 }
 
 #[test]
@@ -92,24 +115,29 @@ fn a_server_is_spared_writes_only_once_it_has_lagged_for_long_and_until_it_recov
     passes(4, plan, async |cluster, workload| {
         let (victim, mut worker) = (&servers(cluster)[0], workload.worker(cluster).await);
         worker.create("a", false).await.expect("all is well");
-        let skips_within = async |time| {
-            let (before, end) = (cluster.world.count_rare("skipped a member"), Instant::now() + time);
+        let count = || ["deferred a fragment", "skipped a member"].map(|path| cluster.world.count_rare(path));
+        let deferrals_and_skips_within = async |time| {
+            let (before, end) = (count(), Instant::now() + time);
             while Instant::now() < end {
                 worker.write(0, 100).await.expect("one server can be spared");
                 sleep(SECOND / 50).await;
             }
-            cluster.world.count_rare("skipped a member") - before
+            (count()[0] - before[0], count()[1] - before[1])
         };
         victim.pause();
-        let in_a_stall = skips_within(SECOND * 3).await;
+        let (_, in_a_stall) = deferrals_and_skips_within(SECOND * 3).await;
         victim.resume();
-        assert_eq!(in_a_stall + skips_within(SECOND * 5).await, 0);
+        assert_eq!(in_a_stall + deferrals_and_skips_within(SECOND * 5).await.1, 0);
 
         victim.set_link_latency(Some(Latency { usual: 2000, ..Latency::QUICK }));
-        assert!(skips_within(SECOND * 5).await > 0, "its budget is far from full, but it lags");
+        assert!(deferrals_and_skips_within(SECOND).await.0 > 0, "it is spared from its first second");
+        assert!(
+            deferrals_and_skips_within(SECOND * 5).await.1 > 0,
+            "its budget is far from full, but it lags"
+        );
         victim.set_link_latency(None);
-        skips_within(SECOND * 10).await;
-        assert_eq!(skips_within(SECOND * 5).await, 0);
+        deferrals_and_skips_within(SECOND * 10).await;
+        assert_eq!(deferrals_and_skips_within(SECOND * 5).await, (0, 0));
         Ok(())
     });
 }

@@ -1,8 +1,6 @@
 //! Calls over real sockets.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -189,31 +187,4 @@ fn a_key_survives_its_text_form() {
     assert_eq!(ClusterKey::from_hex(&with_option).unwrap().to_hex(), with_option);
     assert!(ClusterKey::from_hex(&format!("{text}more\n")).is_err());
     assert_ne!(key().mac("a", b"b"), key().mac("ab", b""));
-}
-
-/// Answers each request with the number of those that came before it.
-#[derive(Default)]
-struct Counter(AtomicU8);
-
-impl Handler for Counter {
-    fn handle(self: Arc<Self>, _: &Arc<Caller>, _: Message) -> BoxFuture<'static, Message> {
-        std::future::ready(Message::new(vec![self.0.fetch_add(1, Relaxed)])).boxed()
-    }
-}
-
-#[test]
-fn an_urgent_call_overtakes_only_those_that_have_not_waited_long() {
-    let run = simhost::run(0, simhost::Tracing::Off, async |world| {
-        let (caller, callee) = (world.node("a"), world.node("b"));
-        let services: Vec<(_, Arc<dyn Handler>)> = vec![(Service::Store, Arc::new(Counter::default()))];
-        let _server = serve(&callee.boot(), "b:1", key(), services).await.expect("the port is free");
-        let link = Link::new(&caller.boot(), "b:1", Service::Store, key().into());
-        world.cut(&caller, &callee);
-        let old = link.call(Message::new("old"));
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let calls = [old, link.call(Message::new("recent")), link.call_urgently(Message::new("urgent"))];
-        world.mend(&caller, &callee);
-        Vec::from_iter(join_all(calls).await.into_iter().map(|reply| reply.expect("it is answered").head[0]))
-    });
-    assert_eq!(run.outcome.expect("it ends"), [0, 2, 1]);
 }
