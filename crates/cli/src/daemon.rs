@@ -14,7 +14,7 @@ use crate::web::Web;
 use crate::{Usage, values};
 
 /// Nearly all that a storage server does is under one lock, and disk work has threads of its own. More threads cost a
-/// third more CPU for small writes, in waking one another.
+/// third more CPU for small writes, in waking one another. They help only large reads (journal/server-cpu.md).
 const STORE_THREADS: usize = 1;
 /// A leader spends half its time in sockets, and a job's nodes all call it at once.
 const META_THREADS: usize = 4;

@@ -19,11 +19,12 @@ const BYTES_PER_WAITER_MAX: f64 = (32 << 10) as f64;
 const WEIGHT: f64 = 1.0 / 8.0;
 /// The fastest commit's time is multiplied by this at each batch, because the disk may have become slower for good.
 const FASTEST_GROWTH: f64 = 1.0 + 1.0 / 1024.0;
-/// A commit may take this many times as long as the fastest without having queued.
-const JITTER_FACTOR: f64 = 2.0;
+/// A commit may take this many times as long as the fastest without having queued. The average is about 2.5 times
+/// the fastest on a machine with idle cores, and 6 times on a saturated one.
+const JITTER_FACTOR: f64 = 4.0;
 /// The pause is the least of three: this many times the queueing delay, so much for each waiter beyond
 /// [`WAITERS_MIN`], and a fixed limit.
-const PAUSE_PER_QUEUEING_DELAY: f64 = 4.0;
+const PAUSE_PER_QUEUEING_DELAY: f64 = 8.0;
 const PAUSE_PER_WAITER: Duration = Duration::from_micros(300);
 const PAUSE_MAX: Duration = Duration::from_millis(3);
 
@@ -80,7 +81,7 @@ mod tests {
     #[test]
     fn only_many_writers_whose_commits_are_queueing_are_made_to_wait() {
         assert_eq!(pause_after(100, 20, 2000), PAUSE_MAX);
-        assert_eq!(pause_after(100, 20, 350), Duration::ZERO);
+        assert_eq!(pause_after(100, 20, 600), Duration::ZERO);
         assert_eq!(pause_after(100, 2, 2000), Duration::ZERO);
     }
 
