@@ -188,3 +188,46 @@ fn a_key_survives_its_text_form() {
     assert!(ClusterKey::from_hex(&format!("{text}more\n")).is_err());
     assert_ne!(key().mac("a", b"b"), key().mac("ab", b""));
 }
+
+/// Reports each request on a channel that needs no runtime.
+struct Reporter(std::sync::mpsc::Sender<()>);
+
+impl Handler for Reporter {
+    fn handle(self: Arc<Self>, _: &Arc<Caller>, _: Message) -> BoxFuture<'static, Message> {
+        self.0.send(()).expect("the test is listening");
+        std::future::ready(Message::default()).boxed()
+    }
+}
+
+#[tokio::test]
+async fn a_request_on_an_idle_connection_is_sent_without_the_links_task() {
+    let ((_, address), (report, arrivals)) = (free_port().await, std::sync::mpsc::channel());
+    let services: Vec<(_, Arc<dyn Handler>)> = vec![(Service::Store, Arc::new(Reporter(report)))];
+    let (host, port) = (Host::real().with_own_runtime("server").unwrap(), address.clone());
+    let _server =
+        host.clone().spawn(async move { serve(&host, &port, key(), services).await }).await.unwrap();
+    let link = Link::new(&Host::real(), &address, Service::Store, key().into());
+    link.call(Message::new("connects")).await.unwrap();
+    arrivals.recv().unwrap();
+
+    let _call = link.call(Message::new("hello"));
+    // This blocks the only thread that could run the link's task.
+    assert_eq!(arrivals.recv_timeout(Duration::from_secs(20)), Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn callers_on_many_threads_share_one_link() {
+    let (_server, address) = server().await;
+    let link = Link::new(&Host::real(), &address, Service::Store, key().into());
+    let callers = (0..8u8).map(|caller| {
+        let link = link.clone();
+        tokio::spawn(async move {
+            for size in (0..200).map(|n| n * n * 7 % 200_000) {
+                let bulk = Bytes::from(vec![caller; size]);
+                let reply = link.call(Message { head: "head".into(), bulk: vec![bulk.clone()] }).await;
+                assert!(reply.unwrap().into_bulk() == bulk);
+            }
+        })
+    });
+    join_all(callers).await.into_iter().for_each(Result::unwrap);
+}
