@@ -50,13 +50,9 @@ impl Door {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let _entered = self.runtime.enter();
-        self.start_here(self.answering(request, reply, work));
-    }
-
-    /// Runs a task on this thread until it first waits.
-    fn start_here(&self, mut task: BoxFuture<'static, ()>) {
-        if task.as_mut().now_or_never().is_none() {
-            self.runtime.spawn(task);
+        let mut answering = self.answering(request, reply, work);
+        if answering.as_mut().now_or_never().is_none() {
+            self.runtime.spawn(answering);
         }
     }
 
@@ -111,11 +107,10 @@ impl Door {
         }
         let work = self.volume.take_in(write, bytes);
         let give_up = self.on_death(request, &caller);
-        // The fragments have just been encoded, so they are sent while they are in this core's cache.
-        self.start_here(Box::pin(async move {
+        self.runtime.spawn(async move {
             let outcome = unless(give_up, work).await;
             reply.send(outcome.map(|()| length).inspect_err(|_| file.note_failed_write()));
-        }));
+        });
     }
 
     fn on_death(&self, request: &Request, caller: &Caller) -> GiveUpOn {

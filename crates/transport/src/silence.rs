@@ -33,10 +33,6 @@ impl Ticker {
         Self { host: host.clone(), timer: None }
     }
 
-    pub(crate) fn is_running(&self) -> bool {
-        self.timer.is_some()
-    }
-
     pub(crate) fn poll(&mut self, context: &mut Context<'_>, busy: bool) -> Poll<()> {
         if busy && self.timer.is_none() {
             self.timer = Some(Box::pin(sleep(until_tick(self.host.wall_nanos()))));

@@ -1,33 +1,42 @@
 //! The caller's end of one connection: sends what is queued, and pairs each reply with its call.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
 
 use host::{Host, Stream};
+use parking_lot::Mutex;
 
-use super::sender::Sender;
-use super::{Answer, fail, lost};
+use super::{Answer, Queue, fail, lost};
 use crate::Error;
 use crate::cipher::Ciphers;
+use crate::frame::CallId;
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 use crate::silence::{PATIENCE, Silence, Ticker, no_answer};
 
+/// Requests are taken from the queue until this much is unsent.
+const BATCH: usize = 256 << 10;
+
 pub(super) struct Connection<'a> {
-    sender: &'a Sender,
+    queue: &'a Mutex<Queue>,
     inbox: Inbox,
+    outbox: Outbox,
+    /// Calls stay here until they are answered even if nobody waits, so that silence is still noticed.
+    sent: BTreeMap<CallId, Answer>,
     ticker: Ticker,
     unheard: Silence,
 }
 
 impl<'a> Connection<'a> {
-    pub(super) fn new(host: &Host, stream: Stream, ciphers: Ciphers, sender: &'a Sender) -> Self {
-        *sender.outbox.lock() = Some(Outbox::new(stream.writer, ciphers.sending));
+    pub(super) fn new(host: &Host, stream: Stream, ciphers: Ciphers, queue: &'a Mutex<Queue>) -> Self {
         Self {
-            sender,
+            queue,
             inbox: Inbox::new(stream.reader, ciphers.receiving),
+            outbox: Outbox::new(stream.writer, ciphers.sending),
+            sent: BTreeMap::new(),
             ticker: Ticker::new(host),
             unheard: Silence::default(),
         }
@@ -37,33 +46,33 @@ impl<'a> Connection<'a> {
     pub(super) async fn run(mut self, address: &str) -> Error {
         let Err(reason) = poll_fn(|context| self.poll(context)).await;
         let error = lost(address, reason);
-        fail(self.close(), &error);
+        fail(self.sent.into_values(), &error);
         error
     }
 
     /// Replies are read even while requests cannot be written, or the two ends could wait for each other.
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Infallible>> {
         loop {
-            let wrote = self.sender.send_from_task(context)?;
+            self.take_requests(context);
+            let wrote = self.outbox.poll_write(context)?.is_ready();
             if self.inbox.poll_read(context)?.is_ready() {
                 self.unheard.reset();
                 self.deliver_replies()?;
             } else if !wrote {
-                let awaits_reply = ready!(self.poll_tick(context));
-                if self.unheard.tick(awaits_reply) > PATIENCE {
+                ready!(self.ticker.poll(context, !self.sent.is_empty()));
+                if self.unheard.tick(!self.sent.is_empty()) > PATIENCE {
                     return Poll::Ready(Err(no_answer()));
                 }
             }
         }
     }
 
-    /// At each tick, says whether any call awaits its reply.
-    fn poll_tick(&mut self, context: &mut Context<'_>) -> Poll<bool> {
-        let mut queue = self.sender.queue.lock();
-        let awaits_reply = !queue.sent.is_empty();
-        let tick = self.ticker.poll(context, awaits_reply);
-        queue.is_ticking = self.ticker.is_running();
-        tick.map(|()| awaits_reply)
+    fn take_requests(&mut self, context: &mut Context<'_>) {
+        while self.outbox.len() < BATCH {
+            let Some((call, (request, answer))) = self.queue.lock().poll_next(context) else { return };
+            self.outbox.push(call, request);
+            self.sent.insert(call, answer);
+        }
     }
 
     fn deliver_replies(&mut self) -> io::Result<()> {
@@ -72,25 +81,9 @@ impl<'a> Connection<'a> {
                 self.inbox.accept(prefix);
             }
             let Some((call, reply)) = self.inbox.take()? else { return Ok(()) };
-            let answer = self.sender.queue.lock().sent.remove(&call);
-            if let Some(answer) = answer {
+            if let Some(answer) = self.sent.remove(&call) {
                 drop(answer.send(Ok(reply)));
             }
         }
-    }
-
-    /// Stops callers from sending, and then takes the calls that were sent and not answered.
-    fn close(&self) -> impl Iterator<Item = Answer> + use<> {
-        let _outbox = self.sender.outbox.lock().take();
-        let mut queue = self.sender.queue.lock();
-        queue.is_ticking = false;
-        std::mem::take(&mut queue.sent).into_values()
-    }
-}
-
-impl Drop for Connection<'_> {
-    /// If the runtime stops, the socket closes and the calls end, although callers may still hold the link.
-    fn drop(&mut self) {
-        drop(self.close());
     }
 }

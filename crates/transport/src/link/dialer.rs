@@ -8,11 +8,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::{Host, Stream};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::Connection;
-use super::fail;
-use super::sender::Sender;
+use super::{Queue, fail};
 use crate::cipher::Ciphers;
 use crate::handshake::{self, Refusal};
 use crate::silence::{PATIENCE, TICK, no_answer};
@@ -29,8 +29,7 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub(super) async fn run(self, sender: Arc<Sender>) {
-        let queue = &sender.queue;
+    pub(super) async fn run(self, queue: Arc<Mutex<Queue>>) {
         let mut back_off = LEAST_BACK_OFF;
         loop {
             poll_fn(|context| queue.lock().poll_wanted(context)).await;
@@ -38,7 +37,7 @@ impl Dialer {
                 Ok((stream, ciphers)) => {
                     queue.lock().back_off = None;
                     back_off = LEAST_BACK_OFF;
-                    Connection::new(&self.host, stream, ciphers, &sender).run(&self.address).await
+                    Connection::new(&self.host, stream, ciphers, &queue).run(&self.address).await
                 }
                 Err(refusal) => {
                     let error = refusal.into_error(&self.address, self.service);

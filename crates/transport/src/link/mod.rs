@@ -6,7 +6,6 @@
 
 mod connection;
 mod dialer;
-mod sender;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -15,16 +14,13 @@ use std::task::{Context, Poll, Waker, ready};
 
 use futures::FutureExt;
 use host::{Host, Task};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::frame::CallId;
 use crate::{Credential, Error, Message, Service};
 use dialer::Dialer;
-use sender::Sender;
-
-/// A request with this much bulk gains nothing from sharing a write with others.
-const LARGE_BULK: usize = 32 << 10;
 
 type Answer = oneshot::Sender<Result<Message, Error>>;
 
@@ -34,22 +30,17 @@ pub struct Link(Arc<Inner>);
 
 struct Inner {
     address: String,
-    sender: Arc<Sender>,
+    queue: Arc<Mutex<Queue>>,
     _task: Task,
 }
 
-/// A link's calls.
+/// The calls that have not begun to be sent.
 #[derive(Default)]
 struct Queue {
     last: CallId,
-    /// The calls that have not begun to be sent.
     calls: BTreeMap<CallId, (Message, Answer)>,
-    /// The others stay here until they are answered even if nobody waits, so that silence is still noticed.
-    sent: BTreeMap<CallId, Answer>,
-    /// Wakes the link's task, once that has started.
-    task: Option<Waker>,
-    /// Whether the task's timer for noticing silence is running.
-    is_ticking: bool,
+    /// Set while the link's task has room for more.
+    waker: Option<Waker>,
     /// Until then, calls fail at once, as the last attempt to connect did.
     back_off: Option<(Instant, Error)>,
 }
@@ -57,12 +48,12 @@ struct Queue {
 impl Link {
     /// A link to `HOST:PORT`. Nothing is sent before the first call.
     pub fn new(host: &Host, address: &str, service: Service, credential: Credential) -> Self {
-        let sender = Arc::<Sender>::default();
+        let queue = Arc::<Mutex<Queue>>::default();
         let dialer = Dialer { host: host.clone(), address: address.to_owned(), service, credential };
         Self(Arc::new(Inner {
             address: address.to_owned(),
-            _task: host.spawn(dialer.run(sender.clone())),
-            sender,
+            _task: host.spawn(dialer.run(queue.clone())),
+            queue,
         }))
     }
 
@@ -84,22 +75,17 @@ impl Link {
     }
 
     fn enqueue(&self, request: Message, answer: Answer) -> Option<CallId> {
-        let mut queue = self.0.sender.queue.lock();
+        let mut queue = self.0.queue.lock();
         if let Some((_, error)) = queue.back_off.as_ref().filter(|(until, _)| Instant::now() < *until) {
             drop(answer.send(Err(error.clone())));
             return None;
         }
         let call = queue.last.next();
         queue.last = call;
-        let is_worth_batching = !queue.sent.is_empty() && request.bulk_len() < LARGE_BULK;
         queue.calls.insert(call, (request, answer));
-        let task = queue.task.clone();
+        let waker = queue.waker.take();
         drop(queue);
-        match task {
-            Some(task) if is_worth_batching => task.wake(),
-            Some(task) => self.0.sender.send_from_caller(&task),
-            None => {}
-        }
+        waker.into_iter().for_each(Waker::wake);
         Some(call)
     }
 }
@@ -126,7 +112,7 @@ impl Future for Pending {
 impl Drop for Pending {
     fn drop(&mut self) {
         // The request's buffers are freed after the lock is.
-        let _withdrawn = self.call.and_then(|call| self.link.0.sender.queue.lock().calls.remove(&call));
+        let _withdrawn = self.call.and_then(|call| self.link.0.queue.lock().calls.remove(&call));
     }
 }
 
@@ -142,19 +128,14 @@ fn fail(answers: impl IntoIterator<Item = Answer>, error: &Error) {
 
 impl Queue {
     fn poll_wanted(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        self.task = Some(context.waker().clone());
-        if self.calls.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        if self.calls.is_empty() {
+            self.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(())
     }
 
-    /// Takes the next request, which can then no longer be withdrawn.
-    fn begin_sending(&mut self) -> Option<(CallId, Message)> {
-        let (call, (request, answer)) = self.calls.pop_first()?;
-        self.sent.insert(call, answer);
-        Some((call, request))
-    }
-
-    /// Whether the task has requests to send, or must start its timer.
-    fn needs_task(&self) -> bool {
-        !self.calls.is_empty() || !self.is_ticking
+    fn poll_next(&mut self, context: &mut Context<'_>) -> Option<(CallId, (Message, Answer))> {
+        self.poll_wanted(context).is_ready().then(|| self.calls.pop_first())?
     }
 }
