@@ -12,7 +12,7 @@ use protocol::users::ROOT;
 use protocol::wire::{self, Call};
 use protocol::{FileId, MAX_MARKS, Mark, ServerId};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use transport::{Link, Message};
 
 use crate::Wallet;
@@ -69,6 +69,8 @@ pub(crate) struct Peer {
 #[derive(Default)]
 struct Outbox {
     marks: Vec<Mark>,
+    /// When the oldest of them must be sent, if no write has taken it along.
+    due: Option<Instant>,
     timer_runs: bool,
 }
 
@@ -191,6 +193,7 @@ impl Peer {
         if outbox.marks.len() < MAX_MARKS {
             outbox.marks.push(mark);
         }
+        outbox.due.get_or_insert_with(|| Instant::now() + MARK_DELAY);
         if !std::mem::replace(&mut outbox.timer_runs, true) {
             host.detach(self.clone().post_marks());
         }
@@ -202,7 +205,9 @@ impl Peer {
     }
 
     pub(crate) fn take_marks(&self) -> Vec<Mark> {
-        std::mem::take(&mut self.outbox.lock().marks)
+        let mut outbox = self.outbox.lock();
+        outbox.due = None;
+        std::mem::take(&mut outbox.marks)
     }
 
     /// Sends the queued marks now. They are only a short cut, so a failure is no matter.
@@ -214,15 +219,16 @@ impl Peer {
     }
 
     async fn post_marks(self: Arc<Self>) {
-        loop {
-            sleep(MARK_DELAY).await;
-            self.flush_marks().await;
-            let mut outbox = self.outbox.lock();
-            if outbox.marks.is_empty() {
-                outbox.timer_runs = false;
-                return;
-            }
+        while let Some(due) = self.marks_due() {
+            if due <= Instant::now() { self.flush_marks().await } else { sleep_until(due).await }
         }
+    }
+
+    /// If no mark waits, this also notes that the timer has stopped.
+    fn marks_due(&self) -> Option<Instant> {
+        let mut outbox = self.outbox.lock();
+        outbox.timer_runs = outbox.due.is_some();
+        outbox.due
     }
 }
 
