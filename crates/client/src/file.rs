@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use bytes::{Bytes, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::{BoxFuture, pending, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
@@ -240,32 +240,38 @@ impl File {
 
     /// Reads up to `len` bytes. Fewer come only at the end of the file.
     pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
-        if let Some(bytes) = self.read_prefetched(offset, len).await? {
-            return Ok(bytes);
+        self.read_parts(offset, len).await.map(concat)
+    }
+
+    /// The same bytes in consecutive parts, which spares a copy if they lie in several blocks of read-ahead.
+    pub async fn read_parts(&self, offset: u64, len: usize) -> Result<Vec<Bytes>> {
+        if let Some(parts) = self.read_prefetched(offset, len).await? {
+            return Ok(parts);
         }
         let mut bytes = vec![0; len];
         let read = self.read_from_servers(offset, &mut bytes).await?;
         bytes.truncate(read);
-        Ok(bytes.into())
+        Ok(vec![bytes.into()])
     }
 
     /// Fills `out`, unless the file ends first. Returns how much was read.
     pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
-        match self.read_prefetched(offset, out.len()).await? {
-            Some(bytes) => out.copy_from_slice(&bytes),
-            None => return self.read_from_servers(offset, out).await,
-        }
+        let Some(parts) = self.read_prefetched(offset, out.len()).await? else {
+            return self.read_from_servers(offset, out).await;
+        };
+        let mut rest = &mut *out;
+        parts.iter().for_each(|part| rest.put_slice(part));
         Ok(out.len())
     }
 
     /// Exactly `len` bytes, if read-ahead has them.
-    async fn read_prefetched(&self, offset: u64, len: usize) -> Result<Option<Bytes>> {
+    async fn read_prefetched(&self, offset: u64, len: usize) -> Result<Option<Vec<Bytes>>> {
         let Some(reader) = &self.reader else { return Ok(None) };
-        let bytes = reader.read(self, offset, len).await;
-        if let (Some(_), Some(guard)) = (&bytes, &self.guard) {
+        let parts = reader.read(self, offset, len).await;
+        if let (Some(_), Some(guard)) = (&parts, &self.guard) {
             guard.admit_read().await?;
         }
-        Ok(bytes)
+        Ok(parts)
     }
 
     async fn read_from_servers(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
@@ -420,6 +426,11 @@ async fn alongside<T>(work: impl Future<Output = T>, other: impl Future) -> T {
         result = work => result,
         never = other.then(|_| pending()) => never,
     }
+}
+
+/// The parts in one piece. A single part is not copied.
+pub(crate) fn concat(mut parts: Vec<Bytes>) -> Bytes {
+    if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
 }
 
 /// The file offsets of `len` bytes at `offset`.

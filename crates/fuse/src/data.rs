@@ -1,5 +1,6 @@
 //! Reads and writes. None of them asks the metadata service, except to append or to clear a set-id bit.
 
+use std::io::IoSlice;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -91,7 +92,7 @@ impl Volume {
     pub(crate) async fn read(&self, file: FileHandle, offset: u64, length: usize) -> Result<Loaned> {
         let file = self.files.get(file)?;
         let loan = self.borrow_in_time(&self.reads, file.user, 2 * length).await?;
-        Ok(Loaned { bytes: file.handle.read(offset, length).await?, _loan: loan })
+        Ok(Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: loan })
     }
 
     /// Waits for room, until the deadline.
@@ -113,13 +114,13 @@ impl Volume {
             self.catch_up_size(caller, &*self.files.get(from.0)?).await?;
         }
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
-        if !read.bytes.is_empty() {
+        if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
-            let cost = encoded_size(&target, to.1, read.bytes.len());
+            let cost = encoded_size(&target, to.1, read.len());
             let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
-            target.handle.write_through(to.1, &read.bytes).await?;
+            target.handle.write_through(to.1, &read.parts.concat()).await?;
         }
-        Ok(read.bytes.len() as u64)
+        Ok(read.len() as u64)
     }
 
     /// Records are never updated in place, so there is no space to reserve: only the size changes.
@@ -145,8 +146,18 @@ impl Volume {
 
 /// Bytes that count against a budget.
 pub(crate) struct Loaned {
-    pub bytes: Bytes,
+    parts: Vec<Bytes>,
     _loan: Loan,
+}
+
+impl Loaned {
+    pub(crate) fn len(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
+
+    pub(crate) fn slices(&self) -> Vec<IoSlice<'_>> {
+        self.parts.iter().map(|part| IoSlice::new(part)).collect()
+    }
 }
 
 fn encoded_size(file: &OpenFile, offset: u64, length: usize) -> usize {

@@ -47,7 +47,7 @@ macro_rules! reply {
 
 reply!(ReplyEmpty, (), |reply, ()| reply.ok());
 reply!(ReplyData, Vec<u8>, |reply, bytes| reply.data(&bytes));
-reply!(ReplyData, Loaned, |reply, read| reply.data(&read.bytes));
+reply!(ReplyData, Loaned, |reply, read| reply.data_vectored(&read.slices()));
 reply!(ReplyIoctl, Vec<u8>, |reply, bytes| reply.ioctl(bytes.len() as i32, &bytes));
 reply!(ReplyWrite, u32, |reply, length| reply.written(length));
 reply!(ReplyCopyFileRange, u64, |reply, length| reply.copied(length));

@@ -36,7 +36,7 @@ impl Volume {
             }
         }
         let read = self.read(file, wanted.start, (wanted.end - wanted.start) as usize).await?;
-        self.padding.note(node, wanted.start + read.bytes.len() as u64..wanted.end);
+        self.padding.note(node, wanted.start + read.len() as u64..wanted.end);
         Ok(read)
     }
 

@@ -5,16 +5,25 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use super::buffers::{Buffer, Buffers};
+
 /// The most bytes that a client holds ahead of its readers, including the fragments that are on their way.
 const BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]
-pub(crate) struct Memory(Mutex<BTreeMap<u32, Usage>>);
+pub(crate) struct Memory(Mutex<BTreeMap<u32, Account>>);
 
 #[derive(Default)]
 struct Usage {
     windows: usize,
     bytes: usize,
+}
+
+/// A user who has a charge. The user's spare buffers go with the last one, and never pass to another user.
+#[derive(Default)]
+struct Account {
+    usage: Usage,
+    buffers: Arc<Buffers>,
 }
 
 /// Counts one window, or some bytes, against a user until it is dropped.
@@ -26,7 +35,7 @@ pub(super) struct Charge {
 
 impl Memory {
     pub(super) fn add_window(self: &Arc<Self>, user: u32) -> Charge {
-        self.0.lock().entry(user).or_default().windows += 1;
+        self.0.lock().entry(user).or_default().usage.windows += 1;
         Charge { memory: self.clone(), user, usage: Usage { windows: 1, bytes: 0 } }
     }
 }
@@ -35,15 +44,24 @@ impl Charge {
     /// An equal part of the user's share, for each of the user's windows.
     pub(super) fn window_share(&self) -> usize {
         let users = self.memory.0.lock();
-        BYTES_MAX / users.len() / users[&self.user].windows.max(1)
+        BYTES_MAX / users.len() / users[&self.user].usage.windows.max(1)
+    }
+
+    /// A buffer for the bytes that were charged.
+    pub(super) fn buffer(&self) -> Buffer {
+        let buffers = self.memory.0.lock()[&self.user].buffers.clone();
+        buffers.take(self.usage.bytes)
     }
 
     /// Charges the same user for some bytes. `None` if that would exceed the user's share, or the whole.
     pub(super) fn try_add(&self, bytes: usize) -> Option<Self> {
         let mut users = self.memory.0.lock();
-        let (all, share) = (users.values().map(|usage| usage.bytes).sum::<usize>(), BYTES_MAX / users.len());
-        let own =
-            users.get_mut(&self.user).filter(|own| own.bytes + bytes <= share && all + bytes <= BYTES_MAX)?;
+        let (all, share) =
+            (users.values().map(|account| account.usage.bytes).sum::<usize>(), BYTES_MAX / users.len());
+        let own = users
+            .get_mut(&self.user)
+            .map(|account| &mut account.usage)
+            .filter(|own| own.bytes + bytes <= share && all + bytes <= BYTES_MAX)?;
         own.bytes += bytes;
         Some(Self { memory: self.memory.clone(), user: self.user, usage: Usage { windows: 0, bytes } })
     }
@@ -52,7 +70,7 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         let mut users = self.memory.0.lock();
-        let own = users.get_mut(&self.user).expect("a user is listed while it has a charge");
+        let own = &mut users.get_mut(&self.user).expect("a user is listed while it has a charge").usage;
         own.windows -= self.usage.windows;
         own.bytes -= self.usage.bytes;
         if own.windows == 0 && own.bytes == 0 {

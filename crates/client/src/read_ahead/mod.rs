@@ -3,11 +3,12 @@
 //! Each block is fetched under a short lease from its storage servers ([`protocol::read_lease`]), which refuse all
 //! changes to it meanwhile, even this client's own. So a read from a block is never stale. Everything else here is for
 //! speed: this file finds the runs, sizes their `window`s, and gives leases back before they can delay a writer.
-//! `memory` bounds the blocks of all files together.
+//! `memory` bounds the blocks of all files together, and `buffers` recycles the large ones.
 //!
 //! Leases are not renewed. A window holds no more than its reader consumes in a quarter of a term, and a reader that
 //! pauses starts again with a small one.
 
+mod buffers;
 mod memory;
 mod window;
 
@@ -23,7 +24,7 @@ use protocol::{Sabotage, sabotaged};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::memory::Memory;
-use self::window::{Block, Window};
+use self::window::{Block, Sizes, Window};
 use crate::File;
 
 /// A run gets a window with this call at the earliest. Two adjacent reads are often a header and its body.
@@ -41,6 +42,13 @@ const AHEAD_DIVISOR_FROM_START: u64 = 4;
 const AHEAD_MAX: u64 = 24 << 20;
 /// A window holds what its reader consumes in this time, at most.
 const AHEAD_TIME: Duration = Duration::from_millis(500);
+/// A lookup costs about as much CPU as a megabyte of its bytes, so blocks grow until one covers the usual chunk.
+const BLOCK_MAX: u64 = 4 << 20;
+/// A block may be longer than the window, up to this fraction of the run...
+const BLOCK_DIVISOR: u64 = 8;
+/// ...if its reader consumes this many in [`AHEAD_TIME`]. A slower reader is probably short of bandwidth and not of
+/// CPU, so it would lose more by the bytes that a long block fetches in vain than it would gain.
+const BLOCKS_PER_AHEAD_TIME: u64 = 4;
 /// A window is dropped after one or two of these without a read.
 const IDLE_CHECK: Duration = Duration::from_millis(400);
 
@@ -126,15 +134,15 @@ impl ReadAhead {
 
 impl Reader {
     /// Takes note of a read, and answers it if its bytes were fetched ahead. Otherwise the caller must read them.
-    pub(crate) async fn read(&self, file: &File, offset: u64, len: usize) -> Option<Bytes> {
+    pub(crate) async fn read(&self, file: &File, offset: u64, len: usize) -> Option<Vec<Bytes>> {
         let read = offset..offset.checked_add(len as u64)?;
         let (run, blocks) = self.advance(file, &read)?;
-        let bytes = window::assemble(blocks, &read).await;
-        match &bytes {
+        let parts = window::parts(blocks, &read).await;
+        match &parts {
             Some(_) => tracing::debug!(rare = "read from read-ahead"),
             None => self.read_ahead.end_run_if(self.id, run, |_| true),
         }
-        bytes
+        parts
     }
 
     /// Adds a read to its run, and moves the run's window on. Returns the run's id, and the blocks of the read.
@@ -161,9 +169,9 @@ impl Reader {
         }
         (run.position, run.bytes) = (read.end, run.bytes + (read.end - read.start));
 
-        let (id, ahead) = (run.id, run.ahead(now));
+        let (id, sizes) = (run.id, run.sizes(now));
         let blocks = run.window.as_mut().and_then(|window| {
-            window.extend(file, read, ahead, size);
+            window.extend(file, read, sizes, size);
             window.blocks_for(read)
         });
         // A reader that reaches the end gives its leases back at once, because its close may be reported late.
@@ -198,13 +206,14 @@ impl Run {
         offset == self.position || self.window.as_ref().is_some_and(|window| window.contains(offset))
     }
 
-    /// How many bytes to have fetched beyond the position.
-    fn ahead(&self, now: Instant) -> u64 {
+    fn sizes(&self, now: Instant) -> Sizes {
         let divisor = if self.position <= self.bytes { AHEAD_DIVISOR_FROM_START } else { AHEAD_DIVISOR };
         let by_length = (self.bytes / divisor).clamp(self.bytes.min(AHEAD_QUICKLY), AHEAD_MAX);
         let by_pace =
             self.bytes as f64 * AHEAD_TIME.div_duration_f64((now - self.began).max(Duration::from_micros(1)));
-        by_length.min(by_pace as u64)
+        let ahead = by_length.min(by_pace as u64);
+        let block_for_fast_reader = (self.bytes / BLOCK_DIVISOR).min(by_pace as u64 / BLOCKS_PER_AHEAD_TIME);
+        Sizes { ahead, block: ahead.max(block_for_fast_reader).min(BLOCK_MAX) }
     }
 
     fn is_idle(&mut self) -> bool {

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use host::Task;
+use layout::Layout;
 use parking_lot::Mutex;
 use protocol::read_lease::{HolderId, READER_TERM, SERVER_TERM};
 use protocol::store::Release;
@@ -21,8 +22,6 @@ use tokio::time::timeout;
 use super::memory::Charge;
 use crate::{Error, File, Servers};
 
-/// The largest block, unless the reader's calls are larger.
-const BLOCK_MAX: u64 = 1 << 20;
 /// A fetch is given up after this long, when its lease is long over. A read that waits for it then starts afresh, so
 /// this is the most that read-ahead adds to a call's deadline.
 const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
@@ -35,6 +34,15 @@ pub(super) struct Window {
     /// The reader's position when [`Self::is_idle`] was last asked.
     last_position: u64,
     _idle_check: Task,
+}
+
+/// How much a run would like to fetch, memory permitting.
+#[derive(Clone, Copy)]
+pub(super) struct Sizes {
+    /// Beyond the reader's position.
+    pub ahead: u64,
+    /// At a time.
+    pub block: u64,
 }
 
 /// A range of the file, fetched or on its way.
@@ -83,17 +91,18 @@ impl Window {
             && !self.blocks.front().is_some_and(is_fetching)
     }
 
-    /// Fetches the bytes of a read that are not here yet, and about `ahead` more, but none beyond `size`.
-    ///
-    /// A block is a whole number of such reads long, so that most reads are a slice of one block and need no copy.
-    pub(super) fn extend(&mut self, file: &File, read: &Range<u64>, ahead: u64, size: u64) {
+    /// Fetches the bytes of a read that are not here yet, and those ahead of it, but none beyond `size`.
+    pub(super) fn extend(&mut self, file: &File, read: &Range<u64>, sizes: Sizes, size: u64) {
         self.drop_before(read.start);
         // A block on its way is charged twice, so the window must stay under half of its share.
-        let (call, ahead) = (read.end - read.start, ahead.min(self.charge.window_share() as u64 * 2 / 5));
-        let length = (ahead.min(BLOCK_MAX) / call).max(1) * call;
+        let room = self.charge.window_share() as u64 * 2 / 5;
+        let ahead = sizes.ahead.min(room);
+        // A power of two divides the usual chunk, which then leaves no short block at its end.
+        let length = (1 << sizes.block.min(room).max(1).ilog2()).max(read.end - read.start);
         let mut start = self.blocks.back().map_or(read.start, |last| last.range.end);
-        while start < size && start + length / 2 < read.end + ahead {
-            let Some(block) = self.fetch(file, start..size.min(start + length)) else { break };
+        while start < size && start + length.min(ahead) / 2 < read.end + ahead {
+            let end = block_end(file.layout(), start, length).min(size);
+            let Some(block) = self.fetch(file, start..end) else { break };
             start = block.range.end;
             self.blocks.push_back(block);
         }
@@ -134,10 +143,11 @@ impl Window {
         let expires = host.uptime() + READER_TERM;
         let file = file.without_descriptor();
         let fetch = host.spawn(async move {
-            let (_fragments, mut bytes) = (fragments, vec![0; length]);
-            let fetched = timeout(FETCH_TIME_MAX, file.read_pieces(offset, &mut bytes, Some(holder))).await;
+            let (mut buffer, _fragments) = (fragments.buffer(), fragments);
+            let fetched =
+                timeout(FETCH_TIME_MAX, file.read_pieces(offset, buffer.as_mut(), Some(holder))).await;
             match fetched.unwrap_or(Err(Error::Unavailable)) {
-                Ok(coverage) if coverage.holes.is_none() => return Some(bytes.into()),
+                Ok(coverage) if coverage.holes.is_none() => return Some(Bytes::from_owner(buffer)),
                 // Another rank may be about to fill the hole, and should not have to wait.
                 Ok(_) => file.read_ahead().pause(SERVER_TERM),
                 Err(Error::OverLimit(_)) => file.read_ahead().pause(SERVER_TERM),
@@ -156,14 +166,22 @@ impl Window {
     }
 }
 
+/// Where a block of up to `length` bytes ends. Each chunk that a block touches costs a lookup at k servers, so a block
+/// stops at the last edge of a chunk that it would cross.
+fn block_end(layout: &Layout, start: u64, length: u64) -> u64 {
+    let end = start + length;
+    let edge = end - end % u64::from(layout.chunk);
+    if edge > start { edge } else { end }
+}
+
 /// The bytes of a read, from [`Window::blocks_for`]. `None` if any block could not be fetched.
-pub(super) async fn assemble(blocks: Vec<Block>, read: &Range<u64>) -> Option<Bytes> {
+pub(super) async fn parts(blocks: Vec<Block>, read: &Range<u64>) -> Option<Vec<Bytes>> {
     let mut parts = Vec::with_capacity(blocks.len());
     for Block { range, bytes, .. } in &blocks {
         let within = |offset: u64| (offset.clamp(range.start, range.end) - range.start) as usize;
         parts.push(bytes.clone().await?.slice(within(read.start)..within(read.end)));
     }
-    if parts.len() == 1 { parts.pop() } else { Some(parts.concat().into()) }
+    Some(parts)
 }
 
 impl Holder {

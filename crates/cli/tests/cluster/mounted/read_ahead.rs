@@ -49,6 +49,21 @@ fn sequential_reads_of_any_size_return_the_file_with_its_holes() {
     }
 }
 
+/// Blocks grow to a whole chunk, reuse one another's memory, and end in the middle of calls.
+#[test]
+fn a_long_run_of_unaligned_reads_returns_the_file_with_a_late_hole() {
+    let [here, there] = files("read-ahead-long");
+    let (mut bytes, hole) = (noise((48 << 20) + 4099), 41 << 20..(41 << 20) + 70_000);
+    bytes[hole.clone()].fill(0);
+    here.write_all_at(&bytes[..hole.start], 0).unwrap();
+    here.write_all_at(&bytes[hole.end..], hole.end as u64).unwrap();
+    let (mut all, call) = (vec![1; bytes.len()], (1 << 20) + 4099);
+    for (nth, part) in all.chunks_mut(call).enumerate() {
+        there.read_exact_at(part, (nth * call) as u64).unwrap();
+    }
+    assert!(all == bytes);
+}
+
 #[test]
 fn the_next_read_sees_a_write_or_a_truncate_from_either_mount() {
     for (writer, truncates) in [(0, false), (0, true), (1, false), (1, true)] {

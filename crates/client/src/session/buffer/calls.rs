@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::runs::{Origin, Stamp, window, windows_max};
 use super::sender::Sender;
 use super::{Buffer, Buffering, Bypass, CallKind, WHOLE_FILE};
-use crate::file::Guard;
+use crate::file::{Guard, concat};
 use crate::session::handle::Watch;
 use crate::session::{Change, Handle, Session};
 use crate::{File, Measure, Result};
@@ -117,13 +117,18 @@ impl Handle {
 
     /// Reads up to `len` bytes. Fewer come only at the end of the file.
     pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        self.read_parts(offset, len).await.map(concat)
+    }
+
+    /// The same, but see [`File::read_parts`].
+    pub async fn read_parts(&self, offset: u64, len: usize) -> Result<Vec<Bytes>> {
         if self.is_unbuffered() {
-            return self.file().read(offset, len).await;
+            return self.file().read_parts(offset, len).await;
         }
         let mut bytes = vec![0; len];
         let read = self.read_into(offset, &mut bytes).await?;
         bytes.truncate(read);
-        Ok(bytes.into())
+        Ok(vec![bytes.into()])
     }
 
     /// Fills `out`, unless the file ends first. Returns how much was read.
