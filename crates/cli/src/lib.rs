@@ -5,6 +5,7 @@
 
 mod access;
 mod admin;
+mod allocator;
 mod benchmark;
 mod daemon;
 mod demo;
@@ -29,6 +30,7 @@ use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 
 pub use access::Config;
+pub use allocator::Allocator;
 pub use web::Site;
 
 const EXAMPLES: &str = "\
@@ -154,6 +156,7 @@ impl From<clap::Error> for Usage {
 
 /// Carries out the command that the process was started with.
 pub fn main() -> ExitCode {
+    allocator::configure();
     let Some(error) = run().err().filter(|error| !error.is::<output::Unread>()) else {
         return ExitCode::SUCCESS;
     };

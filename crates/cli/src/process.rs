@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result};
+use host::Host;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::io::AsyncReadExt;
@@ -13,6 +14,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
+use crate::allocator;
 use crate::log_limit::LogLimit;
 
 /// Holds a filter for the logs, such as `debug` or `info,stripeline_store=trace`.
@@ -31,8 +33,7 @@ pub struct Threads {
 impl Threads {
     /// A runtime with the threads asked for, or else one for each core, up to `usual`.
     pub fn runtime(self, usual: usize) -> Result<Runtime> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = self.threads.map_or(cores.min(usual), usize::from);
+        let threads = self.threads.map_or(cores().min(usual), usize::from);
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(threads).max_blocking_threads(DISK_THREADS).enable_all();
         builder.build().context("cannot start threads")
@@ -44,11 +45,19 @@ impl Threads {
         abort_on_panic();
         refuse_unasked_huge_pages();
         let runtime = self.runtime(usual)?;
-        let outcome = runtime.block_on(daemon);
+        let outcome = runtime.block_on(async {
+            allocator::trim_periodically(&Host::real());
+            daemon.await
+        });
         // A disk that has stopped answering must not keep the process alive.
         runtime.shutdown_background();
         outcome
     }
+}
+
+/// How many cores this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Runs a short command's work on this thread.
