@@ -12,7 +12,6 @@ use crate::process::{self, Threads};
 use crate::values;
 use crate::web::Web;
 
-const USUAL_THREADS: usize = 2;
 const RETRY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -49,10 +48,16 @@ pub struct Mount {
     access: Access,
 }
 
+/// One thread moves about 1 GiB/s. More of them also wake one another more often, which costs a lightly loaded mount
+/// CPU. So their number grows more slowly than the machine: 2 for 4 cores, 4 for 16, and 8 for 64 or more.
+fn usual_threads() -> usize {
+    process::cores().isqrt().clamp(2, 8)
+}
+
 impl Mount {
     pub fn run(self) -> Result<()> {
         let entrance = self.access.resolve()?;
-        self.threads.serve(USUAL_THREADS, async {
+        self.threads.serve(usual_threads(), async {
             let mut terminated = pin!(process::termination()?);
             let site = self.web.listen(&entrance.meta, &entrance.key).await?;
             let client = tokio::select! {
