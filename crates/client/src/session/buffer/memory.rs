@@ -11,7 +11,8 @@ use crate::PerUser;
 /// A user may buffer more while they hold less than is still free. So one user gets half of this, a second a
 /// quarter, and so on, and a user who holds nothing is refused only when nothing is left.
 const BUFFERED_MAX: usize = 56 << 20;
-/// Beyond this, counted in the same way, a user's runs are sent without waiting for them to grow.
+/// Beyond this, counted in the same way, a user's runs are sent without waiting for them to grow. Runs in flight do
+/// not count, because they will make room anyway. If they did, a slow cluster would be sent ever smaller records.
 const PRESSURE_FROM: usize = 40 << 20;
 /// The encoded bytes of one user's records in flight. It is small because every `fsync` and every read queues
 /// behind them at the servers.
@@ -22,6 +23,8 @@ const RECORD_COST_MIN: usize = 128 << 10;
 
 pub(in crate::session) struct Memory {
     usage: Mutex<Usage>,
+    /// The part of `usage` that is not in flight.
+    unsent: Mutex<Usage>,
     /// Wakes the writers that wait for room.
     pub(super) freed: Notify,
     /// Wakes every file's sender when a writer finds no room.
@@ -41,12 +44,14 @@ pub(super) struct Charge {
     memory: Arc<Memory>,
     pub user: u32,
     pub bytes: usize,
+    is_sent: bool,
 }
 
 impl Default for Memory {
     fn default() -> Self {
         Self {
             usage: Mutex::default(),
+            unsent: Mutex::default(),
             freed: Notify::new(),
             exhausted: Notify::new(),
             in_flight_by_user: PerUser::new(IN_FLIGHT_PER_USER_MAX),
@@ -58,11 +63,11 @@ impl Default for Memory {
 impl Memory {
     /// Whether the user may buffer one more write. That write may overshoot the limit by its own size.
     pub(super) fn has_room(&self, user: u32) -> bool {
-        self.weight(user) < BUFFERED_MAX
+        self.usage.lock().weight(user) < BUFFERED_MAX
     }
 
     pub(super) fn is_under_pressure(&self, user: u32) -> bool {
-        self.weight(user) >= PRESSURE_FROM
+        self.unsent.lock().weight(user) >= PRESSURE_FROM
     }
 
     pub(super) fn is_unused(&self) -> bool {
@@ -70,10 +75,9 @@ impl Memory {
     }
 
     pub(super) fn charge(self: &Arc<Self>, user: u32, bytes: usize) -> Charge {
-        let mut usage = self.usage.lock();
-        usage.total += bytes;
-        *usage.by_user.entry(user).or_default() += bytes;
-        Charge { memory: self.clone(), user, bytes }
+        self.usage.lock().add(user, bytes);
+        self.unsent.lock().add(user, bytes);
+        Charge { memory: self.clone(), user, bytes, is_sent: false }
     }
 
     /// Waits until one more record of this encoded size may be in flight.
@@ -83,24 +87,58 @@ impl Memory {
         let common = self.in_flight.clone().acquire_many_owned(cost).await;
         [own, common.expect("the semaphore is never closed")]
     }
+}
 
+impl Usage {
     /// `own < limit - total` is `total + own < limit`: the user's own bytes count twice.
     fn weight(&self, user: u32) -> usize {
-        let usage = self.usage.lock();
-        usage.total + usage.by_user.get(&user).unwrap_or(&0)
+        self.total + self.by_user.get(&user).unwrap_or(&0)
+    }
+
+    fn add(&mut self, user: u32, bytes: usize) {
+        self.total += bytes;
+        *self.by_user.entry(user).or_default() += bytes;
+    }
+
+    fn remove(&mut self, user: u32, bytes: usize) {
+        self.total -= bytes;
+        let own = self.by_user.get_mut(&user).expect("a charge is counted until it is dropped");
+        *own -= bytes;
+        if *own == 0 {
+            self.by_user.remove(&user);
+        }
+    }
+}
+
+impl Charge {
+    /// Notes that the bytes are on their way to the servers.
+    pub(super) fn mark_sent(&mut self) {
+        if !std::mem::replace(&mut self.is_sent, true) {
+            self.memory.unsent.lock().remove(self.user, self.bytes);
+        }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let mut usage = self.memory.usage.lock();
-        usage.total -= self.bytes;
-        let own = usage.by_user.get_mut(&self.user).expect("a charge is counted until it is dropped");
-        *own -= self.bytes;
-        if *own == 0 {
-            usage.by_user.remove(&self.user);
-        }
-        drop(usage);
+        self.mark_sent();
+        self.memory.usage.lock().remove(self.user, self.bytes);
         self.memory.freed.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_in_flight_take_up_room_but_do_not_cut_other_runs_short() {
+        let memory = Arc::new(Memory::default());
+        let mut charge = memory.charge(1, BUFFERED_MAX / 2);
+        assert!(memory.is_under_pressure(1));
+        charge.mark_sent();
+        assert!(!memory.is_under_pressure(1) && !memory.has_room(1));
+        drop(charge);
+        assert!(memory.is_unused());
     }
 }

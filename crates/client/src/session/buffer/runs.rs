@@ -20,8 +20,9 @@ use crate::session::Change;
 const RECORD_SIZE: u64 = 1 << 20;
 /// What a run counts for beyond its bytes, which bounds the number of runs.
 const RUN_OVERHEAD: usize = 16 << 10;
-/// A run that outgrows its allocation takes this many times as much, so that few bytes are copied twice.
-const GROWTH: usize = 4;
+/// A run that outgrows its allocation takes this many times as much. More would copy fewer bytes twice, but unused
+/// room counts against the buffer's memory, and so shortens the records of a mount with many writers.
+const GROWTH: usize = 2;
 
 /// The range around `offset` that a run may fill. It is made of whole rows of one chunk, so a full run pads no parity.
 pub(super) fn window(layout: &Layout, offset: u64) -> Range<u64> {

@@ -76,8 +76,9 @@ impl Sender {
             let due = state.runs.waiting.values().map(|run| run.stamp.time + RUN_AGE_MAX);
             return Step::WaitUntil(due.filter(|&due| due > now).min().unwrap_or(now + RUN_AGE_MAX));
         };
-        let Waiting { bytes, stamp, charge, change, .. } =
+        let Waiting { bytes, stamp, mut charge, change, .. } =
             state.runs.waiting.remove(&offset).expect("it was just found");
+        charge.mark_sent();
         let (bytes, user) = (Bytes::from(bytes), charge.user);
         state.runs.in_flight.insert(offset, InFlight { bytes: bytes.clone(), number: stamp.number, charge });
         let change =
