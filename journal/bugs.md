@@ -591,9 +591,9 @@ The audit saw four problems once, and did not keep them. In the simulator, `fsck
 the record was reclaimed between the lookup and the fetch. A record is now lost only if a lookup after the fetch still finds it live:
 `fsck_finds_no_problem_in_files_that_are_overwritten_truncated_and_deleted_meanwhile`. We cannot tell whether this is what the audit saw.
 
-## Open: a slow read can miss a write that is dropped under an unseen cover
+## A slow read could miss a write that was dropped under an unseen cover
 
-*`model/check walks-succession-2+2` fails S1, since `45da025` at the latest. Not fixed, and not seen outside the model.* It needs no loss. At 2+2:
+*Found by `model/check walks-succession-2+2`, and not seen outside the model.* It needs no loss. At 2+2:
 
 1. A write v1 has returned. Nobody has marked it, and a new epoch has begun.
 2. A reader hears B and D, who hold v1.
@@ -601,5 +601,17 @@ the record was reclaimed between the lookup and the fetch. A record is now lost 
 4. The settler polls for v1. The chunk is so crowded that the bounded scans of B and D miss v2's mark, so they say that they lack v1. A and C drop it.
 5. The reader hears A and C, who have v2 unmarked. Both records now look absent, so it returns what was there before v1.
 
-With `coverUnseen=0` the same walks pass. A member whose scan stops short could abstain, but then a record in a crowded chunk might never be decided. Or it could refuse to drop a record while
-it holds a higher unmarked one, but a steady writer could then keep a lock waiting. Neither has been built.
+The chunk did not even have to be crowded: the records of a poll shared one budget, which left a full page four rows each. The model had the short scan in every configuration,
+but no exhaustive one combined two writers, a slow reader and a new epoch at 2+2. `slow-read-2+2` and `without-poll-sees-cover` now do, and `--quick` runs both.
+
+A member now says what it has of a record only in a step in which it sees a byte of it uncovered. Otherwise it abstains, and the record waits (`store/src/book/votes.rs`).
+
+| Option | Why not |
+|---|---|
+| Only abstain | A record under more marks than one scan reads would never be decided. So a member remembers how far it is covered, and goes on from there. |
+| A scan for each record | A pile of unmarked records would cost its square. So one page of a chunk serves all its polled records. |
+| Let the background pass tell | It reads a chunk in many steps, and can miss a cover that is replaced meanwhile. That is harmless only for reclaiming. |
+| Refuse to drop a record beneath an unmarked one | A steady writer could keep a lock waiting. |
+
+The price is that a poll may read one lookup's worth of records in a step, where it read 4,096.
+Pinned by `a_member_does_not_say_that_it_lacks_a_record_that_it_reclaimed_under_many_pages_of_marks` and `a_member_does_not_say_that_it_lacks_a_reclaimed_record_in_a_poll_of_many_chunks`.

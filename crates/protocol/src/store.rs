@@ -369,6 +369,8 @@ pub struct Poll {
     pub at: At,
     /// The records.
     pub headers: Vec<Header>,
+    /// Which of them to examine first, modulo their number. A member may not get to them all.
+    pub first: u32,
 }
 
 /// The answer to a [`Poll`].
@@ -385,7 +387,7 @@ pub struct Polled {
 /// What a member has of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// Nothing. In a crowded chunk it may have marks that cover the record, which a bounded scan did not reach.
+    /// Nothing, and its marks and cuts do not cover the record.
     Lacks,
     /// Its header at least.
     Knows {
@@ -396,6 +398,11 @@ pub enum Vote {
     },
     /// Marks that cover all of it, or a tombstone. It may have held the record, and dropped it.
     Covered,
+    /// It has not finished looking for marks that cover the record, which must therefore not be dropped or filled in yet.
+    Unsure {
+        /// Whether it has its fragment.
+        is_holder: bool,
+    },
 }
 
 /// Asks a healthy peer to decode a fragment, which comes as the bulk. The k sources then cross the peer's

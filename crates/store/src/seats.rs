@@ -88,6 +88,7 @@ pub(crate) struct Term {
     /// By seat: how far the peer has read.
     pub(crate) collected: Vec<Cursor>,
     pub(crate) decisions: Decisions,
+    pub(crate) covered_prefixes: book::CoveredPrefixes,
     /// The records that no reader can pass over until they are beyond filling in. A lock need not wait for these.
     pub(crate) stranded: BTreeSet<Version>,
     pub(crate) bells: Arc<Bells>,
@@ -367,6 +368,7 @@ impl Server {
             owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],
             decisions: Decisions::default(),
+            covered_prefixes: book::CoveredPrefixes::default(),
             stranded: BTreeSet::new(),
             _chores: chores::start_for_seat(&post),
             bells: post.bells,

@@ -372,13 +372,12 @@ impl Server {
         join_all(items.into_iter().map(|item| self.answer(check(item)))).await
     }
 
-    async fn vote(&self, Poll { at, headers }: Poll) -> Answer<Polled> {
+    async fn vote(&self, Poll { at, headers, first }: Poll) -> Answer<Polled> {
         let polled = self.in_epoch(at, |member, book| {
             if let Err(refusal) = headers.iter().try_for_each(|header| member.check(header)) {
                 return Ok(Err(refusal));
             }
-            let votes =
-                headers.iter().map(|header| book.vote(header, headers.len())).collect::<book::Result<_>>()?;
+            let votes = book.votes(&headers, first as usize, &mut member.term.covered_prefixes)?;
             let mut settled = BTreeSet::new();
             for header in &headers {
                 settled.extend(book.is_settled(header)?.then_some(header.version));

@@ -1,7 +1,7 @@
 //! What a member knows: its records, the facts about their files, and a log of both for its peers.
 //!
 //! These are decisions over tables, with no waiting and no network. `schema` has the tables; `records` and
-//! `facts` change them; `view` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
+//! `facts` change them; `view`, `votes` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
 
 mod facts;
 mod garbage;
@@ -16,6 +16,7 @@ mod scrub;
 #[cfg(test)]
 mod tests;
 mod view;
+mod votes;
 mod waste;
 
 use protocol::store::Cursor;
@@ -32,6 +33,7 @@ pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
 pub(crate) use scrub::{next_to_scrub, note_scrubbed};
 pub(crate) use view::{Blocks, SizeBudget};
+pub(crate) use votes::CoveredPrefixes;
 pub(crate) use waste::{last_writer, untidy_chunks};
 
 use crate::Tuning;

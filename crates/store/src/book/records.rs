@@ -27,7 +27,7 @@ use super::schema::{
 use super::{Arrival, Book, Result, ledger};
 
 /// Looking up a chunk's summary and opening its scans takes about as long as reading this many records.
-const SCAN_OVERHEAD: usize = 4;
+pub(super) const SCAN_OVERHEAD: usize = 4;
 /// A chunk takes no more writes once it has this many times `pile_limit` records. Reclaiming holds them all in memory.
 const CHUNK_RECORDS_FACTOR: u64 = 64;
 /// Nor does one with more than `pile_limit` marked records, if their lengths add up to more than this. That bounds
@@ -291,7 +291,7 @@ impl Book<'_, '_> {
     }
 
     /// Whether marks and cuts cover all of a record. `None` if that takes more than `budget` records to find out.
-    pub(super) fn is_covered(&self, header: &Header, budget: &mut usize) -> Result<Option<bool>> {
+    fn is_covered(&self, header: &Header, budget: &mut usize) -> Result<Option<bool>> {
         if *budget == 0 {
             return Ok(None);
         }

@@ -4,12 +4,13 @@ use bytes::Bytes;
 use layout::{Chunk, Code, Stripe};
 use protocol::cluster::{Grave, GraveCursor, Orders};
 use protocol::quorum::Standing;
+use protocol::store::Vote;
 use protocol::users::Limit;
 use protocol::{Epoch, Fact, FileId, GroupId, Header, Holding, Seat, Seats, Version};
 use vault::Vault;
 
 use super::schema::Lack;
-use super::{Book, Entry, Reclamation, Tenure, bury, next_unreclaimed};
+use super::{Book, CoveredPrefixes, Entry, Reclamation, Tenure, bury, next_unreclaimed};
 use crate::unfinished::Unfinished;
 
 const FILE: FileId = FileId(5);
@@ -165,6 +166,55 @@ fn a_late_mark_for_a_record_that_a_crowd_covers_is_not_passed_on_to_peers() {
         assert!(book.excerpt(cursor, Some(Seat(1))).unwrap().0.is_empty());
         reclaim_queued(book);
         assert!(!knows(book, &late));
+    });
+}
+
+/// Polls until the member is sure of the record at `nth`, and checks that it said nothing else before.
+fn final_vote(book: &Book, headers: &[Header], nth: usize) -> Vote {
+    let prefixes = &mut CoveredPrefixes::default();
+    let mut votes = (0..20).map(|round| book.votes(headers, round * 97, prefixes).unwrap()[nth]);
+    votes.find(|vote| !matches!(vote, Vote::Unsure { .. })).expect("it makes progress")
+}
+
+#[test]
+fn a_member_does_not_say_that_it_lacks_a_record_that_it_reclaimed_under_many_pages_of_marks() {
+    with_book(|book| {
+        let len = 3 * book.tuning.lookup_limit as u32;
+        let (old, gap) = (header(1, 0..len), len - 2);
+        let cover = |at| header(10 + u64::from(at), at..at + 1);
+        (0..len).filter(|&at| at != gap).for_each(|at| write_and_mark(book, &cover(at)));
+        assert_eq!(final_vote(book, std::slice::from_ref(&old), 0), Vote::Lacks);
+
+        write_and_mark(book, &old);
+        write_and_mark(book, &cover(gap));
+        reclaim_queued(book);
+        assert!(!knows(book, &old));
+        assert_eq!(final_vote(book, &[old], 0), Vote::Covered);
+    });
+}
+
+#[test]
+fn a_member_does_not_say_that_it_lacks_a_reclaimed_record_in_a_poll_of_many_chunks() {
+    with_book(|book| {
+        let of_file = |file, counter| Header { file: FileId(file), ..header(counter, 0..8) };
+        let old = Vec::from_iter((1..=book.tuning.page_limit as u64).map(|file| of_file(file, 1)));
+        for header in &old {
+            write_and_mark(book, header);
+            write_and_mark(book, &of_file(header.file.0, 2));
+        }
+        let votes = book.votes(&old, 0, &mut CoveredPrefixes::default()).unwrap();
+        assert!(!votes.contains(&Vote::Lacks));
+        assert_eq!(final_vote(book, &old, old.len() - 1), Vote::Covered);
+    });
+}
+
+#[test]
+fn one_poll_examines_a_whole_pile_of_unmarked_records() {
+    with_book(|book| {
+        let pile = Vec::from_iter((1..=CROWD).map(|nth| header(nth.into(), 0..4)));
+        pile.iter().for_each(|header| _ = book.write(header, FRAGMENT).unwrap());
+        let votes = book.votes(&pile, 7, &mut CoveredPrefixes::default()).unwrap();
+        assert!(votes.iter().all(|&vote| vote == Vote::Knows { holding: Holding::Fragment, marked: false }));
     });
 }
 

@@ -1,4 +1,4 @@
-//! A member's answers to readers and settlers.
+//! A member's answers to readers.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -7,17 +7,16 @@ use std::ops::Range;
 use layout::MAX_CHUNK;
 use protocol::quorum::Standing;
 use protocol::size::Reach;
-use protocol::store::{Answer, Chunks, Extent, Found, Lookup, Refusal, Vote};
+use protocol::store::{Answer, Chunks, Extent, Found, Lookup, Refusal};
 use protocol::{Fact, FileId, Header, Holding, Ranges, Seats, Sighting};
 use vault::Blob;
 
 use super::records::Scan;
-use super::schema::{CHUNKS, Lack, RECORDS, RecordKey, UNMARKED, UNRECLAIMED, object_key};
-use super::{Book, Entry, Result, is_buried};
+use super::schema::{CHUNKS, ChunkKey, Lack, RECORDS, RecordKey, Summary, UNMARKED, UNRECLAIMED, object_key};
+use super::{Book, Entry, Result};
 
 /// A lookup in a chunk that awaits reclaiming, and a question about a size, read this many times `pile_limit` rows.
 const LOOKUP_PILES: usize = 4;
-const SCANS_PER_POLL: usize = 16;
 
 /// What one question about a size may still take, over all the groups that it names.
 pub(crate) struct SizeBudget {
@@ -57,10 +56,7 @@ impl Book<'_, '_> {
         if summary.unmarked() > pile_limit as u64 {
             return Ok(Err(Refusal::NotReady));
         }
-        // Admission bounds the live records on one byte. Covered ones can be many more, until they are reclaimed.
-        let may_be_littered =
-            summary.marked > pile_limit as u64 && self.tables.get(UNRECLAIMED, &key)?.is_some();
-        let mut budget = if may_be_littered { LOOKUP_PILES * pile_limit } else { usize::MAX };
+        let mut budget = self.rows_per_lookup(key, &summary)?;
         let generation = self.object(file)?.outline.generation;
         // Each cut has a generation of its own.
         let has_few_cuts = generation.0 <= self.tuning.lookup_limit as u64;
@@ -88,6 +84,14 @@ impl Book<'_, '_> {
         let blocks =
             if lookup.columns.is_empty() { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
         Ok(Ok((found, blocks)))
+    }
+
+    /// Admission bounds the live records on one byte. Covered ones can be many more, until they are reclaimed.
+    pub(super) fn rows_per_lookup(&self, chunk: ChunkKey, summary: &Summary) -> Result<usize> {
+        let pile_limit = self.tuning.pile_limit;
+        let may_be_littered =
+            summary.marked > pile_limit as u64 && self.tables.get(UNRECLAIMED, &chunk)?.is_some();
+        Ok(if may_be_littered { LOOKUP_PILES * pile_limit } else { usize::MAX })
     }
 
     /// How far a file reaches, and the unmarked records that would make it reach further. They are taken from `room`.
@@ -133,21 +137,6 @@ impl Book<'_, '_> {
             .collect::<Result<_>>()?;
         let next = if chunks.len() > self.tuning.page_limit { chunks.pop() } else { None };
         Ok(Chunks { standing, chunks, next })
-    }
-
-    /// What it has of one of the `polled` records of a poll, which share the work of a few full scans.
-    ///
-    /// A member that cannot find the marks that cover a record says that it lacks it. The settler may then drop the
-    /// record, which is what those marks call for anyway.
-    pub(crate) fn vote(&self, header: &Header, polled: usize) -> Result<Vote> {
-        let limit = self.tuning.scan_limit;
-        let mut budget = (limit * SCANS_PER_POLL / polled).clamp(1, limit);
-        Ok(match self.entry(header)? {
-            _ if is_buried(self.tables, header.file)? => Vote::Covered,
-            _ if self.is_covered(header, &mut budget)? == Some(true) => Vote::Covered,
-            Some(entry) => Vote::Knows { holding: self.holding(&entry), marked: entry.is_marked() },
-            None => Vote::Lacks,
-        })
     }
 
     pub(crate) fn holding(&self, entry: &Entry) -> Holding {

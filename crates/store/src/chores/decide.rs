@@ -18,7 +18,7 @@ use protocol::quorum::{Evidence, Standing, Tally, Verdict, is_stranded};
 use protocol::size::Reach;
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::users::Limit;
-use protocol::{Epoch, Group, Header, Sabotage, Seat, Seats, Version, sabotaged};
+use protocol::{Epoch, Group, Header, Holding, Sabotage, Seat, Seats, Version, sabotaged};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Post;
@@ -52,6 +52,8 @@ pub(super) struct Finding {
     pub(super) evidence: Evidence,
     /// `None` if a member has marks that cover the record. They will reach the others, who will reclaim it.
     pub(super) verdict: Option<Verdict>,
+    /// There is no verdict only because a member has not finished looking for such marks.
+    is_unsure: bool,
     /// A witness set has answered, and nobody knows of a [`protocol::Fact::Settled`] that applies to the record.
     pub(super) may_fill: bool,
     /// Whether all who answered had caught up.
@@ -161,7 +163,7 @@ pub(super) async fn run(post: Post) {
             keep_sizes(&post, awaited, heard).await;
         }
 
-        let open = open.into_iter().filter(|finding| finding.verdict.is_some()).map(|finding| finding.header);
+        let open = open.into_iter().filter(|it| it.verdict.is_some() || it.is_unsure).map(|it| it.header);
         let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);
         let settle_after = post.server.config.tuning.settle_after;
         let is_deferred = |header: &Header| {
@@ -296,9 +298,10 @@ pub(super) async fn count_holders(post: &Post, headers: Vec<Header>) -> (Seats, 
 }
 
 pub(super) async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Polled> {
-    let ask = async |seat| {
-        (seat, post.ask(seat, Poll { at: post.group.at(), headers: headers.to_vec() }, Bytes::new()).await)
-    };
+    // At random, so that records which stay undecided cannot keep the others from being examined.
+    let first = if headers.len() > 1 { post.server.host.random() as u32 } else { 0 };
+    let call = Poll { at: post.group.at(), headers: headers.to_vec(), first };
+    let ask = async |seat| (seat, post.ask(seat, call.clone(), Bytes::new()).await);
     let mut calls: FuturesUnordered<_> = post.group.code.seats().map(ask).collect();
     let mut answers = BTreeMap::new();
     let mut deadline = Instant::now() + POLL;
@@ -317,11 +320,17 @@ pub(super) async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Poll
 
 fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Finding {
     let mut evidence = Evidence::default();
-    let mut covered = false;
+    let (mut covered, mut unsure) = (false, false);
     for (&seat, polled) in answers {
         match polled.votes[nth] {
             Vote::Knows { holding, marked } => evidence.add(seat, holding, marked),
             Vote::Covered => covered = true,
+            Vote::Unsure { is_holder } => {
+                unsure = true;
+                if is_holder {
+                    evidence.add(seat, Holding::Fragment, false);
+                }
+            }
             Vote::Lacks => {}
         }
     }
@@ -337,7 +346,15 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Findin
     let witnesses: Tally = answers.values().map(|polled| polled.standing).collect();
     let may_fill = !is_settled && witnesses.has_witness_set(code);
     let is_from_caught_up = heard.iter().all(|&(_, standing)| standing == Standing::CaughtUp);
-    Finding { verdict: (!covered).then_some(verdict), may_fill, header, evidence, is_from_caught_up }
+    let is_unsure = unsure && !covered && verdict != Verdict::Complete;
+    Finding {
+        verdict: (!covered && !is_unsure).then_some(verdict),
+        is_unsure,
+        may_fill,
+        header,
+        evidence,
+        is_from_caught_up,
+    }
 }
 
 /// Each user's records go in a request of their own, so that they do not wait for another's to be filled in.

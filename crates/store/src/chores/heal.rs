@@ -93,7 +93,10 @@ async fn triage(post: &Post, headers: Vec<Header>, pass: &Pass) -> Vec<Rebuild> 
     let silent = post.step(|member, _| Ok(member.term.silent)).unwrap_or_default();
     let order = |(nth, header)| {
         let holds = |seat| match answers.get(&seat) {
-            Some(polled) => matches!(polled.votes[nth], Vote::Knows { holding: Holding::Fragment, .. }),
+            Some(polled) => matches!(
+                polled.votes[nth],
+                Vote::Knows { holding: Holding::Fragment, .. } | Vote::Unsure { is_holder: true }
+            ),
             // A rebuild fills the links, so a peer that is only late is no reason for alarm.
             None => seat != post.seat && !silent.contains(seat),
         };
