@@ -36,8 +36,8 @@ did before. A write under no lock now takes the session's mutex once for each ca
   member is down. On four servers at 1+2 it still waited after 35 s, and passed 0.1 s after the server was started again.
   Waiting for a witness set only would be live, but the absent server may have the one copy that a settler needs. Being both
   safe and live takes the first option above, which is a new rule for the model.
-- A lapse settles all of a client's locked files before any of its locks passes on. A stranded record
-  [no longer holds them up](lost-servers.md).
+- A lapse settles all of a client's locked files before any of its locks passes on. So a write in doubt
+  [holds them all up](lost-servers.md).
 
 ## A dropped record that comes back
 

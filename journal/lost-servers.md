@@ -33,12 +33,25 @@ So a member extends the file for good, with an empty record in the doubtful writ
 the extension where a server is slow to start. If the write is dropped later, the file ends in zeros that no acknowledged write ever covered. I had not expected the checker to object, but it
 holds that a write which ends a file never shows as a hole. No answer to `stat` can satisfy both that and promise 3, so the checker now allows it for failed writes, in runs where a server has logged an extension.
 
-**Locks and permits** of a dead client pass on only once its writes are settled, lest a reader pass over one that is filled in later. No reader can pass over a write in doubt, so it now counts as settled.
-This is reasoned and staged, not modelled. Two corners are left, and in neither is an acknowledged write harmed.
+**Locks and permits** of a dead client pass on only once its writes are settled, so they wait for the awaited server. For a while they did not: no reader can pass over a write in doubt, so we let it
+count as settled ("Keep stat and locks working beside a write that only a silent server can decide"). But `Fact::Settled` ([late-calls.md](late-calls.md)) would have had that write dropped, so its group went without the fact.
+An old disk could then bring back another failed write of the same holder, to be filled in after the lock had passed on. The shortcut is deleted. A fact that names its exceptions would need the members to agree on them, and would still
+let a write become complete after its lock, which S7 forbids.
 
-- `Fact::Settled` ([late-calls.md](late-calls.md)) would have the write in doubt dropped, though it may have been acknowledged. So that file's group is not given the fact. If a disk then goes back in time
-  while a member is silent, a failed write of the same holder that had been dropped can be filled in after the lock has passed on. The alternative was to keep the file locked, and a buffered one unopenable, until the operator acts.
-- An extension that is itself cut short by a change of epoch is a failed write of no bytes, and can lengthen the file after the lock has passed on.
+A lease lapses as a whole, so the dead client's other locks and permits wait too. Its holds would also have kept the file from being buried, so that `rm` ended nothing. While a lapse waits, the leader now buries a deleted file
+that only lapsing leases hold.
+
+**The extension could outlive the lock too.** It is a record of a later epoch than the one that was fenced, and may be cut short and filled in later.
+
+| Option | Why not, or why |
+|---|---|
+| Delete the extension, and fail `stat` | The kernel asks for a file's attributes to check permissions, so `open` and `truncate` would fail with it. |
+| Give it the epoch of the write | It would reach members after that epoch was fenced, which no rule in the model allows for. |
+| Fence again only if the first fence took 15 s | Safety would rest on a timer. |
+| **Always fence twice** | Chosen. A member extends a file only in the epoch of a poll that would let the write be filled in, so never once the first fence has stored its fact. The second then treats it as any other write. |
+
+The price is one more epoch, and a tenth of a second or more, whenever a lock or permit passes on from a dead client or after a failed write.
+A file can still end in zeros where a failed write would have been, and the checker still allows for that.
 
 ## The other two uses of the minute
 

@@ -117,22 +117,17 @@ impl Question for Remember<'_> {
     }
 }
 
-struct AreSettled<'a> {
-    items: &'a [(GroupId, FileId, Epoch)],
-    /// Where a member has left a stranded record out of account.
-    stranded: Mutex<BTreeSet<(GroupId, FileId)>>,
-}
+struct AreSettled<'a>(&'a [(GroupId, FileId, Epoch)]);
 
 impl Question for AreSettled<'_> {
     type Call = CheckSettled;
     type Answer = Settlement;
 
     fn call(&self, items: &[(usize, At)]) -> CheckSettled {
-        CheckSettled(items.iter().map(|&(item, at)| (at, self.items[item].1, self.items[item].2)).collect())
+        CheckSettled(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Settlement)]) -> Result<(), Doubt> {
-        self.stranded.lock().extend(answers.iter().filter_map(|(_, it)| Some((group.id, it.stranded_file?))));
         let settled = answers.iter().filter(|(_, answer)| answer.is_settled);
         let settled = Vec::from_iter(settled.map(|(seat, answer)| (*seat, answer.standing)));
         if are_settled(group, &settled) { Ok(()) } else { Err(Doubt::TooFew) }
@@ -145,19 +140,13 @@ impl Servers {
     ///
     /// The first check makes [`Fact::Settled`] true. The second is for a disk that went back in time before that fact
     /// was complete, when a settler could still decide to fill its record in.
-    ///
-    /// A stranded record is not waited for, because its readers wait. It must stay free to be filled in, so its group
-    /// is not given the fact.
     pub async fn await_settled(&self, items: &[(GroupId, FileId, Epoch)]) -> Result<(), Error> {
         for batch in items.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
-            let question = AreSettled { items: batch, stranded: Mutex::default() };
-            self.in_time(self.canvass(&question, &groups)).await?;
-            let stranded = question.stranded.lock().clone();
-            let decided = batch.iter().filter(|&&(group, file, _)| !stranded.contains(&(group, file)));
-            self.announce(decided.map(|&(group, file, epoch)| (group, file, Fact::Settled(epoch))).collect())
-                .await?;
-            self.in_time(self.canvass(&question, &groups)).await?;
+            self.in_time(self.canvass(&AreSettled(batch), &groups)).await?;
+            let facts = batch.iter().map(|&(group, file, epoch)| (group, file, Fact::Settled(epoch)));
+            self.announce(facts.collect()).await?;
+            self.in_time(self.canvass(&AreSettled(batch), &groups)).await?;
         }
         Ok(())
     }

@@ -16,8 +16,8 @@ use protocol::read_lease::SERVER_TERM;
 use protocol::store::{Ack, Refusal, Write};
 use protocol::users::{Limit, ROOT};
 use protocol::{
-    Epoch, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version, WriterId,
-    sabotaged,
+    At, Epoch, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version,
+    WriterId, sabotaged,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -175,9 +175,10 @@ impl Writer {
 impl Servers {
     /// Makes one attempt to make a file reach as far as `record`, with a record of no bytes. Tells whether it succeeded.
     ///
-    /// Unlike a write, it never moves on to a later generation, so a truncate that cuts `record` off undoes it too.
-    pub async fn extend_over(&self, group: GroupId, record: &Header) -> bool {
-        let Ok(roster) = self.roster(group) else { return false };
+    /// Unlike a write, it never moves on to a later generation or epoch. So a truncate that cuts `record` off undoes it
+    /// too, and a new epoch fences it.
+    pub async fn extend_over(&self, at: At, record: &Header) -> bool {
+        let Some(roster) = self.roster(at.group).ok().filter(|it| it.group.at() == at) else { return false };
         let end = record.range().end;
         let stripe = Stripe { range: end..end, ..record.stripe.clone() };
         let (fragments, writer) = (stripe.encode(&[]), WriterId(self.host().random().into()));

@@ -119,8 +119,7 @@ pub fn fence_quorum(code: Code) -> usize {
 }
 
 /// Whether a file's records from earlier epochs are decided for good. `settled` has the members that take no more
-/// writes of those epochs, and have marked every such record that they know, unless it [is stranded](is_stranded). No
-/// reader passes over a stranded record, so nobody can tell when it is decided.
+/// writes of those epochs, and have marked every such record that they know.
 ///
 /// Absent is not enough: a settler that misses one lacker's answer fills in a record that k members hold, though
 /// readers have passed over it. But a record that m + 1 members lack has fewer than k fragments, and cannot be
@@ -183,11 +182,6 @@ impl Evidence {
         let leaves_too_few = self.holders.len() >= code.m().max(code.k());
         code.m() == 1
             || is_known_to_all && (self.inherited_waiting.is_empty() || lackers == 1 || leaves_too_few)
-    }
-
-    /// Whether a member has the record, or at least its header.
-    pub fn is_known_to(&self, seat: Seat) -> bool {
-        self.may_supply(seat) || self.inherited.contains(seat)
     }
 
     /// Whether a member lacks the record that a former of its seat may have held.

@@ -267,10 +267,8 @@ pub struct CheckSettled(pub Vec<(At, FileId, Epoch)>);
 pub struct Settlement {
     /// The member's standing.
     pub standing: Standing,
-    /// It knows no such record, stranded ones aside, and has left that epoch.
+    /// It knows no such record, and has left that epoch.
     pub is_settled: bool,
-    /// The file, if it knows a stranded one. That may be complete, so [`Fact::Settled`] would not be true.
-    pub stranded_file: Option<FileId>,
 }
 
 /// Tells a member of an epoch. One that knows a later one says [`Refusal::Ahead`], and one that has no part in this

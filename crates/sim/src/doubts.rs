@@ -1,7 +1,7 @@
 //! Staged like the [`crate::regressions`]: a power cut in the middle of a write, from which one server does not return.
 //!
 //! The write is on k - 1 of the survivors. The silent server and an old disk could have completed it, so it is *in
-//! doubt*. Nothing else may wait, and everything must heal once the server is back or has been removed.
+//! doubt*. Only its bytes and its writer's lock may wait, and everything must heal once the server is back or has been removed.
 
 use std::rc::Rc;
 
@@ -52,7 +52,14 @@ async fn awaited(cluster: &Cluster) -> Vec<String> {
     status.servers.into_iter().filter(|server| server.awaited).map(|server| server.address).collect()
 }
 
-/// Checks that ten minutes decide nothing, and that only reads of the bytes in doubt fail.
+/// Whether the dead writer's lock passes on within half a minute.
+async fn gets_lock(worker: &mut Worker) -> bool {
+    let lock = worker.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
+    let locked = timeout(SECOND * 30, worker.open.as_ref().expect("it is open").lock(lock)).await;
+    locked.map(|locked| locked.expect("the service is up")).is_ok()
+}
+
+/// Checks that ten minutes decide nothing, and that only reads of the bytes in doubt, and the lock, wait.
 async fn use_all_the_rest(cluster: &Cluster, workload: &Workload, silent: &Daemon) -> Worker {
     sleep(SECOND * 600).await;
     assert_eq!(awaited(cluster).await, [silent.address()]);
@@ -66,9 +73,7 @@ async fn use_all_the_rest(cluster: &Cluster, workload: &Workload, silent: &Daemo
     worker.read(0, SIZE).await.expect("these bytes are not in doubt");
     worker.write(0, SIZE).await.expect("nor are these");
     assert!(worker.read(SIZE, 1).await.is_none(), "the write may have returned");
-    let lock = worker.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
-    let locked = timeout(SECOND * 30, worker.open.as_ref().expect("it is open").lock(lock)).await;
-    locked.expect("the dead writer's lock passes on").expect("the service is up");
+    assert!(!gets_lock(&mut worker).await, "the write may yet be filled in");
 
     let report = fsck::check(&worker.client, "/", |_| {}).await.expect("the servers are up");
     let range = SIZE..SIZE + IN_DOUBT;
@@ -78,12 +83,12 @@ async fn use_all_the_rest(cluster: &Cluster, workload: &Workload, silent: &Daemo
 }
 
 #[test]
-fn a_write_in_doubt_holds_up_nothing_else_and_is_dropped_once_its_server_is_removed() {
+fn a_write_in_doubt_holds_up_only_its_bytes_and_its_lock_and_is_dropped_once_its_server_is_removed() {
     for (code, count) in [("2+2", 5), ("4+2", 7), ("2+1", 5), ("3+3", 7)] {
         passes(2, plan(code, count), async |cluster, workload| {
             let dead = cut_power_during_a_write(cluster, workload).await;
             cluster.scrap(&dead);
-            let worker = use_all_the_rest(cluster, workload, &dead).await;
+            let mut worker = use_all_the_rest(cluster, workload, &dead).await;
 
             let status = inspection::status(cluster).await.expect("the service is up");
             let server = status.servers.iter().find(|server| server.awaited).expect("it is awaited").id;
@@ -91,6 +96,7 @@ fn a_write_in_doubt_holds_up_nothing_else_and_is_dropped_once_its_server_is_remo
             inspection::await_health(cluster).await?;
             assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT), "a size does not shrink");
             worker.read(0, SIZE + IN_DOUBT).await.expect("the write is ruled out");
+            assert!(gets_lock(&mut worker).await);
             Ok(())
         });
     }
@@ -101,7 +107,7 @@ fn a_write_in_doubt_is_decided_once_its_server_is_back() {
     passes(3, plan("2+2", 5), async |cluster, workload| {
         let silent = cut_power_during_a_write(cluster, workload).await;
         let outage = cluster.hold_down(&silent, SECOND * 900);
-        let (_, worker) = join(outage, use_all_the_rest(cluster, workload, &silent)).await;
+        let (_, mut worker) = join(outage, use_all_the_rest(cluster, workload, &silent)).await;
         inspection::await_health(cluster).await?;
         worker.read(0, SIZE + IN_DOUBT).await.expect("the write is decided");
         let bytes = worker.open.as_ref().expect("it is open").read(SIZE, IN_DOUBT as usize).await;
@@ -109,6 +115,7 @@ fn a_write_in_doubt_is_decided_once_its_server_is_back() {
             bytes.expect("all is well").iter().any(|&byte| byte != 0),
             "it may have returned, so it is filled in"
         );
+        assert!(gets_lock(&mut worker).await);
         Ok(())
     });
 }
@@ -120,16 +127,44 @@ fn a_write_in_doubt_needs_no_operator_once_it_is_overwritten_cut_off_or_deleted(
         passes(2, plan("2+2", 5), async |cluster, workload| {
             let dead = cut_power_during_a_write(cluster, workload).await;
             cluster.scrap(&dead);
-            let worker = use_all_the_rest(cluster, workload, &dead).await;
+            let mut worker = use_all_the_rest(cluster, workload, &dead).await;
             let done = match way {
                 0 => worker.write(SIZE, IN_DOUBT).await,
                 1 => worker.truncate(SIZE).await,
                 _ => worker.unlink("a").await,
             };
             done.expect("it does not wait");
+            assert!(way == 2 || gets_lock(&mut worker).await);
             Ok(())
         });
     }
+}
+
+/// The record stands for an extension that was cut short, which is also made while the lock waits.
+#[test]
+fn a_lock_that_waited_for_a_write_in_doubt_also_waits_for_a_record_that_was_made_meanwhile() {
+    passes(2, plan("2+2", 5), async |cluster, workload| {
+        let dead = cut_power_during_a_write(cluster, workload).await;
+        cluster.scrap(&dead);
+        let mut worker = use_all_the_rest(cluster, workload, &dead).await;
+
+        let machines = [cluster.world.node("late")];
+        let mut late = workload.worker_on(cluster, &machines[0]).await;
+        late.create("a", false).await.expect("it opens");
+        set_paths(cluster, false, &members_then_spares(cluster, &late)[2..], &machines);
+        assert!(timeout(SECOND / 2, late.write(0, SIZE)).await.is_err(), "it reaches only k members");
+        machines[0].power_off();
+        machines[0].reset_connections(1.0);
+
+        worker.write(SIZE, IN_DOUBT).await.expect("this ends the doubt, and no epoch");
+        tokio::select! {
+            biased;
+            _ = cluster.world.next_rare("settled by dropping") => {}
+            _ = gets_lock(&mut worker) => panic!("the record is not settled"),
+        }
+        assert!(gets_lock(&mut worker).await);
+        Ok(())
+    });
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use host::Task;
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Refusal};
-use protocol::{At, Epoch, Former, Group, GroupId, Header, Sabotage, Seat, ServerId, Version, sabotaged};
+use protocol::{At, Epoch, Former, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use vault::Tables;
@@ -89,8 +89,6 @@ pub(crate) struct Term {
     pub(crate) collected: Vec<Cursor>,
     pub(crate) decisions: Decisions,
     pub(crate) covered_prefixes: book::CoveredPrefixes,
-    /// The records that no reader can pass over until they are beyond filling in. A lock need not wait for these.
-    pub(crate) stranded: BTreeSet<Version>,
     pub(crate) bells: Arc<Bells>,
     _chores: [Task; 3],
 }
@@ -369,7 +367,6 @@ impl Server {
             collected: vec![Cursor::default(); group.code.n()],
             decisions: Decisions::default(),
             covered_prefixes: book::CoveredPrefixes::default(),
-            stranded: BTreeSet::new(),
             _chores: chores::start_for_seat(&post),
             bells: post.bells,
         }

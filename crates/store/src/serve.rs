@@ -358,15 +358,8 @@ impl Server {
     async fn check_settled(&self, CheckSettled(items): CheckSettled) -> Vec<Answer<Settlement>> {
         let check = |(at, file, epoch): (At, _, _)| {
             self.in_epoch(at, |member, book| {
-                let is_settled = at.epoch > epoch
-                    && !member.fenced
-                    && !book.has_unsettled(file, epoch, &member.term.stranded)?;
-                let has_stranded = is_settled && book.has_unsettled(file, epoch, &BTreeSet::new())?;
-                Ok(Ok(Settlement {
-                    standing: member.word(),
-                    is_settled,
-                    stranded_file: has_stranded.then_some(file),
-                }))
+                let is_settled = at.epoch > epoch && !member.fenced && !book.has_unsettled(file, epoch)?;
+                Ok(Ok(Settlement { standing: member.word(), is_settled }))
             })
         };
         join_all(items.into_iter().map(|item| self.answer(check(item)))).await

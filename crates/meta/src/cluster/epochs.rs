@@ -11,18 +11,31 @@ use protocol::{FileId, Group, Sabotage, sabotaged};
 use tokio::time::sleep;
 
 use super::command::Amendment;
+use super::survey::Survey;
 use super::{Command, Service};
 use crate::Deposed;
 
 /// The pause between two waits for records to be settled. Each starts from the groups as they then are.
 const RETRY: Duration = Duration::from_millis(200);
+/// The second rounds that begin within this time share one new epoch, as when a whole job has died.
+const GATHERING: Duration = Duration::from_millis(100);
 const MAX_FILES_LOGGED: usize = 256;
 
 impl Service {
     /// Gives groups new epochs. Returns once each file's writes to them in earlier epochs are either complete or
     /// never will be, even those that are still in the network.
+    ///
+    /// That takes two rounds. While the first waits for a write in doubt, a member may extend the file over it, with a
+    /// record of the new epoch. No member begins that once the first round is over, so the second settles them all.
     pub async fn fence(&self, files: &[(FileId, GroupId)]) -> Result<(), Deposed> {
+        self.end_epochs(files, self.survey()?).await?;
         let before = self.survey()?;
+        sleep(GATHERING).await;
+        self.end_epochs(files, before).await
+    }
+
+    /// Ends the epochs that the groups were in `before`, unless they have ended, and waits until they are settled.
+    async fn end_epochs(&self, files: &[(FileId, GroupId)], before: Survey) -> Result<(), Deposed> {
         let ids = BTreeSet::from_iter(files.iter().map(|&(_, group)| group));
         tracing::debug!(rare = "groups fenced for a lock", groups = ids.len());
         let old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();

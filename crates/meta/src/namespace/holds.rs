@@ -3,6 +3,7 @@
 //! A hold always belongs to a lease that exists, and names a file that has not been buried. It is in both
 //! `HOLDS` and `HOLDERS`.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use protocol::namespace::{
@@ -12,7 +13,7 @@ use protocol::{FileId, Timestamp};
 use vault::Tables;
 
 use super::schema::{ABANDONED, HOLDERS, HOLDS, INODES, LEASES, Node};
-use super::{Edit, Stop, attributes, permits, remove, reopened, require};
+use super::{Edit, Stop, attributes, limbo, permits, remove, reopened, require};
 use crate::cluster;
 
 pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
@@ -40,6 +41,26 @@ pub fn lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
         edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
     rows.into_iter().filter_map(|(_, file)| file).for_each(|file| edit.tables.put(ABANDONED, &file.0, &()));
     end_lease(edit, lease)
+}
+
+/// The holds on a deleted file, if it would be buried without them. Otherwise none.
+pub fn last_holds(tables: &Tables, file: FileId) -> Result<Vec<Hold>, vault::Error> {
+    let is_deleted = tables.get(INODES, &file.0)?.is_some_and(|node| node.attributes.links == 0);
+    if !is_deleted || limbo::contains(tables, file)? {
+        return Ok(Vec::new());
+    }
+    let rows = tables.range(HOLDERS, (file.0, false, 0, 0)..=(file.0, true, u64::MAX, u64::MAX));
+    rows.map(|row| row.map(|((_, _, lease, id), ())| Hold { lease: LeaseId(lease), id: HoldId(id) }))
+        .collect()
+}
+
+/// All the holds go or none, so the file is buried in this step, and its locks pass to nobody.
+pub fn bury_abandoned(edit: &mut Edit, file: FileId, lapsing: &BTreeSet<LeaseId>) -> Result<(), Stop> {
+    let holds = last_holds(edit.tables, file)?;
+    if holds.iter().all(|hold| lapsing.contains(&hold.lease)) {
+        holds.into_iter().try_for_each(|hold| release(edit.tables, hold, Some(file)))?;
+    }
+    Ok(())
 }
 
 pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {

@@ -208,12 +208,33 @@ impl Leases {
     async fn lapse(&self, groups: ToFence, leases: Vec<LeaseId>) -> Result<(), Deposed> {
         tracing::debug!(rare = "lease lapsed", ?leases, fenced = ?groups);
         if !groups.is_empty() {
-            self.cluster.fence(&groups).await?;
+            tokio::select! {
+                biased;
+                fenced = self.cluster.fence(&groups) => fenced?,
+                deposed = self.bury_deleted(&groups) => return deposed,
+            }
         }
         let end = |&lease| self.leader.propose(None, Command::new(&self.leader, Change::LapseLease(lease)));
         try_join_all(leases.iter().map(end)).await?;
         leases.into_iter().for_each(|lease| self.forget(lease));
         Ok(())
+    }
+
+    /// A fence can wait for an operator, beside a write in doubt. Deleting the file must end that wait, though the leases
+    /// that are lapsing still hold it open. Returns only when this node has ceased to lead.
+    async fn bury_deleted(&self, groups: &ToFence) -> Result<(), Deposed> {
+        let files = BTreeSet::from_iter(groups.iter().map(|&(file, _)| file));
+        loop {
+            tokio::time::sleep(LEASE_TIME).await;
+            for &file in &files {
+                let holds = self.leader.peek(|tables| holds::last_holds(tables, file))?;
+                let holders = BTreeSet::from_iter(holds.iter().map(|hold| hold.lease));
+                if !holders.is_empty() && holders.is_subset(&self.memory.lock().lapsing) {
+                    let bury = Command::new(&self.leader, Change::BuryAbandoned(file, holders));
+                    self.leader.propose(None, bury).await?;
+                }
+            }
+        }
     }
 }
 

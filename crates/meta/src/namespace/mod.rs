@@ -26,6 +26,8 @@ mod service;
 mod tests;
 mod xattr;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use protocol::namespace::{
     Answer, BeginLease, Close, Create, Credentials, EndLease, Exchange, Link, Make, Open, Refusal,
@@ -77,6 +79,8 @@ enum Change {
     UnlinkDeleted(protocol::namespace::UnlinkDeleted),
     SetUnderLock(SetUnderLock),
     Exchange(Exchange),
+    /// Buries a deleted file that only these lapsing leases hold open.
+    BuryAbandoned(FileId, BTreeSet<protocol::namespace::LeaseId>),
 }
 
 impl Change {
@@ -143,6 +147,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::Retake(call) => encode(holds::retake(edit, call)),
         Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),
         Change::LapseLease(lease) => encode(holds::lapse(edit, lease)),
+        Change::BuryAbandoned(file, lapsing) => encode(holds::bury_abandoned(edit, file, &lapsing)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
         Change::LinkOrphan(call) => encode(salvage::link(edit, call)),
         Change::UnlinkDeleted(call) => encode(salvage::unlink_deleted(edit, &call.0)),

@@ -95,19 +95,13 @@ impl Book<'_, '_> {
     }
 
     /// Whether a file has an unmarked write from this epoch or an earlier one. A compaction changes no byte.
-    pub(crate) fn has_unsettled(
-        &self,
-        file: FileId,
-        epoch: Epoch,
-        except: &BTreeSet<Version>,
-    ) -> Result<bool> {
+    pub(crate) fn has_unsettled(&self, file: FileId, epoch: Epoch) -> Result<bool> {
         if is_buried(self.tables, file)? {
             return Ok(false);
         }
         for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, file.0..=file.0)) {
             let entry = self.tables.get(RECORDS, &row?.0)?;
-            let counts = |it: &Header| it.epoch <= epoch && !it.compacted && !except.contains(&it.version);
-            if entry.is_some_and(|entry| counts(&entry.header)) {
+            if entry.is_some_and(|entry| entry.header.epoch <= epoch && !entry.header.compacted) {
                 return Ok(true);
             }
         }

@@ -18,7 +18,7 @@ use protocol::quorum::{Evidence, Standing, Tally, Verdict, is_stranded};
 use protocol::size::Reach;
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::users::Limit;
-use protocol::{Epoch, Group, Header, Holding, Sabotage, Seat, Seats, Version, sabotaged};
+use protocol::{Epoch, Header, Holding, Sabotage, Seat, Seats, Version, sabotaged};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Post;
@@ -64,21 +64,6 @@ impl Finding {
     fn is_stranded(&self, heard: Seats) -> bool {
         let holders = self.evidence.holders.len();
         self.verdict == Some(Verdict::Undecided) && is_stranded(self.header.stripe.code, heard.len(), holders)
-    }
-
-    /// Whether it is stranded, and can never be both absent and decodable. Fewer than m members lack it without having
-    /// inherited it, and each whose former may have a fragment allows for that.
-    fn is_never_passed_over(&self, group: &Group, heard: Seats) -> bool {
-        let allows_for_formers =
-            |seat| group.member(seat).formers.is_empty() || self.evidence.is_known_to(seat);
-        let is_at_hand = |&seat: &Seat| {
-            self.evidence.holders.contains(seat) || self.header.stripe.all_blocks(seat).is_empty()
-        };
-        let is_undecodable = group.code.seats().filter(is_at_hand).count() < group.code.k();
-        self.is_stranded(heard)
-            && is_undecodable
-            && self.is_from_caught_up
-            && group.code.seats().all(allows_for_formers)
     }
 
     /// Whether every member has answered, and only a former's word could decide the record.
@@ -154,8 +139,6 @@ pub(super) async fn run(post: Post) {
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
             member.stranded = stranded || member.stranded && !is_first;
             member.needs_a_former = needs_a_former || member.needs_a_former && !is_first;
-            let lasting = open.iter().filter(|finding| finding.is_never_passed_over(&post.group, heard));
-            member.term.stranded.extend(lasting.map(|finding| finding.header.version));
         });
         // A server that is only slow to start gets some time first, because its word would decide the write.
         if began.elapsed() >= post.server.config.tuning.settle_after {
@@ -208,18 +191,23 @@ pub(super) async fn run(post: Post) {
 ///
 /// Such a write may have returned, so the size must cover it. But a size must not shrink if the write is dropped
 /// later. So the file is extended for good, as by `fallocate`, and is then left with zeros where the write failed.
+///
+/// The extension is a late effect of the write, so it must not outlive the write's lock. It is made only in the epoch of
+/// the poll, and only if the write may still be filled in. So none begins once the write's epoch is known to be settled,
+/// and the service then fences those that have begun. For the same reason an extension is never extended over.
 async fn keep_sizes(post: &Post, findings: impl Iterator<Item = &Finding>, heard: Seats) {
     let code = post.group.code;
     let is_stuck = |it: &&Finding| {
         let is_undecodable = it.evidence.holders.len() < code.k() && heard.len() > code.k();
-        let is_old_write = it.header.epoch < post.group.epoch && !it.header.compacted;
+        let is_write = !it.header.compacted && !it.header.range().is_empty();
+        let is_old_write = is_write && it.header.epoch < post.group.epoch && it.may_fill;
         it.verdict == Some(Verdict::Undecided) && it.is_from_caught_up && is_undecodable && is_old_write
     };
     for Finding { header, .. } in findings.filter(is_stuck) {
         if post.step(|_, book| book.reach(header.file)).is_ok_and(|reach| reach < Reach::from(header)) {
             tracing::warn!(rare = "file extended over a write in doubt", file = %header.file, size = header.end(),
                 "extending a file over a write that may have been acknowledged");
-            if timeout(POLL, post.server.peers.extend_over(post.group.id, header)).await != Ok(true) {
+            if timeout(POLL, post.server.peers.extend_over(post.group.at(), header)).await != Ok(true) {
                 return;
             }
         }
