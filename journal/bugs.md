@@ -219,6 +219,7 @@ Pinned by `a_truncate_that_two_losses_take_away_is_reported_until_the_file_is_tr
 it inherited again what the settler had just dropped, so it never finished. A book is now read once in a run, unless the reader is fenced. Pinned by
 `a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_gone`.
 That test no longer fails without the rule: since only evidence ends the wait for a former, it drops nothing until that former is removed.
+`a_successor_that_cannot_catch_up_reads_its_formers_book_only_once` does.
 A member that has caught up now takes no new header in any case, which the model checks (`without-caught-up-rule`).
 
 ## A dead settler was never replaced

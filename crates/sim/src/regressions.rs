@@ -4,6 +4,7 @@
 //! All end in the same calm, with the same demands, as any seed.
 
 use futures::future::{join, join_all};
+use protocol::cluster::{FetchGroups, NewEpoch};
 use protocol::namespace::{Permissions, ROOT};
 use protocol::status::Health;
 use simhost::{Dice, Latency, Node, Spoil, Tracing};
@@ -308,6 +309,35 @@ fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_
             cluster.add(Role::Store);
             world.next_rare("replace").await;
             middle.resume();
+            Ok(())
+        },
+    );
+}
+
+/// A second reading would bring back the headers that the settler had dropped since the first.
+#[test]
+fn a_successor_that_cannot_catch_up_reads_its_formers_book_only_once() {
+    passes(
+        4,
+        |dice| Plan::quiet(dice, "2+2", 5),
+        async |cluster, workload| {
+            let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
+            worker.create("a", false).await.expect("all is well");
+            sleep(SECOND * 30).await;
+            let all = members_then_spares(cluster, &worker);
+            let id = worker.open.as_ref().expect("it is open").file().layout().first_group();
+            traps::set_paths(cluster, false, &all[4..], &all[1..3]);
+            all[0].pause();
+            world.next_rare("replace").await;
+            all[0].resume();
+            world.next_rare("took over from a former").await;
+            sleep(SECOND * 20).await;
+
+            let groups = cluster.service().call(FetchGroups(vec![id])).await.expect("the service is up");
+            let request = NewEpoch { at: groups[0].at(), silent: Default::default(), blocking: false };
+            cluster.service().call(request).await.expect("the service is up");
+            assert!(timeout(SECOND * 20, world.next_rare("took over from a former")).await.is_err());
+            traps::set_paths(cluster, true, &all[4..], &all[1..3]);
             Ok(())
         },
     );
