@@ -62,4 +62,5 @@ Two staged tests then needed an operator for one death during a move. But the ru
 **Letting a former follow its dead successor** (`unbar`), where there is no other spare. The former must first free its copy. That is safe if the other members could survive a further loss: m > 1, and all have caught up
 and hold and have marked everything older. The model loses a write without either condition (`without-spare-needs-*`). Otherwise the successor is awaited. So at 2+1 it always is.
 The model's walks found that this release is safe but not free: the silent member may stay blank for a write that was under way, and a disk that is wiped before that write is settled then strands it.
-That was so with the timer too. S4 is not claimed there.
+At 1+2 it needs no write: that member and the wiped one are both blank, which leaves no witness set, and the group stalls though the third has every byte.
+That was so with the timer too. So S4 is not claimed for a disk that is wiped between the release and the group's healing.
