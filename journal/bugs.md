@@ -296,7 +296,8 @@ dead one. So only a successor that is ready waits, for half a second, and failin
 *Seed 1086870.* A new server was paused just as it registered, was put in a new group, and lost power. Its disk had no note of
 the registration, so it came back blank, as if wiped. Another member of that 1+2 group was lost, and two blanks make no witness
 set. Groups are now made only once every server has sent a heartbeat, which follows that note. Seats were already moved only then:
-`no_group_is_born_on_a_server_that_could_still_forget_that_it_registered`.
+`no_group_is_made_while_a_server_has_registered_but_not_yet_reported` pins the rule. The staged
+`no_group_is_born_on_a_server_that_could_still_forget_that_it_registered` no longer fails without it.
 - **Preloaded threads that read a growing file through one position missed bytes.** A read claimed its whole length, and gave
   back what lay beyond the end only after another had claimed, and found, the next range. A read now moves the position
   afterwards, and reads again if it lost the race: `threads_that_share_a_position_read_each_byte_of_a_growing_file_once`.

@@ -5,7 +5,7 @@ use protocol::ServerId;
 use protocol::cluster::{Heartbeat, Objection, Retire, Retirement, Space};
 use protocol::status::{Health, ServerState};
 
-use super::super::{Command, Tuning, retire};
+use super::super::{Command, Tuning, founding, retire};
 use super::Cluster;
 
 impl Cluster {
@@ -163,9 +163,22 @@ async fn a_new_server_at_a_known_address_takes_the_seats_of_the_old_one() {
     assert!(!cluster.roster().servers.contains_key(&ServerId(4)));
 }
 
-/// The first seat of the first group has passed to the only spare, which goes silent unhealed as the former returns.
-async fn former_back_and_successor_silent() -> (Cluster, ServerId) {
+#[tokio::test]
+async fn no_group_is_made_while_a_server_has_registered_but_not_yet_reported() {
     let mut cluster = Cluster::formatted(4).await;
+    cluster.start(4);
+    cluster.pass(1);
+    let grows = |starting| {
+        let mut survey = cluster.survey();
+        survey.pulses.get_mut(&ServerId(4)).unwrap().starting = starting;
+        founding::growth(&survey, &survey.roster.charter.unwrap().codes()).is_ok_and(|it| it.is_some())
+    };
+    assert_eq!([true, false].map(grows), [false, true]);
+}
+
+/// The first seat of the first group has passed to the only spare, which goes silent unhealed as the former returns.
+async fn former_back_and_successor_silent(code: &str) -> (Cluster, ServerId) {
+    let mut cluster = Cluster::with_code(4, code.parse().unwrap()).await;
     let group = cluster.roster().groups[0].clone();
     let former = group.member(Seat(0)).server.0;
     let spare = (0..4).find(|&server| group.seat_of(ServerId(server)).is_none()).unwrap();
@@ -179,15 +192,25 @@ async fn former_back_and_successor_silent() -> (Cluster, ServerId) {
 
 #[tokio::test]
 async fn a_former_gets_the_seat_back_when_its_replacement_is_lost_and_nobody_else_can_have_it() {
-    let (mut cluster, former) = former_back_and_successor_silent().await;
+    let (mut cluster, former) = former_back_and_successor_silent("1+2").await;
     cluster.pass(80);
     assert_eq!(cluster.roster().groups[0].member(Seat(0)).server, former);
 }
 
 #[tokio::test]
 async fn a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach() {
-    let (mut cluster, former) = former_back_and_successor_silent().await;
+    let (mut cluster, former) = former_back_and_successor_silent("1+2").await;
     cluster.unmarked.extend(0..4);
+    assert_kept_until_its_successor_is_removed(cluster, former);
+}
+
+#[tokio::test]
+async fn with_one_parity_a_former_keeps_its_book_though_the_other_members_have_marked_everything() {
+    let (cluster, former) = former_back_and_successor_silent("2+1").await;
+    assert_kept_until_its_successor_is_removed(cluster, former);
+}
+
+fn assert_kept_until_its_successor_is_removed(mut cluster: Cluster, former: ServerId) {
     for _ in 0..600 {
         cluster.steward.note_blocked(GroupId(0), cluster.now);
         cluster.pass(1);
