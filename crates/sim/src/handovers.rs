@@ -191,6 +191,28 @@ fn a_replacement_takes_no_fill_while_it_is_fenced() {
     });
 }
 
+/// Drawn seeds show this only where m > 1 and a server is spare, because the others have an operator.
+#[test]
+fn a_server_that_is_lost_amid_writes_is_rebuilt_unaided_if_nothing_else_fails() {
+    for (code, count) in [("1+2", 3), ("1+2", 4), ("2+1", 3), ("2+1", 4), ("2+2", 4), ("2+2", 5), ("4+3", 8)]
+    {
+        let plan = |dice: &Dice| Plan::quiet(dice, code, count);
+        passes(4, plan, async |cluster, workload| {
+            let dice = cluster.world.dice();
+            fill(workload).await;
+            workload.burst();
+            sleep(dice.millis(0..=10)).await;
+            cluster.scrap(&dice.pick(&cluster.with_role(Role::Store)));
+            workload.burst();
+            if count == cluster.plan.code.n() {
+                sleep(SECOND * 30).await;
+                cluster.add(Role::Store);
+            }
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_server_that_is_lost_while_all_the_others_restart_is_rebuilt_once_it_is_removed() {
     for (code, count) in [("1+2", 4), ("2+2", 5)] {
