@@ -107,7 +107,10 @@ async fn whoever_relays_a_handshake_cannot_make_a_request_on_that_connection() {
             "the server answered a frame that its caller did not send"
         );
     }
-    assert_eq!(cluster.log(SERVER).matches("damaged or forged").count(), attacks.len());
+    // The server closes a connection first, and then logs why.
+    let logged = || cluster.log(SERVER).matches("damaged or forged").count();
+    wait_until("the log to name each attack", || Ok(logged() >= attacks.len())).unwrap();
+    assert_eq!(logged(), attacks.len());
 }
 
 #[tokio::test]
