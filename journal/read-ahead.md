@@ -73,3 +73,7 @@ sends twice as many. And a reader could not tell that refusal from the one that 
 No test on one machine had a server that was so busy for two seconds.
 
 Now a holder's lookups in one chunk are one lease, the limit is doubled, and a reader that meets it pauses for one term.
+
+A second way to lose read-ahead was found by reading. A slow server gets its fragments up to seconds after their writes have returned, so a restart that
+follows at once may hold a lease there first. That refusal also stopped all leases on the file for a minute, though nobody was waiting. Now it takes a second
+refusal of the same write, which costs a writer that does wait one more retry, of 100 ms.

@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 use protocol::read_lease::{CONTENTION_PAUSE, HolderId, READER_TERM, SERVER_TERM};
 use protocol::store::{Answer, Lookup, Refusal};
 use protocol::users::Limit;
-use protocol::{Cut, FileId, Header, Sabotage, overlap, sabotaged};
+use protocol::{Cut, FileId, Header, Sabotage, Version, overlap, sabotaged};
 use tokio::time::{Instant, sleep_until};
 
 /// The most leases of one user. Beyond it, that user's readers do without read-ahead for a moment.
 ///
 /// A lease lasts one term and covers a chunk, so at 16+4 this is reached by a server that sends about 3.5 GiB/s.
 const LEASES_PER_USER_MAX: usize = 32 << 10;
-/// The most leases of all users, and the most released holders that are remembered.
+/// The most leases of all users, and the most released holders and refused writes that are remembered.
 const LEASES_MAX: usize = 128 << 10;
 
 /// A lease's file, the file offset of its chunk, and its holder.
@@ -56,6 +56,8 @@ pub(crate) struct ReadLeases {
     per_user: BTreeMap<u32, usize>,
     /// A release outlasts the holder's leases, and also stops a lookup that it has overtaken from getting one.
     released: Expiring<HolderId, ()>,
+    /// The writes that have been refused once.
+    refused: Expiring<Version, ()>,
     /// The files on which a lease has made a writer wait.
     contended: Expiring<FileId, ()>,
 }
@@ -68,6 +70,7 @@ impl ReadLeases {
             leases: Expiring::new(term),
             per_user: BTreeMap::new(),
             released: Expiring::new(term),
+            refused: Expiring::new(CONTENTION_PAUSE),
             contended: Expiring::new(CONTENTION_PAUSE),
         }
     }
@@ -121,47 +124,62 @@ impl ReadLeases {
         }
     }
 
-    /// Refuses a writer's or a settler's record under a lease. A compaction changes no byte, so it passes.
-    pub(crate) fn admit_record(&mut self, header: &Header) -> Answer<()> {
-        if header.compacted || sabotaged(Sabotage::WriteUnderLease) {
+    /// Refuses a writer's fragment under a lease.
+    ///
+    /// Its write may have returned already, because a slow server gets its fragments late. So the first refusal does
+    /// not stop leases: a restart that follows a checkpoint would lose its read-ahead. A write that waits is offered again.
+    pub(crate) fn admit_write(&mut self, header: &Header) -> Answer<()> {
+        if !self.covers_record(header) {
             return Ok(());
         }
-        let chunk = header.chunk();
-        self.admit(header.file, chunk..=chunk, |_| header.range())
+        if !self.refused.entries.contains_key(&header.version) && self.refused.entries.len() < LEASES_MAX {
+            self.refused.insert(header.version, ());
+            return Err(Refusal::Leased);
+        }
+        Err(self.make_way(header.file))
+    }
+
+    /// Refuses a settler's fragment under a lease.
+    pub(crate) fn admit_fill(&mut self, header: &Header) -> Answer<()> {
+        if self.covers_record(header) { Err(self.make_way(header.file)) } else { Ok(()) }
     }
 
     /// Refuses a truncate under a lease, even one that a peer has passed on: an acknowledgement would let it return.
     pub(crate) fn admit_cut(&mut self, file: FileId, cut: &Cut) -> Answer<()> {
-        if sabotaged(Sabotage::TruncateUnderLease) {
-            return Ok(());
-        }
-        self.admit(file, 0..=u64::MAX, |chunk| cut.range_in(chunk))
+        let is_leased = self.covers(file, 0..=u64::MAX, |chunk| cut.range_in(chunk));
+        if is_leased && !sabotaged(Sabotage::TruncateUnderLease) { Err(self.make_way(file)) } else { Ok(()) }
     }
 
-    fn admit(
+    /// A compaction changes no byte, so it passes.
+    fn covers_record(&mut self, header: &Header) -> bool {
+        let chunk = header.chunk();
+        !header.compacted
+            && self.covers(header.file, chunk..=chunk, |_| header.range())
+            && !sabotaged(Sabotage::WriteUnderLease)
+    }
+
+    fn covers(
         &mut self,
         file: FileId,
         chunks: RangeInclusive<u64>,
         changed_in: impl Fn(u64) -> Range<u32>,
-    ) -> Answer<()> {
+    ) -> bool {
         if self.leases.entries.is_empty() {
-            return Ok(());
+            return false;
         }
         self.expire();
-        let mut leases = self
-            .leases
-            .entries
-            .range((file, *chunks.start(), HolderId(0))..=(file, *chunks.end(), HolderId(u64::MAX)));
-        let is_leased = leases.any(|(&(_, chunk, holder), (_, lease))| {
+        let keys = (file, *chunks.start(), HolderId(0))..=(file, *chunks.end(), HolderId(u64::MAX));
+        self.leases.entries.range(keys).any(|(&(_, chunk, holder), (_, lease))| {
             overlap(&lease.range, &changed_in(chunk)).is_some()
                 && !self.released.entries.contains_key(&holder)
-        });
-        if !is_leased {
-            return Ok(());
-        }
+        })
+    }
+
+    /// Stops granting leases on a file, so that a change which is waiting gets its turn.
+    fn make_way(&mut self, file: FileId) -> Refusal {
         tracing::debug!(rare = "change refused under a read lease", %file);
         self.contended.insert(file, ());
-        Err(Refusal::Leased)
+        Refusal::Leased
     }
 
     fn expire(&mut self) {
@@ -174,6 +192,7 @@ impl ReadLeases {
             }
         }
         while self.released.pop_expired(now).is_some() {}
+        while self.refused.pop_expired(now).is_some() {}
         while self.contended.pop_expired(now).is_some() {}
     }
 }
@@ -239,6 +258,22 @@ mod tests {
         leases.release(HolderId(1));
         assert_eq!(leases.admit_cut(FileId(7), &cut(1020)), Ok(()));
         assert_eq!(leases.admit_cut(FileId(7), &cut(1019)), Err(Refusal::Leased));
+    }
+
+    #[test]
+    fn a_late_fragment_leaves_read_ahead_on_and_a_write_that_is_offered_again_stops_it() {
+        let chunk = layout::Chunk { start: 1000, unit: 1, rotation: 0 };
+        let stripe = layout::Stripe { code: layout::Code::COPIES, chunk, range: 0..15, salt: 0 };
+        let (version, time) = Default::default();
+        let header =
+            Header { file: FileId(7), user: 0, version, epoch: Epoch::FIRST, time, stripe, compacted: false };
+        let mut leases = ReadLeases::new(LeaseHorizon::after_start());
+        leases.grant(HolderId(1), 0, &lookup()).unwrap();
+
+        assert_eq!(leases.admit_write(&header), Err(Refusal::Leased));
+        assert_eq!(leases.grant(HolderId(2), 0, &lookup()), Ok(()));
+        assert_eq!(leases.admit_write(&header), Err(Refusal::Leased));
+        assert_eq!(leases.grant(HolderId(3), 0, &lookup()), Err(Refusal::NoLease));
     }
 
     #[tokio::test(start_paused = true)]

@@ -203,7 +203,7 @@ impl Server {
         self.check_fragment(at, &write.header, &fragment)?;
         let stored = self.on_file(at, write.header.file, |member, book| {
             if let Err(refusal) =
-                member.admit_record().and_then(|()| self.leases.lock().admit_record(&write.header))
+                member.admit_record().and_then(|()| self.leases.lock().admit_write(&write.header))
             {
                 return Ok(Err(refusal));
             }

@@ -85,8 +85,7 @@ impl Server {
         self.check_fragment(at, &header, &fragment)?;
         self.vault.room().await;
         let filled = self.on_file(at, header.file, |member, book| {
-            if let Err(refusal) =
-                member.admit_record().and_then(|()| self.leases.lock().admit_record(&header))
+            if let Err(refusal) = member.admit_record().and_then(|()| self.leases.lock().admit_fill(&header))
             {
                 return Ok(Err(refusal));
             }
