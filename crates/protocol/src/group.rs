@@ -140,7 +140,9 @@ impl Seats {
 
     /// The seats, in order.
     pub fn iter(self) -> impl Iterator<Item = Seat> {
-        (0..u32::BITS as u8).map(Seat).filter(move |&seat| self.contains(seat))
+        (self.0.trailing_zeros() as u8..(u32::BITS - self.0.leading_zeros()) as u8)
+            .map(Seat)
+            .filter(move |&seat| self.contains(seat))
     }
 
     fn bit(seat: Seat) -> u32 {

@@ -25,6 +25,7 @@ mod record;
 mod sabotage;
 #[cfg(test)]
 mod samples;
+mod sighting_list;
 
 pub use group::{At, Former, Group, Member, Seats};
 pub use ids::{Boot, Epoch, FileId, Generation, ProcessId, ServerId, Timestamp, WriterId};

@@ -197,6 +197,7 @@ pub struct Found {
     /// The cuts that matter to the range.
     pub cuts: Vec<Cut>,
     /// Every record that it knows to overlap the range.
+    #[serde(with = "crate::sighting_list")]
     pub records: Vec<Sighting>,
     /// Indexes into `records`, each with the blocks of its fragment that were sent.
     pub sent: Vec<(u32, Range<u32>)>,
