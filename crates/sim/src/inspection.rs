@@ -139,14 +139,14 @@ pub(crate) async fn standing(
     Ok(Member::new(cluster, group, seat).call(lookup).await?.0.standing)
 }
 
-struct Member<'a> {
+pub(crate) struct Member<'a> {
     group: &'a Group,
     seat: Seat,
     link: Link,
 }
 
 impl<'a> Member<'a> {
-    fn new(cluster: &Cluster, group: &'a Group, seat: Seat) -> Self {
+    pub(crate) fn new(cluster: &Cluster, group: &'a Group, seat: Seat) -> Self {
         let address = &group.member(seat).address;
         Self {
             group,
@@ -210,7 +210,10 @@ impl<'a> Member<'a> {
         Ok(sealed)
     }
 
-    async fn call<C: Call<Request = Request>>(&self, call: C) -> Result<(C::Reply, bytes::Bytes), String> {
+    pub(crate) async fn call<C: Call<Request = Request>>(
+        &self,
+        call: C,
+    ) -> Result<(C::Reply, bytes::Bytes), String> {
         let request = protocol::store::Envelope::<Request> {
             user: 0,
             to: self.group.member(self.seat).server,

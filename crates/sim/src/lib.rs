@@ -27,6 +27,8 @@ mod late_calls;
 #[cfg(test)]
 mod leaders;
 mod operator;
+#[cfg(test)]
+mod packing;
 mod permissions;
 mod permits;
 mod plan;

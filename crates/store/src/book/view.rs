@@ -36,7 +36,8 @@ pub(crate) struct Blocks {
     pub(crate) index: usize,
     pub(crate) fragment: Blob,
     pub(crate) blocks: Range<u32>,
-    pub(crate) bytes: usize,
+    /// The part of `fragment` that they take up.
+    pub(crate) place: Blob,
 }
 
 impl Book<'_, '_> {
@@ -171,10 +172,10 @@ impl Book<'_, '_> {
                 left.take(&live);
             }
             let blocks = blocks_beside(&entry.header, lookup.columns, live);
-            let bytes = entry.header.stripe.sealed_range(self.tenure.seat, blocks.clone()).len();
-            if let Some(fragment) = entry.fragment.filter(|_| (1..=room).contains(&bytes)) {
-                room -= bytes;
-                wanted.push(Blocks { index, fragment, blocks, bytes });
+            let bytes = entry.header.stripe.sealed_range(self.tenure.seat, blocks.clone());
+            if let Some(fragment) = entry.fragment.filter(|_| (1..=room).contains(&bytes.len())) {
+                room -= bytes.len();
+                wanted.push(Blocks { index, fragment, blocks, place: fragment.slice(bytes) });
             }
         }
         wanted
