@@ -7,7 +7,7 @@ use protocol::resolve::marked_by_all;
 use protocol::store::Lookup;
 use protocol::{FileId, Group, Header, Seats, Version};
 
-use crate::read::Reading;
+use crate::read::{ReadOptions, Reading};
 use crate::round::Stop;
 use crate::{Servers, write};
 
@@ -59,7 +59,7 @@ impl Servers {
             file,
             piece,
             floor: Some(floor),
-            lease: None,
+            options: ReadOptions::default(),
             patience: u32::MAX,
         };
         let coverage = reading.read(&mut bytes).await?;

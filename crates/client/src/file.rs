@@ -17,7 +17,7 @@ use protocol::{Fact, FileId, Generation, Sabotage, Timestamp, WriterId, sabotage
 use tokio::sync::OnceCell;
 
 use crate::peer::READER;
-use crate::read::{self, Coverage};
+use crate::read::{self, Coverage, ReadOptions};
 use crate::read_ahead::{ReadAhead, Reader};
 use crate::round::Attempts;
 use crate::session::Change;
@@ -76,6 +76,8 @@ struct Shared {
     spill_noted: OnceCell<()>,
     /// Whether the first group has ever said so.
     spill_seen: AtomicBool,
+    /// See [`ReadOptions::expects_small_records`].
+    has_small_records: AtomicBool,
     /// The latest size seen. Within its generation the file never gets shorter.
     reach: Mutex<Reach>,
     /// For each route, so that a read never waits for a proxy.
@@ -108,6 +110,7 @@ impl File {
             writer: Writer::new(id, WriterId(servers.host().random().into()), generation, after),
             spill_noted: OnceCell::new(),
             spill_seen: AtomicBool::new(false),
+            has_small_records: AtomicBool::new(false),
             reach: Mutex::default(),
             surveys: Default::default(),
             read_ahead: Arc::default(),
@@ -361,12 +364,14 @@ impl File {
         mut out: &mut [u8],
         lease: Option<HolderId>,
     ) -> Result<Coverage> {
-        let Shared { servers, id, layout, .. } = &*self.shared;
+        let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
+        let options = ReadOptions { lease, expects_small_records: has_small_records.load(SeqCst) };
+        let rows = out.len() / (layout.code.k() * layout.unit as usize);
         let mut reads = Vec::new();
         for piece in layout.pieces(offset..offset + out.len() as u64) {
             let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
             reads.push(
-                READER.scope(self.user, async move { read::read(servers, *id, &piece, lease, out).await }),
+                READER.scope(self.user, async move { read::read(servers, *id, &piece, options, out).await }),
             );
         }
         let mut reads = stream::iter(reads).buffer_unordered(PIPELINE);
@@ -374,6 +379,8 @@ impl File {
         while let Some(coverage) = reads.try_next().await? {
             all.include(coverage);
         }
+        // Any read may straddle two records, however large they are.
+        has_small_records.store(all.records > rows + 2, SeqCst);
         if let Some(guard) = &self.guard {
             guard.admit_read().await?;
         }

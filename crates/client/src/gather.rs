@@ -155,7 +155,7 @@ impl Gathering<'_> {
     }
 
     /// Blocks that are at hand, or that lie beyond the end of a short fragment.
-    fn without_asking(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
+    pub(crate) fn without_asking(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
         let wanted = self.header.stripe.sealed_range(seat, blocks.clone());
         if wanted.is_empty() {
             return Some(Bytes::new());

@@ -29,6 +29,9 @@ const FETCHES: usize = 16;
 const DETOUR_BYTES: usize = 256 << 10;
 const DETOUR_FACTOR: f32 = 1.25;
 const DETOUR_TIME: Duration = Duration::from_millis(10);
+/// The factor for records that are shorter than a row of units. Their parity fragments are as long as their longest
+/// data fragment, and each record needs its own, so a detour fetches up to half as many bytes again.
+const DETOUR_FACTOR_FOR_SMALL_RECORDS: f32 = 4.0;
 
 /// What a read found, apart from the bytes.
 #[derive(Clone, Debug, Default)]
@@ -43,11 +46,23 @@ pub(crate) struct Coverage {
     pub(crate) live: Option<Range<u32>>,
     /// The latest time of those records.
     pub(crate) written: Timestamp,
+    /// How many records supplied bytes.
+    pub(crate) records: usize,
+}
+
+/// How a read is made.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadOptions {
+    /// Read-ahead gets a lease with every answer, or fails with [`Error::Denied`].
+    pub(crate) lease: Option<HolderId>,
+    /// Whether the file's last read met records that were shorter than a row of units, on average.
+    pub(crate) expects_small_records: bool,
 }
 
 impl Coverage {
-    /// Takes in another piece's holes and generations.
+    /// Takes in another piece's records, holes and generations.
     pub(crate) fn include(&mut self, other: Self) {
+        self.records += other.records;
         other.holes.into_iter().for_each(|holes| self.note_holes(holes));
         self.note_generation(other.generation);
         other.oldest_generation.into_iter().for_each(|oldest| self.note_generation(oldest));
@@ -78,12 +93,12 @@ pub(crate) async fn read(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
-    lease: Option<HolderId>,
+    options: ReadOptions,
     out: &mut [u8],
 ) -> Result<Coverage, Error> {
     let (mut coverage, mut start) = (Coverage::default(), piece.range.start);
     while start < piece.range.end {
-        start = servers.in_time(read_page(servers, file, piece, lease, start, out, &mut coverage)).await?;
+        start = servers.in_time(read_page(servers, file, piece, options, start, out, &mut coverage)).await?;
     }
     Ok(coverage)
 }
@@ -93,7 +108,7 @@ async fn read_page(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
-    lease: Option<HolderId>,
+    options: ReadOptions,
     start: u32,
     out: &mut [u8],
     coverage: &mut Coverage,
@@ -107,7 +122,7 @@ async fn read_page(
             file,
             piece,
             floor: None,
-            lease,
+            options,
             patience: attempts.patience(),
         };
         match reading.read_page(start, out, coverage).await {
@@ -125,8 +140,7 @@ pub(crate) struct Reading<'a> {
     pub(crate) piece: &'a Piece,
     /// A compaction reads only what lies below its floor.
     pub(crate) floor: Option<Version>,
-    /// Read-ahead gets a lease with every answer, or fails with [`Error::Denied`].
-    pub(crate) lease: Option<HolderId>,
+    pub(crate) options: ReadOptions,
     /// See [`Attempts::patience`].
     pub(crate) patience: u32,
 }
@@ -168,7 +182,7 @@ impl Reading<'_> {
                 range: range.clone(),
                 columns,
                 floor: self.floor,
-                lease: self.lease,
+                lease: self.options.lease,
             };
             round.ask(seat, lookup, Bytes::new());
         };
@@ -230,11 +244,11 @@ impl Reading<'_> {
         let stripe = Stripe { code, chunk: self.piece.chunk, range: range.clone(), salt: 0 };
         let owners: Seats = stripe.seats_for(range.clone()).into_iter().collect();
         let may_detour = owners.len() == code.k() && range.len() >= DETOUR_BYTES;
+        let factor =
+            if self.options.expects_small_records { DETOUR_FACTOR_FOR_SMALL_RECORDS } else { DETOUR_FACTOR };
         let wait = |seat| match (may_detour, owners.contains(seat)) {
             (true, true) => self.roster.peer(seat).reading(now).read_time,
-            (true, false) => {
-                self.roster.peer(seat).reading(now).read_time.mul_f32(DETOUR_FACTOR) + DETOUR_TIME
-            }
+            (true, false) => self.roster.peer(seat).reading(now).read_time.mul_f32(factor) + DETOUR_TIME,
             (false, true) => Duration::ZERO,
             (false, false) => DETOUR_TIME,
         };
@@ -261,6 +275,12 @@ impl Reading<'_> {
     async fn assemble(&self, plan: &Plan, answers: &Answers, start: u32, out: &mut [u8]) -> Result<(), Stop> {
         let at_hand = verified_blocks(plan, answers);
         let heard: Seats = answers.keys().copied().collect();
+        let mut copy = |source: &Source, Blocks { seat, blocks, sealed }| {
+            for span in &source.spans {
+                let out = &mut out[(span.start - start) as usize..];
+                source.header.stripe.scatter(seat, blocks.clone(), &sealed, span.clone(), out);
+            }
+        };
         let mut needs = Vec::new();
         for source in &plan.sources {
             let gathering = Gathering {
@@ -274,20 +294,17 @@ impl Reading<'_> {
                 priority: self.servers.options().priority,
             };
             for seat in source.header.stripe.seats_for(hull(source)) {
-                needs.push(async move {
-                    let blocks = source.header.stripe.blocks(seat, hull(source));
-                    (source, gathering.blocks(seat, blocks).await)
-                });
+                let blocks = source.header.stripe.blocks(seat, hull(source));
+                match gathering.without_asking(seat, &blocks) {
+                    Some(sealed) => copy(source, Blocks { seat, blocks, sealed }),
+                    None => needs.push(async move { (source, gathering.blocks(seat, blocks).await) }),
+                }
             }
         }
         let mut gathered = stream::iter(needs).buffer_unordered(FETCHES);
         while let Some((source, blocks)) = gathered.next().await {
             // The record may have been reclaimed, so the next attempt looks it up afresh.
-            let Blocks { seat, blocks, sealed } = blocks.ok_or(Stop::Again)?;
-            for span in &source.spans {
-                let out = &mut out[(span.start - start) as usize..];
-                source.header.stripe.scatter(seat, blocks.clone(), &sealed, span.clone(), out);
-            }
+            copy(source, blocks.ok_or(Stop::Again)?);
         }
         Ok(())
     }
@@ -306,6 +323,7 @@ impl Reading<'_> {
             let in_file = |offset| self.piece.chunk.start + u64::from(offset);
             coverage.note_holes(in_file(hole.start)..in_file(hole.end));
         }
+        coverage.records += plan.sources.len();
         coverage.note_generation(plan.generation);
     }
 }
