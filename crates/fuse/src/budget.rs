@@ -4,7 +4,8 @@
 //! user's own queue, and requests that never finish hold no more than one share.
 //!
 //! All users' requests share the mount's connections, in order. Whatever one user has in flight is therefore a queue in
-//! front of the others, so shares shrink while users compete.
+//! front of the others, so shares shrink while users compete. The whole shrinks with them, so that many users together
+//! hold about as much memory as one may alone.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -17,9 +18,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::recent_users::RecentUsers;
 
-/// Users compete for this long after two of them have borrowed.
+/// Users compete while two of them have loans, and for this long after two of them have borrowed.
 const COMPETING_FOR: Duration = Duration::from_secs(2);
-/// Meanwhile, each request counts this many times against its user's share.
+/// Meanwhile, each request counts this many times against its user's share and against the whole.
 const COMPETING_COST_FACTOR: usize = 4;
 
 /// What even the smallest request costs: its task, its headers and its messages.
@@ -31,6 +32,7 @@ const STUCK: Duration = Duration::from_secs(1);
 /// A number of bytes, lent out in order of asking.
 pub(crate) struct Budget {
     free: Arc<Semaphore>,
+    total: usize,
     per_user: usize,
     shares: Mutex<BTreeMap<u32, Arc<Share>>>,
     /// `None` if shares never shrink.
@@ -53,8 +55,14 @@ pub(crate) struct Loan {
 impl Budget {
     /// Lends `per_user` bytes to each user, and `shares` times as much in all.
     pub(crate) fn new(per_user: usize, shares: usize) -> Self {
-        let free = Arc::new(Semaphore::new(per_user * shares));
-        Self { free, per_user, shares: Mutex::default(), borrowers: None }
+        let total = per_user * shares;
+        Self {
+            free: Arc::new(Semaphore::new(total)),
+            total,
+            per_user,
+            shares: Mutex::default(),
+            borrowers: None,
+        }
     }
 
     /// The same, for requests that go to the servers.
@@ -65,17 +73,19 @@ impl Budget {
     /// Borrows at once, if nobody is waiting and there is room.
     pub(crate) fn try_borrow(&self, user: u32, bytes: usize) -> Option<Loan> {
         let share = self.share(user);
-        let take = |free: &Arc<Semaphore>, cost| free.clone().try_acquire_many_owned(cost).ok();
-        let permits = [take(&share.free, self.cost_to_user(bytes))?, take(&self.free, self.cost(bytes))?];
+        let cost = self.cost(&share, bytes);
+        let take = |free: &Arc<Semaphore>| free.clone().try_acquire_many_owned(cost).ok();
+        let permits = [take(&share.free)?, take(&self.free)?];
         Some(share.lend(permits))
     }
 
     /// Waits for room.
     pub(crate) async fn borrow(&self, user: u32, bytes: usize) -> Loan {
-        let (share, cost) = (self.share(user), self.cost(bytes));
-        let own = {
+        let share = self.share(user);
+        let (cost, own) = {
             let _first_in_queue = share.queue.lock().await;
-            share.free.clone().acquire_many_owned(self.cost_to_user(bytes)).await
+            let cost = self.cost(&share, bytes);
+            (cost, share.free.clone().acquire_many_owned(cost).await)
         };
         let common = self.free.clone().acquire_many_owned(cost).await;
         share.lend([own, common].map(|permit| permit.expect("a budget is never closed")))
@@ -109,12 +119,14 @@ impl Budget {
         shares.entry(user).or_insert_with(|| Arc::new(new())).clone()
     }
 
-    fn cost_to_user(&self, bytes: usize) -> u32 {
-        let is_competing = self.borrowers.as_ref().is_some_and(|users| users.are_several(COMPETING_FOR));
-        self.cost(if is_competing { bytes * COMPETING_COST_FACTOR } else { bytes })
-    }
-
-    fn cost(&self, bytes: usize) -> u32 {
+    fn cost(&self, share: &Share, bytes: usize) -> u32 {
+        let lent = self.total - self.free.available_permits();
+        let others_have_loans = lent > self.per_user - share.free.available_permits();
+        let is_competing = self
+            .borrowers
+            .as_ref()
+            .is_some_and(|users| others_have_loans || users.are_several(COMPETING_FOR));
+        let bytes = if is_competing { bytes * COMPETING_COST_FACTOR } else { bytes };
         (bytes + OVERHEAD).min(self.per_user) as u32
     }
 }
@@ -152,5 +164,15 @@ mod tests {
         let alone = count_loans();
         let _competitor = budget.borrow(2, 0).await;
         assert_eq!((alone, count_loans()), (69, 17));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_number_of_users_hold_at_most_half_as_much_again_as_one_however_far_apart_they_come() {
+        let (budget, mut loans) = (Budget::shrinking(72 << 20, 3), Vec::new());
+        for user in 0..20 {
+            loans.extend(std::iter::from_fn(|| budget.try_borrow(user, 1 << 20)));
+            tokio::time::sleep(COMPETING_FOR * 2).await;
+        }
+        assert!((100..=108).contains(&loans.len()), "{} MiB", loans.len());
     }
 }

@@ -1,8 +1,9 @@
 //! Whether more than one user has lately been using the mount.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// The last two users to make a request, the latest first, and when they did.
 #[derive(Default)]
