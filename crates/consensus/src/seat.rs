@@ -145,7 +145,11 @@ impl Seat {
             return Err(Silence::failed("that breaks Raft's rules"));
         }
         match letter.body {
-            Body::Summary => reply(self.summary()),
+            Body::Summary => {
+                // Entries that arrived first may still be in Raft's queue, so this request waits behind them.
+                self.raft.with_raft_state(|_| ()).await.map_err(Silence::failed)?;
+                reply(self.summary())
+            }
             Body::Muster => reply(self.vault.lock().get(VOTE, &())),
             Body::Append(request) => self.append(request).await,
             Body::PreVote(request) => reply(self.raft.pre_vote(request).await),
