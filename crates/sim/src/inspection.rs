@@ -139,14 +139,14 @@ pub(crate) async fn standing(
     Ok(Member::new(cluster, group, seat).call(lookup).await?.0.standing)
 }
 
-pub(crate) struct Member<'a> {
+struct Member<'a> {
     group: &'a Group,
     seat: Seat,
     link: Link,
 }
 
 impl<'a> Member<'a> {
-    pub(crate) fn new(cluster: &Cluster, group: &'a Group, seat: Seat) -> Self {
+    fn new(cluster: &Cluster, group: &'a Group, seat: Seat) -> Self {
         let address = &group.member(seat).address;
         Self {
             group,
@@ -210,10 +210,7 @@ impl<'a> Member<'a> {
         Ok(sealed)
     }
 
-    pub(crate) async fn call<C: Call<Request = Request>>(
-        &self,
-        call: C,
-    ) -> Result<(C::Reply, bytes::Bytes), String> {
+    async fn call<C: Call<Request = Request>>(&self, call: C) -> Result<(C::Reply, bytes::Bytes), String> {
         let request = protocol::store::Envelope::<Request> {
             user: 0,
             to: self.group.member(self.seat).server,

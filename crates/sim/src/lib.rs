@@ -27,8 +27,6 @@ mod late_calls;
 #[cfg(test)]
 mod leaders;
 mod operator;
-#[cfg(test)]
-mod packing;
 mod permissions;
 mod permits;
 mod plan;

@@ -67,21 +67,12 @@ pub(crate) struct Drive {
     pub(crate) capacity: u64,
     /// The share of writes and syncs that fail.
     pub(crate) failing: f64,
-    pub(crate) reads: u64,
 }
 
 impl Drive {
     pub(crate) fn new(dice: Dice) -> Self {
         let (open, locks) = Default::default();
-        Self {
-            dice,
-            image: Image::default(),
-            open,
-            locks,
-            capacity: Node::DEFAULT_CAPACITY,
-            failing: 0.0,
-            reads: 0,
-        }
+        Self { dice, image: Image::default(), open, locks, capacity: Node::DEFAULT_CAPACITY, failing: 0.0 }
     }
 
     pub(crate) fn list(&mut self, directory: &Path) -> Vec<String> {
@@ -126,7 +117,6 @@ impl Drive {
     }
 
     pub(crate) fn read(&mut self, inode: Inode, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        self.reads += 1;
         let file = self.file(inode);
         if !file.is_readable(offset..offset.saturating_add(buffer.len() as u64).min(file.length())) {
             return Err(io::Error::from_raw_os_error(EIO));

@@ -209,11 +209,6 @@ impl Node {
         self.drive().used()
     }
 
-    /// How many reads its disk has been given.
-    pub fn disk_reads(&self) -> u64 {
-        self.drive().reads
-    }
-
     /// The path of every file on its disk, and the space that it takes.
     pub fn files(&self) -> Vec<(String, u64)> {
         self.drive().files()

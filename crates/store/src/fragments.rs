@@ -7,19 +7,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
-use protocol::store::{Answer, Found, Refusal};
-use protocol::{Header, Sabotage, Sighting, sabotaged};
+use protocol::store::{Answer, Refusal};
+use protocol::{Header, Sabotage, sabotaged};
 use vault::Blob;
 
-use crate::book::{self, Blocks, Tenure};
+use crate::book::{self, Tenure};
 use crate::server::{Server, refusal};
-use crate::shares::Share;
-
-/// How many disk reads one lookup makes at a time.
-const READS: usize = 16;
-/// A disk read takes about as long as writing this many bytes.
-pub(crate) const READ_COST_MIN: usize = 128 << 10;
 
 /// Why blocks of a fragment could not be had.
 enum ReadError {
@@ -32,69 +25,6 @@ enum ReadError {
 }
 
 impl Server {
-    /// Reads the `wanted` blocks, and lists in [`Found::sent`] those that are sound. Returns their bytes. Blocks that lie
-    /// end to end on disk, as [`crate::packing`] leaves them, take one disk read together.
-    pub(crate) async fn read_for_lookup(
-        &self,
-        share: &Share,
-        tenure: Tenure,
-        found: &mut Found,
-        mut wanted: Vec<Blocks>,
-    ) -> Vec<Bytes> {
-        wanted.sort_unstable_by_key(|blocks| blocks.place);
-        let runs: Vec<_> = wanted.chunk_by(|one, next| one.place.joined(next.place).is_some()).collect();
-        let mut bulk = Vec::new();
-        for runs in runs.chunks(READS) {
-            let reads = runs.iter().map(|run| self.read_run(share, tenure, &found.records, run));
-            for (parts, sealed) in join_all(reads).await.into_iter().flatten() {
-                found.sent.extend(parts.iter().map(|part| (part.index as u32, part.blocks.clone())));
-                bulk.push(sealed);
-            }
-        }
-        bulk
-    }
-
-    /// The sound stretches of a run of adjacent blocks, each with its bytes.
-    async fn read_run<'a>(
-        &self,
-        share: &Share,
-        tenure: Tenure,
-        records: &[Sighting],
-        run: &'a [Blocks],
-    ) -> Vec<(&'a [Blocks], Bytes)> {
-        let bytes: usize = run.iter().map(|part| part.place.len()).sum();
-        let _disk_permit = share.await_disk(bytes.max(READ_COST_MIN)).await;
-        if run.len() > 1
-            && let Some(sealed) = self.read_run_if_sound(tenure, records, run).await
-        {
-            return vec![(run, sealed)];
-        }
-        // Reading each part by itself finds those that are damaged.
-        let mut sound = Vec::new();
-        for part in run {
-            let read =
-                self.read_blocks(tenure, &records[part.index].header, part.fragment, part.blocks.clone());
-            sound.extend(read.await.map(|sealed| (std::slice::from_ref(part), sealed)));
-        }
-        sound
-    }
-
-    async fn read_run_if_sound(&self, tenure: Tenure, records: &[Sighting], run: &[Blocks]) -> Option<Bytes> {
-        let place = run[1..].iter().try_fold(run[0].place, |place, part| place.joined(part.place))?;
-        let sealed = self.read_from_disk(place).await.ok()?;
-        let mut rest = &sealed[..];
-        for Blocks { index, blocks, place, .. } in run {
-            let part = rest.split_off(..place.len())?;
-            records[*index].header.stripe.verify(tenure.seat, blocks.clone(), part).ok()?;
-        }
-        Some(sealed)
-    }
-
-    async fn read_from_disk(&self, place: Blob) -> Result<Bytes, vault::Error> {
-        let _turn = self.disk_reads.acquire().await;
-        self.vault.read_blob(place, 0..place.len()).await
-    }
-
     /// Blocks of this server's fragment of a record, whether it is a member of the group or a former.
     pub(crate) async fn read_fragment(
         &self,
@@ -180,10 +110,12 @@ impl Server {
         fragment: Blob,
         blocks: Range<u32>,
     ) -> Result<Bytes, ReadError> {
-        let place = fragment.slice(header.stripe.sealed_range(tenure.seat, blocks.clone()));
-        match self.read_from_disk(place).await {
+        let turn = self.disk_reads.acquire().await;
+        let read =
+            self.vault.read_blob(fragment, header.stripe.sealed_range(tenure.seat, blocks.clone())).await;
+        drop(turn);
+        match read {
             Ok(sealed) if header.stripe.verify(tenure.seat, blocks, &sealed).is_ok() => Ok(sealed),
-            _ if self.has_moved(tenure, header, fragment) => Err(ReadError::Unavailable),
             Ok(sealed) => Err(ReadError::Checksum(sealed)),
             Err(error) if is_about_the_bytes(&error) && self.vault.failed().now_or_never().is_none() => {
                 Err(ReadError::Unreadable(error))
@@ -193,12 +125,6 @@ impl Server {
                 Err(ReadError::Unavailable)
             }
         }
-    }
-
-    /// Whether a fragment was packed or healed while it was being read. Its old place may then hold anything.
-    fn has_moved(&self, tenure: Tenure, header: &Header, fragment: Blob) -> bool {
-        let entry = book::entry(&self.vault.lock(), tenure, header).ok().flatten();
-        entry.and_then(|entry| entry.blob()).is_some_and(|blob| blob != fragment)
     }
 
     /// Whether a fragment was freed while it was being read, as happens when its seat has moved away.

@@ -4,7 +4,7 @@
 //! knows. `serve` answers requests from those books, and `seats` says which epoch each is in. Requests
 //! from users' processes pass through `guests` first. `shares` divides the server's time among users, and
 //! `unfinished` bounds the records that each may leave unmarked. `read_leases` holds writes back while a client has read
-//! ahead. `packing` moves small fragments together on disk. Everything else is one of the `chores`, by which the
+//! ahead. Everything else is one of the `chores`, by which the
 //! members of a group keep one another whole.
 //!
 //! A request checks the epoch and changes the book under one lock, and is answered only when all that it
@@ -17,7 +17,6 @@ mod fragments;
 mod guests;
 mod meter;
 mod pace;
-mod packing;
 mod read_leases;
 mod seats;
 mod serve;
@@ -121,7 +120,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _chores: [Task; 8],
+    _chores: [Task; 7],
 }
 
 impl Store {

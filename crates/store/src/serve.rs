@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
+use futures::{FutureExt, StreamExt, stream};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::{Need, Receipt, Visit};
 use protocol::quorum::Standing;
@@ -20,17 +20,21 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Handler, Message};
 
-use crate::book::{self, Book, RecordKey, SizeBudget};
-use crate::fragments::READ_COST_MIN;
+use crate::book::{self, Blocks, Book, SizeBudget};
 use crate::seats::Member;
 use crate::server::{Seen, Server};
 use crate::shares::Share;
+
+/// How many fragments one lookup reads at a time.
+const READS: usize = 16;
 
 /// How many marks are applied before the user's turn is checked again.
 const MARKS_PER_TURN: usize = 16;
 /// An answer with more records than this waits for its user's turn again before it is encoded, because one sync
 /// releases all the answers that were waiting for it.
 const LONG_ANSWER: usize = 1024;
+/// A disk read takes about as long as writing this many bytes.
+const READ_COST_MIN: usize = 128 << 10;
 
 impl Handler for Server {
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, message: Message) -> BoxFuture<'static, Message> {
@@ -214,13 +218,10 @@ impl Server {
             {
                 return refuse(Limit::Unfinished, file);
             }
-            let (highest, floor) = match book.write_if_room(&write.header, fragment.clone())? {
+            let (highest, floor) = match book.write_if_room(&write.header, fragment)? {
                 Ok(versions) => versions,
                 Err(limit) => return refuse(limit, write.header.file),
             };
-            if let Some(blob) = book.effects.stored {
-                self.packing.note(RecordKey::of(member.tenure, &write.header), blob, &fragment);
-            }
             let mut ack = Ack { standing: member.word(), highest, floor, receipt: Receipt::default() };
             if caller.claim.is_some() && ack.holds(&write.header) {
                 ack.receipt = self.receipt(at.group, &write.header, member.tenure.seat);
@@ -272,13 +273,20 @@ impl Server {
         if found.records.len() > LONG_ANSWER {
             share.await_turn().await;
         }
-        let bytes = wanted.iter().map(|blocks| blocks.place.len()).sum();
+        let bytes = wanted.iter().map(|blocks| blocks.bytes).sum();
         self.pace
             .admit(if lookup.floor.is_some() { Priority::Background } else { Priority::Client }, bytes)
             .await;
         let room = caller.reserve(bytes).await;
 
-        let mut bulk = self.read_for_lookup(share, tenure, &mut found, wanted).await;
+        let records = &found.records;
+        let reads = stream::iter(wanted).map(|Blocks { index, fragment, blocks, bytes }| async move {
+            let _disk_permit = share.await_disk(bytes.max(READ_COST_MIN)).await;
+            let sealed = self.read_blocks(tenure, &records[index].header, fragment, blocks.clone()).await?;
+            Some(((index as u32, blocks), sealed))
+        });
+        let (sent, mut bulk): (_, Vec<Bytes>) = reads.buffered(READS).filter_map(ready).unzip().await;
+        found.sent = sent;
         let last = bulk.pop().map(|last| room.attach(last));
         bulk.extend(last);
         if lookup.floor.is_none() {

@@ -14,7 +14,6 @@ use crate::arrivals::Arrivals;
 use crate::book::{Book, Result};
 use crate::meter::Clients;
 use crate::pace::Pace;
-use crate::packing::Packing;
 use crate::read_leases::ReadLeases;
 use crate::seats::{Member, Seats};
 use crate::shares::Shares;
@@ -40,7 +39,6 @@ pub(crate) struct Server {
     pub(crate) peers: Servers,
     pub(crate) proxy: Proxy,
     pub(crate) pace: Pace,
-    pub(crate) packing: Packing,
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,
     pub(crate) shares: Shares,
@@ -74,7 +72,6 @@ impl Server {
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
-            packing: Packing::default(),
             traffic: Mutex::default(),
             clients: Mutex::default(),
             shares: Shares::default(),

@@ -49,19 +49,6 @@ impl Blob {
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
-
-    /// The address of the part of `range` that lies within it. Such an address is only for reading.
-    pub fn slice(&self, range: Range<usize>) -> Self {
-        let end = self.len.min(range.end as u64);
-        let start = end.min(range.start as u64);
-        Self { at: self.at.segment.at(self.at.offset.saturating_add(start)), len: end - start }
-    }
-
-    /// The address of both, if `next` begins where this ends. Such an address is only for reading.
-    pub fn joined(&self, next: Self) -> Option<Self> {
-        let end = self.at.segment.at(self.at.offset.checked_add(self.len)?);
-        (next.at == end).then_some(Self { at: self.at, len: self.len.checked_add(next.len)? })
-    }
 }
 
 /// The random number that tells one vault's files from another's.

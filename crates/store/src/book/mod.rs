@@ -21,7 +21,7 @@ mod waste;
 
 use protocol::store::Cursor;
 use protocol::{Epoch, Seats};
-use vault::{Blob, Tables};
+use vault::Tables;
 
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, graves, has_garbage, is_buried};
@@ -67,8 +67,6 @@ pub(crate) struct Effects {
     /// Those of them that may lack a record, and so have something to heal.
     pub(crate) records_for: Seats,
     pub(crate) arrival: Option<Arrival>,
-    /// Where the step has put the fragment of a write or a fill.
-    pub(crate) stored: Option<Blob>,
 }
 
 /// How a step has made the member a holder of an unmarked record.

@@ -144,7 +144,6 @@ impl Book<'_, '_> {
                 Arrival::Supplied => self.tables.append_urgent_blob(fragment)?,
                 _ => self.tables.append_blob(fragment)?,
             });
-            self.effects.stored = entry.fragment;
         }
         if !entry.is_marked() {
             self.effects.arrival = Some(if known.is_none() { if_unknown } else { Arrival::Supplied });
@@ -183,18 +182,6 @@ impl Book<'_, '_> {
         let Some(known) = wanted else { return Ok(false) };
         let entry = known.with_fragment(self.tables.append_blob(fragment)?);
         self.replace(Some(&known), Some(&entry)).map(|()| true)
-    }
-
-    /// Stores a fragment again at the end of the log, and frees `old`, which has the same bytes. Does nothing if the
-    /// record has gone since, or `old` was found damaged.
-    pub(crate) fn relocate(&mut self, key: &RecordKey, old: Blob, fragment: Bytes) -> Result<()> {
-        let known = self.tables.get(RECORDS, key)?.filter(|entry| entry.fragment == Some(old));
-        let Some(known) = known else { return Ok(()) };
-        let entry = known.with_fragment(self.tables.append_blob(fragment)?);
-        // Nothing that the other tables count has changed.
-        self.tables.put(RECORDS, key, &entry);
-        self.tables.free_blob(old);
-        Ok(())
     }
 
     /// Remembers an unmarked record that a peer reported during a join.

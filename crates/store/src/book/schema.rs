@@ -109,9 +109,9 @@ pub(super) fn log_key(tenure: Tenure, cursor: Cursor) -> LogKey {
 /// range therefore lie together, however many others the chunk has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RecordKey {
-    pub(crate) chunk: ChunkKey,
+    pub(super) chunk: ChunkKey,
     pub(super) class: u8,
-    pub(crate) start: u32,
+    pub(super) start: u32,
     pub(super) version: Version,
 }
 

@@ -36,8 +36,7 @@ pub(crate) struct Blocks {
     pub(crate) index: usize,
     pub(crate) fragment: Blob,
     pub(crate) blocks: Range<u32>,
-    /// The part of `fragment` that they take up.
-    pub(crate) place: Blob,
+    pub(crate) bytes: usize,
 }
 
 impl Book<'_, '_> {
@@ -172,10 +171,10 @@ impl Book<'_, '_> {
                 left.take(&live);
             }
             let blocks = blocks_beside(&entry.header, lookup.columns, live);
-            let bytes = entry.header.stripe.sealed_range(self.tenure.seat, blocks.clone());
-            if let Some(fragment) = entry.fragment.filter(|_| (1..=room).contains(&bytes.len())) {
-                room -= bytes.len();
-                wanted.push(Blocks { index, fragment, blocks, place: fragment.slice(bytes) });
+            let bytes = entry.header.stripe.sealed_range(self.tenure.seat, blocks.clone()).len();
+            if let Some(fragment) = entry.fragment.filter(|_| (1..=room).contains(&bytes)) {
+                room -= bytes;
+                wanted.push(Blocks { index, fragment, blocks, bytes });
             }
         }
         wanted

@@ -27,14 +27,13 @@ use crate::seats::{Bells, Member};
 use crate::server::Server;
 
 /// The chores that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 8] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 7] {
     let (host, vault) = (&server.host, server.vault.clone());
     [
         host.spawn(heartbeat::run(server.clone())),
         host.spawn(free::run(server.clone())),
         host.spawn(reclaim::run(server.clone())),
         host.spawn(crate::unfinished::throttle_hoarders(server.clone())),
-        host.spawn(crate::packing::run(server.clone())),
         host.spawn(compact::run(server.clone())),
         host.spawn(scrub::run(server.clone())),
         host.spawn(async move { match vault.watch_disk().await {} }),
