@@ -16,10 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 use crate::index::Snapshot;
-use crate::options::Options;
 use crate::overlay::Overlay;
 use crate::segments::{Position, SegmentId, Segments};
-use crate::state::{Shared, State};
+use crate::state::Shared;
 use crate::tables::BLOBS;
 
 /// Litter is remembered by the zones of a segment that it begins in.
@@ -76,9 +75,9 @@ impl Litter {
         self
     }
 
-    /// Takes the first segment from `turn` on, going round at the end and passing over a `spared` one.
-    fn take_from(&mut self, turn: SegmentId, spared: Option<SegmentId>) -> Option<(SegmentId, Zones)> {
-        let (&segment, _) = self.0.range(turn..).chain(&self.0).find(|(id, _)| Some(**id) != spared)?;
+    /// Takes the first segment from `turn` on, going round at the end.
+    fn take_from(&mut self, turn: SegmentId) -> Option<(SegmentId, Zones)> {
+        let (&segment, _) = self.0.range(turn..).chain(&self.0).next()?;
         self.0.remove_entry(&segment)
     }
 
@@ -97,8 +96,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
     let is_due = || {
         let state = shared.state.lock();
-        let spared = segment_to_spare(shared, &state);
-        state.closing || state.litter.0.keys().any(|&segment| Some(segment) != spared)
+        state.closing || !state.litter.0.is_empty()
     };
     let (sweeper, mut turn) = (shared.host.with_own_thread(), SegmentId::default());
     loop {
@@ -107,35 +105,22 @@ async fn keep_sweeping(shared: &Arc<Shared>) -> Result<()> {
             return Ok(());
         }
         let job = shared.clone();
-        turn = sweeper.unblock(move || sweep_next(&job, turn, segment_to_spare)).await?;
+        turn = sweeper.unblock(move || sweep_next(&job, turn)).await?;
     }
 }
 
 /// Sweeps all that is waiting, before any task runs.
 pub(crate) fn finish(shared: &Shared) -> Result<()> {
     while !shared.state.lock().litter.0.is_empty() {
-        sweep_next(shared, SegmentId::default(), |_, _| None)?;
+        sweep_next(shared, SegmentId::default())?;
     }
     Ok(())
 }
 
-/// The segment that is being appended to, if there have been changes since the last checkpoint and room is ample.
-/// Punching a hole locks a file, so each one there would hold up a commit. The next checkpoint brings another look.
-fn segment_to_spare(shared: &Shared, state: &State) -> Option<SegmentId> {
-    let Options { reserve_bytes, segment_bytes, .. } = shared.options;
-    let has_room = shared.directory.space().free > reserve_bytes + 2 * segment_bytes;
-    (state.live.bytes() > 0 && has_room).then(|| shared.committed().next.segment)
-}
-
 /// Returns whose turn is next.
-fn sweep_next(
-    shared: &Shared,
-    turn: SegmentId,
-    spare: fn(&Shared, &State) -> Option<SegmentId>,
-) -> Result<SegmentId> {
+fn sweep_next(shared: &Shared, turn: SegmentId) -> Result<SegmentId> {
     let mut state = shared.state.lock();
-    let spared = spare(shared, &state);
-    let Some((segment, mut zones)) = state.litter.take_from(turn, spared) else { return Ok(turn) };
+    let Some((segment, mut zones)) = state.litter.take_from(turn) else { return Ok(turn) };
     state.sweeping.0.insert(segment, zones.clone());
     let index = state.index.clone();
     drop(state);

@@ -47,24 +47,6 @@ fn crowd(node: &Node, host: &Host) {
 }
 
 #[test]
-fn the_segment_that_takes_commits_gets_its_holes_only_once_they_pause() {
-    simulate(0, async |node| {
-        let vault = open_with(&node, Options { segment_bytes: 64 << 20, ..Options::tiny() }).await.unwrap();
-        // A checkpoint that took no time would look like a pause.
-        node.set_disk_latency(Latency { usual: 100, ..Latency::QUICK });
-        fill(&vault, 10).await.into_iter().for_each(|blob| vault.lock().free_blob(blob));
-        let began = tokio::time::Instant::now();
-        while began.elapsed() < Duration::from_secs(5) {
-            vault.lock().append_blob(Bytes::from_static(b"small")).unwrap();
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        let while_busy = allocated(&node, ".log");
-        settle().await;
-        assert!(allocated(&node, ".log") + 8 * BLOB as u64 <= while_busy);
-    });
-}
-
-#[test]
 fn freed_blobs_give_their_space_back() {
     for segment_bytes in [200_000, 64 << 20] {
         simulate(0, async |node| {
