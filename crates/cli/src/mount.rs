@@ -49,9 +49,14 @@ pub struct Mount {
 }
 
 /// One thread moves about 1 GiB/s. More of them also wake one another more often, which costs a lightly loaded mount
-/// CPU. So their number grows more slowly than the machine: 2 for 4 cores, 4 for 16, and 8 for 64 or more.
+/// CPU. So their number grows more slowly than the machine.
 fn usual_threads() -> usize {
-    process::cores().isqrt().clamp(2, 8)
+    match process::cores() {
+        ..8 => 2,
+        8..32 => 4,
+        32..64 => 5,
+        64.. => 8,
+    }
 }
 
 impl Mount {
