@@ -1,7 +1,7 @@
 # The CPU of a small record
 
 **The aim was missed.** Unbuffered calls of 8 KiB, and interleaved records of 47,008 bytes, were to take half the daemons' CPU that
-they took at `bee9bf8`. This is what was gained, what was not, and why.
+they took at `bee9bf8`. This is what was gained, what was not, and why. [server-cpu.md](server-cpu.md) has the later work on the servers' half.
 
 The rig has 20 servers, 16 mounts and 64 ranks at 8+2, on one quiet virtual machine of 32 EPYC cores. CPU is that of servers and mounts,
 in seconds for each GiB. **Each figure is a single run of about three seconds**, so differences under 5% mean nothing.
