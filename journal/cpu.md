@@ -4,6 +4,7 @@ The rig with no caps: 20 servers, 16 mounts and 64 ranks on one virtual machine 
 servers and mounts, in seconds for each GiB. Variants ran in turn, three times, and the figures are in that order. The machine's host
 was shared: **two runs of one binary differed by up to 75%** in speed and 35% in CPU, so compare within a column.
 The other side of most trade-offs here is in commit `f4ce6e7`, behind environment variables.
+[mount-cpu.md](mount-cpu.md) continues this for the mount, and turns link-time optimisation on.
 
 ## The profile
 
