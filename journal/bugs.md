@@ -617,3 +617,9 @@ A member now says what it has of a record only in a step in which it sees a byte
 
 The price is that a poll may read one lookup's worth of records in a step, where it read 4,096.
 Pinned by `a_member_does_not_say_that_it_lacks_a_record_that_it_reclaimed_under_many_pages_of_marks` and `a_member_does_not_say_that_it_lacks_a_reclaimed_record_in_a_poll_of_many_chunks`.
+
+## A failed leader could name a successor that lacked the last entry
+
+*Found when an unrelated change shifted the draws of `a_leader_whose_vault_fails_names_a_successor_so_that_no_call_waits_for_an_election`.* It cost an election, and no data.
+The leader asks each voter where its log ends, and a voter read that from its tables while the leader's last append was still in Raft's queue. The answer now waits behind that queue.
+The scenario failed in 6 of 60 seeds before, and in none after.
