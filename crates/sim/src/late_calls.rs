@@ -251,17 +251,16 @@ mod tests {
             let (mut scene, servers) =
                 (Scene::set(cluster, workload, LockFamily::Range).await, servers(cluster));
             sleep(SECOND).await;
-            // Three members give it the size, and then none gets its record in time.
-            let slow = simhost::Latency { usual: 200, slow_share: 0.0, slow: 0 };
-            scene.machine.set_link_latency(Some(slow));
+            // The members give it the size, and then none gets its record in time.
+            servers.iter().for_each(|server| cluster.world.cut(server, &scene.machine));
             let mut allocating = Box::pin(scene.holder.edit_in_turn(scene.turn, Edit::Allocate(SIZE + 50)));
-            let killed_after = cluster.world.dice().millis(200..=400);
-            drop(timeout(killed_after, &mut allocating).await);
+            assert!(timeout(SECOND / 4, &mut allocating).await.is_err(), "the size is held up");
             scene.hold_up(&servers);
-            drop(timeout(SECOND, allocating).await);
-            scene.machine.set_link_latency(None);
+            servers.iter().for_each(|server| cluster.world.mend(server, &scene.machine));
+            assert!(timeout(SECOND, allocating).await.is_err(), "the record is held up");
             scene.holder.open = None;
             watch(&scene.next, LockFamily::Range, let_go(cluster, &scene.machine, &servers)).await;
+            assert_ne!(cluster.world.count_rare("write fenced for an unlock"), 0, "it had sent its record");
             Ok(())
         });
     }
