@@ -381,10 +381,11 @@ impl Tail {
         while self.waiting.contains(seat) {
             let relieved = peer.relieved.notified();
             let has_room = peer.trailing() < budget / HEALTHY_SHARE;
-            if has_room || Instant::now() >= deadline || self.outliers().contains(seat) {
-                if peer.trailing() >= budget || peer.reading(Instant::now()).down {
-                    self.deferred.give_up(seat);
-                }
+            let is_outlier = !has_room && self.outliers().contains(seat);
+            if is_outlier && peer.trailing() >= budget || peer.reading(Instant::now()).down {
+                self.deferred.give_up(seat);
+            }
+            if has_room || is_outlier || Instant::now() >= deadline {
                 return self.trailing.push((seat, peer.trail(cost)));
             }
             tokio::select! {
