@@ -19,6 +19,8 @@ const QUIET: f64 = MIB;
 /// They are also quiet below this share of their peak rate, which fades over about so many seconds.
 const TRICKLE: f64 = 1.0 / 32.0;
 const PEAK_MEMORY: f64 = 86_400.0;
+/// A client's request counts as at least this many bytes. A checkpoint in small calls moves few bytes, and keeps a server busy.
+const REQUEST_BYTES_MIN: usize = 8 << 10;
 /// A load begins at this many times the rate that is quiet, so a trickle that wavers about that rate begins none.
 const ONSET: f64 = 2.0;
 /// A load that lasts longer than this is no burst.
@@ -84,7 +86,7 @@ impl Pace {
     /// Waits until this many bytes may be moved. A client's are only counted.
     pub(crate) async fn admit(&self, priority: Priority, bytes: usize) {
         match priority {
-            Priority::Client => self.meter.lock().note(Instant::now(), bytes as f64),
+            Priority::Client => self.meter.lock().note(Instant::now(), bytes.max(REQUEST_BYTES_MIN) as f64),
             Priority::Rescue => {
                 let _turn = self.rescue_turn.lock().await;
                 self.await_allowance(bytes).await;
@@ -194,6 +196,16 @@ mod tests {
             }
         }
         admitted
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_small_requests_are_a_burst() {
+        let pace = Pace::new();
+        for _ in 0..1000 {
+            pace.admit(Priority::Client, 100).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(pace.reprieve(1 << 30).is_some());
     }
 
     #[test]
