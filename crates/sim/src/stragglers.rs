@@ -89,7 +89,7 @@ fn a_write_that_needs_a_slow_server_does_not_wait_behind_its_backlog() {
     });
 }
 
-/// The budget is small, so the healthy servers' backlogs would fill if they were charged for the stopped one's.
+/// The budget is small, so the stopped server's backlog is full after a few writes.
 #[test]
 fn once_a_stopped_server_is_known_no_write_waits_at_all() {
     let plan = |dice: &Dice| Plan { trailing_budget: 64 << 10, ..Plan::quiet(dice, "2+3", 5) };
