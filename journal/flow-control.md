@@ -1,5 +1,7 @@
 # Flow control toward stragglers
 
+The limit of 250 ms on a backlog, and urgent writes, have since been deleted: see [stragglers.md](stragglers.md).
+
 **The problem.** A write returns on all but one acknowledgement, which removes backpressure from the slowest
 server. A probe that skipped whenever a queue passed 32 MiB skipped a fragment in 7% of writes on a healthy
 cluster, and each skipped fragment costs k reads to heal. But a server that really is slow must be left behind.

@@ -1,5 +1,7 @@
 # More slow servers than a group can spare
 
+Laggards have since been replaced: see [stragglers.md](stragglers.md).
+
 **The problem.** The reference checkpoint at `b0181fe` missed 60 s, and skipped three or four times as many fragments as older code.
 Its logs showed two or three slow servers at all times, and a longest write of 2.5 s against 1.0.
 
