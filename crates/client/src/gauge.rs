@@ -17,24 +17,18 @@ const SILENCE: Duration = Duration::from_millis(600);
 pub(crate) const LEAST_COST: usize = 4096;
 /// A server whose connection failed is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
+/// An outlier's rate is this many times lower than the median of its group.
+const OUTLIER_FACTOR: f64 = 4.0;
 
-/// What it takes to call a server an outlier.
+/// For how many seconds, within [`MEMORY`], a client must have waited for a server before it calls it an outlier.
 #[derive(Clone, Copy)]
-pub(crate) struct Proof {
-    /// The client has waited for it this many seconds, within [`MEMORY`].
-    waited: f64,
-    /// Its rate is this many times lower than the median of its group.
-    factor: f64,
-}
+pub(crate) struct Proof(f64);
 
 impl Proof {
     /// Reading around a server costs only some decoding, and deferring its fragments only some memory.
-    pub(crate) const TO_AVOID: Self = Self { waited: 0.15, factor: 4.0 };
+    pub(crate) const TO_AVOID: Self = Self(0.15);
     /// Not waiting for one lets its backlog grow, until it is skipped. That costs k reads to heal.
-    pub(crate) const TO_LEAVE: Self = Self { waited: 0.55, factor: 4.0 };
-    /// For a server that has been left far behind already. Without this hysteresis, one near the threshold would make
-    /// all writers wait each time that it crossed it.
-    pub(crate) const TO_STAY_BEHIND: Self = Self { factor: 2.0, ..Self::TO_LEAVE };
+    pub(crate) const TO_LEAVE: Self = Self(0.55);
 }
 
 /// Why a client is waiting for a server.
@@ -194,7 +188,7 @@ impl Reading {
 
     /// Whether it is down, or far slower than a group whose [`Self::median`] this is.
     pub(crate) fn is_outlier(&self, median: f64, proof: Proof) -> bool {
-        self.down || self.waited >= proof.waited && self.rate.is_some_and(|rate| rate * proof.factor < median)
+        self.down || self.waited >= proof.0 && self.rate.is_some_and(|rate| rate * OUTLIER_FACTOR < median)
     }
 }
 

@@ -422,10 +422,7 @@ impl Tail {
     }
 
     fn outliers(&self) -> Seats {
-        let far_behind = self.servers.options().trailing_budget / 4 * 3;
-        let is_far_behind = |&seat: &Seat| self.roster.peer(seat).trailing() >= far_behind;
-        let staying = self.roster.outliers(Proof::TO_STAY_BEHIND);
-        self.roster.outliers(Proof::TO_LEAVE).iter().chain(staying.iter().filter(is_far_behind)).collect()
+        self.roster.outliers(Proof::TO_LEAVE)
     }
 
     async fn hear_all(&mut self) {
