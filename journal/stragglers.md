@@ -65,6 +65,8 @@ and no healthy run skipped a fragment. Placement differs from cluster to cluster
 | 12+3 | 1.25 | 6.23 | 1.09 | 1.10 | 1.39 | 1.20 | 4.85 | 1.03 | 1.08 |
 | 8+3 | 1.38 | 6.88 | 1.03 | 1.10 | 1.14 | 0.75 | 4.92 | 1.07 | 1.09 |
 
+Those runs shared the machine with builds. When it was quieter, 16+4 took 5.82, 5.75 and 5.76 s healthy (69 to 70% of raw), and 6.10, 6.03 and 6.01 s with three slow servers.
+
 Narrower groups have better ratios, but 16+4 is the fastest in seconds in every write but one: with six slow servers 12+4 took 7.5 s against 7.7.
 
 ## What it costs elsewhere
@@ -82,7 +84,17 @@ Narrower groups have better ratios, but 16+4 is the fastest in seconds in every 
 Restarts read at 92% of raw, and at 87% with a server stopped or dead. One saturated run of 64 s skipped nothing. Longest calls are a little longer than before, and a restarted
 server costs 3% where it cost nothing. That was not traced.
 
-UNCAPPED
+On the same machine, the old and new code in turn:
+
+| | old | new |
+|---|---|---|
+| Deep queues (512 ranks, 16 servers at 100 Mbit/s): seconds | 14.2, 14.2 | 14.2, 14.2 |
+| The same: fragments skipped, though all servers are healthy | 233, 216 | 0, **2** |
+| Uncapped and bound by CPU (20 servers, 4 mounts, 6 GiB): seconds | 4.7, 2.8, 2.6 | 4.0, 3.3, 2.7 |
+| The same, with one server at 200 Mbit/s | 3.6, 3.4, 5.0 | 4.5, 4.7, 4.2 |
+
+**The last row may be a loss,** though these runs are noisy. On fast links 1 MiB trails at once, and writers then wait 0.8 s for the proof of an outlier, as they did before. That
+happens once, which matters in a run of 3 s and not in a checkpoint. The rest was not traced.
 
 ## Healing
 
@@ -97,4 +109,6 @@ Three of those and a stopped one cause 520 GiB of reads for decoding, or 27 s of
   makes, and at 8+2 the longest calls were 1.3 to 2.2 s. The limit is back.
 - **Pausing by the mean of recent latencies.** After a stall of 3 s the mean took several pauses to fall, and a healthy server was skipped. The last answer alone is used.
 - **Giving up at a full backlog without asking whether the server is an outlier.** Under deep queues a healthy backlog can fill too.
+- **Wrong guess: that the uncapped case needed hysteresis,** which laggards had given. Staying an outlier at half the median took 6.7, 4.3 and 3.8 s against a healthy 4.3, 3.1 and 2.9,
+  which is no gain. It is the commit "Keep leaving a server behind while it has half its group's rate", and was reverted.
 - **An old bug:** a healthy member's fragment counted toward its backlog until the write's *last* member answered. Beside a stopped server, every backlog looked full.
