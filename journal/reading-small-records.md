@@ -58,7 +58,7 @@ Compaction moves about 2.4 times the file's bytes into the servers. So by arithm
 
 **Compaction can also run during the checkpoint.** A server takes its clients for quiet below 1/32 of the highest rate that it has lately seen (`store/src/pace.rs`), and a checkpoint in 8 KiB calls
 can be that slow beside an earlier one in 1 MiB calls. Three such runs wrote at 18 to 28 MiB/s, a little over half the usual rate of their builds, and their restarts took only 116 to 254 disk reads
-for each MiB. Compaction is inferred from that: its counter was not read. This is not fixed.
+for each MiB. Compaction is inferred from that: its counter was not read.
 Each request of a client now counts as at least 8 KiB. The gain was not measured by itself.
 
 Records of 64 KiB or 47,008 bytes waste too little, and **are never compacted**. Their restart stays as it is.
