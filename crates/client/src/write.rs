@@ -304,7 +304,9 @@ impl Sending<'_> {
     }
 
     fn defer(&mut self, seat: Seat, target: Target) {
-        let (peer, fragment) = (self.roster.peer(seat).clone(), self.fragments[seat.index()].clone());
+        // A record's fragments share one allocation. Without a copy, this one would keep them all in memory.
+        let fragment = Bytes::copy_from_slice(&self.fragments[seat.index()]);
+        let peer = self.roster.peer(seat).clone();
         let (write, (signal, needed)) = (self.request(), oneshot::channel());
         tracing::debug!(rare = "deferred a fragment", %seat);
         self.deferred.0.push((seat, signal));
