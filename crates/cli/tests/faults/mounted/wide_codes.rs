@@ -85,7 +85,11 @@ fn at_16_and_4_work_goes_on_after_four_servers_of_a_healed_cluster_are_lost_toge
     trial.start_load()?;
     lost.into_iter().try_for_each(|node| await_rebuilt(&trial, node))?;
     trial.conclude()?;
-    verify_without(&mut trial, [voters[2], voters[3], others[2], others[3]])
+    // Two more servers vote now, and the metadata service rides out only two voters down.
+    let (voters, mut others) = voters_and_others(&trial)?;
+    assert!(!voters.iter().any(|voter| lost.contains(voter)), "a lost server still votes");
+    others.retain(|other| !lost.contains(other));
+    verify_without(&mut trial, [voters[0], voters[1], others[0], others[1]])
 }
 
 #[test]
