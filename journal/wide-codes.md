@@ -10,7 +10,7 @@ space and stalls no group. But it sends twice the messages for each record, need
 
 The widest of 2+2, 4+2, 8+2, 12+3 and 16+4 that leaves a domain spare (`DEFAULT_CODES` in `layout/src/code.rs`). The last three take the same
 space. The two wide ones need 32 servers as well. If 3% of servers are slow, as on the machines that we have measured, a cluster of 20 has two slow ones
-12% of the time, one of 32 has them 25%, and one of 64 has them 58%. A small cluster would pay for the messages always, and gain seldom. The line is a judgement. This table is provisional: 12+4 and 8+3 are simulated too, and have yet to be measured against it on a mix of work.
+12% of the time, one of 32 has them 25%, and one of 64 has them 58%. A small cluster would pay for the messages always, and gain seldom. The line is a judgement. [stragglers.md](stragglers.md#the-codes) compares 16+4, 12+4, 12+3 and 8+3 where the links are the limit.
 
 64 servers in 16 racks cannot give a group 20 domains. There were two choices.
 
@@ -18,6 +18,31 @@ space. The two wide ones need 32 servers as well. If 3% of servers are slow, as 
 |---|---|---|
 | 16+4, with up to two seats in a rack | The widest code everywhere. | A write that has returned is on 17 servers. A rack takes two, which leaves 15, and 16 are needed. To be safe, a write would have to wait for k + 2, and could skip only two members. |
 | **12+3, one seat in each rack** | "Survives the loss of a domain" keeps one meaning, and no quorum rule changes. It also skips two members. | After a rack is lost and rebuilt, no domain is spare. |
+
+## On machines that are short of CPU
+
+An earlier trial had 16+4 within 7% of 8+2 on separate machines, and **we wrongly expected that to hold.** On 64 servers and 64 clients of 3 cores, with 256 mounts, it cost a quarter.
+512 ranks wrote 80 GiB in unbuffered 1 MiB calls, with the codes in turn on one cluster at `64e6edb`. These files were not read back.
+
+| code | messages for each MiB | seconds | median call, ms |
+|---|--:|---|---|
+| 8+2 | 12.5 | 7.5; 7.1; 7.4 | 32 to 33 |
+| 12+3 | 18.8 | 8.3; 7.9; 8.6 | 35 to 39 |
+| 16+4 | 25 | 9.2; 9.1; 11.8 | 41 to 42 |
+
+Larger chunks split fewer calls into two records. At 16+4, in a build without link-time optimisation, and while the machines were noisier:
+
+| chunk | seconds | median call, ms |
+|---|---|---|
+| 4 MiB | 10.8; 11.4 | 47; 42 |
+| 8 MiB | 11.5; 9.8 | 46; 42 |
+| 16 MiB | 9.5; 10.1 | 36; 38 |
+
+So 16 MiB may win back half of the loss. It was left, because each doubling costs about a point of the rate on capped links, where 16+4 has none to spare, and it would quadruple the narrow first chunk.
+
+At [full size](../docs/PERFORMANCE.md#the-reference-checkpoint-on-256-mounts), with three servers slow and one lost, 16+4 took 70.6 s and 12+3 took 58.3 s, in one run each. On the rig the order is the
+reverse: 16+4 is 4% faster when healthy and 12% faster beside six slow servers. It also had the shorter longest call in both places, and survives one more loss. Buffered writes met the bar with it.
+**16+4 stays the default, but the choice is close, and rests on few runs.** A site whose servers are short of CPU should use 12+3, and `code set` changes it at any time.
 
 ## Small files
 
