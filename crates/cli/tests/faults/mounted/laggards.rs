@@ -1,6 +1,9 @@
 //! Writers go around several slow servers and a silent one. Then another is lost, before anything has healed.
 
-use anyhow::{Result, ensure};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use harness::{Node, Plan};
 use soak::Trial;
 
@@ -85,4 +88,60 @@ fn a_server_is_lost_for_good_while_three_are_slow_and_one_is_dead_as_root() -> R
     await_rebuilt(&trial, lost)?;
     trial.conclude()?;
     verify_without(&mut trial, [SLOW[0], SILENT])
+}
+
+/// As many servers as there are parities are slow or stopped, so each write defers fragments and still needs one of
+/// those servers. The mounts die as `fsync` returns, with what they had deferred, and a prompt server is lost with them.
+fn lose_the_deferred_fragments(plan: Plan, slow: usize, stopped: usize) -> Result<()> {
+    let mut trial = Trial::start(binary(), plan, LINKS)?;
+    let (voters, others) = voters_and_others(&trial)?;
+    let (lost, stragglers) = (voters[0], &others[..slow + stopped]);
+    let mounts = [0, 1].map(Node::Mount);
+    let (mut job, mut writer) = (Job::new(&mut trial, 32)?, trial.recorder(0)?);
+    job.checkpoint("checkpoint")?;
+    stragglers[..slow].iter().try_for_each(|&node| trial.wiring().throttle(node, 10))?;
+    stragglers[slow..].iter().try_for_each(|&node| trial.cluster.pause(node))?;
+    job.checkpoint("first")?;
+    trial.stop_load()?;
+
+    // This file has one writer, who may buffer it, and is still open when its mount dies.
+    let log = writer.create_write_only("log")?.context("it cannot be created")?;
+    thread::scope(|scope| {
+        let checkpoint = scope.spawn(|| job.checkpoint("checkpoint"));
+        for offset in (0..).step_by(50_001).take_while(|_| !checkpoint.is_finished()) {
+            succeeded(writer.write(&log, offset % (16 * MIB), 50_001)?)?;
+            thread::sleep(Duration::from_millis(5));
+        }
+        checkpoint.join().expect("the job panicked")?;
+        succeeded(writer.sync(&log)?)
+    })?;
+    // The stragglers die too, and so lose what was waiting in their sockets.
+    trial.cluster.kill_all(mounts.into_iter().chain([lost]).chain(stragglers.iter().copied()))?;
+    drop((job, writer, log));
+    trial.wipe(lost)?;
+    throttle_all(&trial, 10_000)?;
+    stragglers.iter().copied().chain(mounts).try_for_each(|node| trial.cluster.start(node))?;
+    trial.verify()?;
+
+    trial.cluster.start(lost)?;
+    trial.cluster.wait_healthy()?;
+    let status = trial.cluster.status()?;
+    let healed = stragglers.iter().map(|&node| traffic(&trial, &status, node, "healed_bytes"));
+    ensure!(healed.sum::<u64>() > 0, "no fragment was lost with the mounts");
+    verify_without(&mut trial, [voters[1], voters[2]])
+}
+
+#[test]
+fn synced_writes_survive_their_deferred_fragments_and_a_server_as_root() -> Result<()> {
+    lose_the_deferred_fragments(plan(&[PATIENT]), 1, 1)
+}
+
+#[test]
+fn synced_writes_survive_their_deferred_fragments_and_a_server_when_buffered_as_root() -> Result<()> {
+    lose_the_deferred_fragments(Plan { mount_flags: vec!["--buffered".into()], ..plan(&[PATIENT]) }, 2, 0)
+}
+
+#[test]
+fn synced_writes_survive_their_deferred_fragments_and_a_server_at_16_and_4_as_root() -> Result<()> {
+    lose_the_deferred_fragments(Plan { servers: 21, code: Some("16+4".into()), ..plan(&[PATIENT]) }, 2, 2)
 }
