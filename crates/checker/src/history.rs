@@ -5,6 +5,7 @@
 
 use crate::{Contents, Stamp};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 
 /// A request. `file` is the file's id, as [`Outcome::File`] gives it; a name is a whole path.
@@ -124,7 +125,8 @@ pub struct Ticket(usize);
 pub struct History {
     events: Vec<Event>,
     latest: u64,
-    pub(crate) has_writes_in_doubt: bool,
+    /// Each file that a server extended over a write in doubt, with the size that it gave it.
+    pub(crate) extensions: BTreeSet<(u64, u64)>,
 }
 
 impl History {
@@ -160,10 +162,15 @@ impl History {
         }
     }
 
-    /// Notes that a server has extended a file over a write that was in doubt. A write that did not succeed may then
-    /// leave its file longer without its bytes. Nothing else is judged differently.
-    pub fn note_write_in_doubt(&mut self) {
-        self.has_writes_in_doubt = true;
+    /// Notes each file that a server's log says it extended over a write in doubt. A write to that file that did not
+    /// succeed, and that ends at the logged size, may then leave it that long without its bytes. Nothing else is judged
+    /// differently.
+    pub fn note_writes_in_doubt(&mut self, log: &str) {
+        let lines = log.lines().filter(|line| line.contains("extending a file over a write"));
+        self.extensions.extend(lines.filter_map(|line| {
+            let field = |name| line.split(' ').find_map(|word| word.strip_prefix(name)?.parse::<u64>().ok());
+            field("file=").zip(field("size="))
+        }));
     }
 
     /// Every call.

@@ -40,7 +40,7 @@ use timeline::Timeline;
 pub fn check_buffered(history: &History, callers: &[Caller]) -> Result<Summary, Violation> {
     for unsynced in [Unsynced::Pending, Unsynced::Kept] {
         let mut relaxed = buffered::relax(history, callers, unsynced);
-        relaxed.has_writes_in_doubt = history.has_writes_in_doubt;
+        relaxed.extensions.clone_from(&history.extensions);
         check(&relaxed)?;
     }
     Ok(Summary::of(history))
@@ -59,10 +59,11 @@ pub fn check(history: &History) -> Result<Summary, Violation> {
             None => on_names.push(event),
         }
     }
-    for events in by_file.into_values() {
+    for (file, events) in by_file {
         let timeline = Timeline::new(events);
         bytes::check(&timeline)?;
-        size::check(&timeline, history.has_writes_in_doubt)?;
+        let extensions = history.extensions.iter().filter(|(extended, _)| *extended == file);
+        size::check(&timeline, &Vec::from_iter(extensions.map(|&(_, size)| size)))?;
     }
     names::check(on_names)?;
     Ok(Summary::of(history))

@@ -361,16 +361,16 @@ fn write_only_nodes_overwrite_each_other_in_order_only_after_a_sync() {
 }
 
 #[test]
-fn only_a_failed_write_may_end_a_file_with_a_hole_and_only_once_one_was_in_doubt() {
-    let is_accepted = |outcome, in_doubt| {
+fn only_a_failed_write_may_end_a_file_with_a_hole_and_only_where_a_server_extended_it() {
+    let is_accepted = |outcome, log: &str| {
         let write = event(0..1, Call::Write { file: FILE, offset: 0, len: 10, stamp: Stamp(1) }, outcome);
         let mut history = History::from_iter([write, read(2..3, &[(HOLE, 10)])]);
-        if in_doubt {
-            history.note_write_in_doubt();
-        }
+        history.note_writes_in_doubt(log);
         check(&history).is_ok()
     };
     let failed = || Outcome::Failed("its client died".into());
-    assert!(is_accepted(failed(), true));
-    assert!(!is_accepted(failed(), false) && !is_accepted(Outcome::Done, true));
+    let extended = |file, size| format!("WARN extending a file over a write file={file} size={size}\n");
+    assert!(is_accepted(failed(), &extended(FILE, 10)));
+    assert!(!is_accepted(failed(), "") && !is_accepted(Outcome::Done, &extended(FILE, 10)));
+    assert!(!is_accepted(failed(), &extended(FILE + 1, 10)) && !is_accepted(failed(), &extended(FILE, 9)));
 }

@@ -104,8 +104,8 @@ async fn run(
         biased;
         ended = life => ended,
         never = cluster.supervise() => match never {},
-        never = workload.watch_for_doubts(world) => match never {},
     };
+    workload.note_writes_in_doubt(world);
     // A wrong answer matters more than whatever else went wrong, and often explains it.
     let summary = workload.check().map_err(Failure::Broken)?;
     workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;

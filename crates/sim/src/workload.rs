@@ -202,11 +202,9 @@ impl Workload {
         self.0.ledger.lock().history.clone()
     }
 
-    /// Tells the checker when a server extends a file over a write in doubt.
-    pub(crate) async fn watch_for_doubts(&self, world: &World) -> std::convert::Infallible {
-        world.next_rare("file extended over a write in doubt").await;
-        self.0.ledger.lock().history.note_write_in_doubt();
-        std::future::pending().await
+    /// Tells the checker which files the servers have extended over writes in doubt.
+    pub(crate) fn note_writes_in_doubt(&self, world: &World) {
+        self.0.ledger.lock().history.note_writes_in_doubt(&world.rare_warnings());
     }
 
     pub(crate) fn complaint(&self) -> Option<String> {
