@@ -280,6 +280,8 @@ pub(crate) struct Worker {
     opened: Duration,
     /// What it is opened for. Only buffered files are ever opened just to write.
     access: Access,
+    /// What the file that is open was opened for. It differs from `access` after an open has failed.
+    opened_for: Access,
     /// Tells this open from all others.
     descriptor: u64,
 }
@@ -293,6 +295,7 @@ impl Worker {
             open: None,
             opened: Duration::ZERO,
             access: Access::READ_WRITE,
+            opened_for: Access::READ_WRITE,
             descriptor: 0,
         }
     }
@@ -433,7 +436,7 @@ impl Worker {
         let call = Call::Create { name: name.into(), exclusive };
         let began = self.workload.0.world.elapsed();
         let created = self.record(call, create, |created| Outcome::File(created.handle.id().0)).await?;
-        (self.open, self.opened) = (Some(created.handle), began);
+        (self.open, self.opened, self.opened_for) = (Some(created.handle), began, self.access);
         let descriptors = &mut self.workload.0.ledger.lock().descriptors;
         *descriptors += 1;
         self.descriptor = *descriptors;

@@ -94,7 +94,7 @@ impl Worker {
         let view =
             if self.workload.excuses().may_have_lapsed(machine, self.opened.saturating_sub(LEASELESS_MAX)) {
                 View::CutOff
-            } else if self.access == Access::WRITE {
+            } else if self.opened_for == Access::WRITE {
                 View::WriteOnly
             } else {
                 View::Reading
