@@ -623,3 +623,14 @@ Pinned by `a_member_does_not_say_that_it_lacks_a_record_that_it_reclaimed_under_
 *Found when an unrelated change shifted the draws of `a_leader_whose_vault_fails_names_a_successor_so_that_no_call_waits_for_an_election`.* It cost an election, and no data.
 The leader asks each voter where its log ends, and a voter read that from its tables while the leader's last append was still in Raft's queue. The answer now waits behind that queue.
 The scenario failed in 6 of 60 seeds before, and in none after.
+
+## The simulator judged a write-only descriptor as a reader's
+
+*Seed 25211905 at `cc87a32`,* reported as a stale read of a buffered file. A worker's open for reading had failed, so it kept its write-only descriptor, but was already labelled a reader.
+The label now comes from the open that succeeded. The seed replays with the same calls, and passes.
+
+## Open: a voter that is taken in again can depose the leader
+
+*Seed 25040515 at `cc87a32`. Not fixed. No answer was wrong.* Two voters stood in the same term, and the loser's disk hung. It lost its seat, but kept its vote for itself. When it was
+taken in again, that vote outranked the leader's, because openraft orders votes by term and then by id. The election that followed outlasted a truncate's deadline of 2 s.
+The leader could ask for the returning voter's vote first, and hand over if that is higher. That is untried.

@@ -85,3 +85,22 @@ Half an hour earlier, a build with packing gave 0.92, 0.98, 0.94 and 0.94 in the
 Buffering is not the cause: in both sittings the file read as fast, within 4%, whichever way it was written, with the same disk reads. Neither kind of read uses read-ahead. Each is three or eight
 lookups, and all the time goes on the fixed cost of a request. The profiles of both commits are flat, and have the same shape. Our own code has a larger share now, most likely for
 authenticating each message and for users' shares, but no single function accounts for it.
+
+## Open: compaction slows a long checkpoint in small unbuffered calls
+
+On the quiet machine of 32 cores, the sweep's unbuffered 8 KiB calls wrote 31 MiB/s at `b657067`, against 68 at `bee9bf8`. That followed the change which counts small requests toward a burst,
+so **that change did not cure it**. On a noisier machine of that size, one run each:
+
+| 8 KiB calls, MiB/s | write | its restart |
+|---|--:|--:|
+| After the sweep's earlier cases: `bee9bf8` | 57 | 54 |
+| now | 45 | 198 |
+| now, with no pause before commits | 41 | 174 |
+| **now, with compaction switched off** | **67** | 126 |
+| On a cluster that had been loaded for only a few seconds: now; without compaction | 65; 66 | 109; 133 |
+
+So compaction is the likely cause. The cases follow one another with no lull, the load outlasts the 45 s of a burst, and background work then gets most of what is left of the peak rate.
+That share is counted in bytes, though compacting small records costs mostly disk reads and CPU. A real checkpoint in such calls outlasts a burst by itself. Why `bee9bf8` suffers less was not traced.
+
+Two fixes were considered, and neither was built. Compaction that is not urgent could wait until clients are quiet, but a busy cluster would then never reclaim that space. Or it could wait until
+the *file* has been left alone, but the simulator would then compact far less often beside writes, and would need another way to reach those races. The second looks right.
