@@ -23,6 +23,11 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
     let mut trial = Trial::start(binary(), plan, PLAIN)?;
     let (voters, others) = voters_and_others(&trial)?;
     Job::new(&mut trial, 16)?.checkpoint("finished")?;
+    // A mount that opens the file afresh must tell its first group before it writes to any other. All ranks would
+    // stall there, and that group may not include the absent server. So each mount keeps the file open.
+    let mut holders = [trial.recorder(0)?, trial.recorder(1)?];
+    let held = holders.iter_mut().map(|holder| holder.create("interrupted", false));
+    let held = held.collect::<Result<Vec<_>>>()?;
     Job::new(&mut trial, 32)?.checkpoint("interrupted")?;
     let mut job = Job::new(&mut trial, 64)?;
     trial.excusing_errors(|trial| {
@@ -35,7 +40,7 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
         })?;
         trial.kill_load()
     })?;
-    drop(job);
+    drop((job, held));
     let absent = voters[0];
     trial
         .cluster
