@@ -33,13 +33,16 @@ pub enum Error {
     /// The metadata service gave no reply.
     #[error(transparent)]
     Meta(#[from] crate::MetaError),
+    /// The calling process has died, so the rest of its change was not sent.
+    #[error("the process that made the call has died")]
+    CallerGone,
 }
 
 impl Error {
     /// What a system call reports.
     pub fn errno(&self) -> i32 {
         match self {
-            Self::Unavailable | Self::UnknownGroup(_) | Self::Meta(_) => libc::EIO,
+            Self::Unavailable | Self::UnknownGroup(_) | Self::Meta(_) | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
             Self::Stale => libc::ESTALE,
             Self::Full => libc::ENOSPC,

@@ -73,7 +73,7 @@ impl Door {
         let (work, give_up) = (work(self.volume.clone(), caller), self.on_death(request, &caller));
         let volume = self.volume.clone();
         Box::pin(async move {
-            let outcome = unless(give_up, work).await;
+            let outcome = unless(give_up, caller.liveness().scope(work)).await;
             if let (Err(Errno::ESTALE), Some(thread)) = (&outcome, caller.thread) {
                 volume.lanes.note_stale(caller.uid, thread);
             }
@@ -105,7 +105,7 @@ impl Door {
                 return reply.error(errno);
             }
         }
-        let work = self.volume.take_in(write, bytes);
+        let work = caller.liveness().scope(self.volume.take_in(write, bytes));
         let give_up = self.on_death(request, &caller);
         self.runtime.spawn(async move {
             let outcome = unless(give_up, work).await;
