@@ -67,7 +67,7 @@ pub(crate) fn relax(history: &History, callers: &[Caller], unsynced: Unsynced) -
     calls.sort_by_key(|(event, _)| event.start);
     let mut relaxed: Vec<Event> = calls.iter().map(|&(event, _)| event.clone()).collect();
     for (index, &(change, writer)) in calls.iter().enumerate() {
-        let (Call::Write { file, .. }, Outcome::Done) = (&change.call, &change.outcome) else { continue };
+        let Call::Write { file, .. } = &change.call else { continue };
         let later = || {
             let later = calls.iter().enumerate().skip(index + 1);
             later.filter(|(_, (event, _))| event.start > change.end && event.call.file() == Some(*file))
@@ -78,6 +78,8 @@ pub(crate) fn relax(history: &History, callers: &[Caller], unsynced: Unsynced) -
             .find(|(event, caller)| is_own(caller) && matches!(event.call, Call::Sync { .. }));
         let stored_by = match own_sync {
             Some((sync, _)) if sync.outcome == Outcome::Done => Some(sync.end),
+            // Some of a write that failed may be in the buffer.
+            _ if !change.is_definite() => Some(u64::MAX),
             _ if unsynced == Unsynced::Kept => stored_without_own_sync(&calls, change, writer),
             _ => None,
         };
@@ -88,7 +90,7 @@ pub(crate) fn relax(history: &History, callers: &[Caller], unsynced: Unsynced) -
         for (other, (event, caller)) in later().take_while(|(_, (event, _))| event.start <= stored_by) {
             match event.call {
                 _ if !caller.may_miss(writer) => {}
-                Call::Read { .. } | Call::Stat { .. } => {
+                Call::Read { .. } | Call::Stat { .. } if change.is_definite() => {
                     relaxed[other].start = relaxed[other].start.min(change.start)
                 }
                 Call::Write { .. } if overlap(&change.call, &event.call) => {

@@ -2,10 +2,12 @@
 //!
 //! A truncate counts as a write of zeros from its size on. For each byte we keep its *candidates*:
 //! the writes that have ended and may still be there. A read must return a candidate's byte, or that
-//! of a write which runs beside it. A candidate leaves in two ways, and only if it succeeded:
+//! of a write which runs beside it. A candidate leaves in two ways:
 //!
-//! - It is overwritten: a write that began after it had returned has succeeded (promise 3).
-//! - It has lost: a read with no write beside it returned something else (promise 4).
+//! - It is overwritten: a write that began after it had returned or failed has succeeded (promise 3).
+//! - It has lost: it succeeded, and a read with no write beside it returned something else (promise 4).
+//!
+//! So no read rules out a call that failed, which may still show where nothing has been written since.
 
 use crate::contents::Fill;
 use crate::timeline::{Step, Timeline};
@@ -55,8 +57,13 @@ impl<'a> Source<'a> {
         self.event.is_none_or(Event::is_definite)
     }
 
+    /// The service carries on with a truncate that its caller gave up, so it may be under way at any later time.
+    fn is_failed_truncate(&self) -> bool {
+        self.fill == Fill::Zeros && !self.succeeded()
+    }
+
     fn precedes(&self, other: &Event) -> bool {
-        self.event.is_none_or(|event| event.effective_by() < other.start)
+        self.event.is_none_or(|event| event.precedes(other))
     }
 }
 
@@ -172,10 +179,13 @@ impl<'a> Candidates<'a> {
             source.succeeded() && if is_whole { source.fill != fill } else { !source.gives(at, fill) }
         };
         // A truncate beside the read cannot be where its data came from.
-        let is_quiet = beside().all(|source| source.fill == Fill::Zeros && fill != Fill::Zeros);
+        let mut under_way = beside().chain(open().filter(|source| source.is_failed_truncate()));
+        let is_quiet = under_way.all(|source| source.fill == Fill::Zeros && fill != Fill::Zeros);
+        drop(under_way);
         if is_quiet && open_here().any(loses) {
             // A failed write may have landed only just before this read ended.
-            let since = if open().all(Source::succeeded) { read.start } else { read.end.saturating_add(1) };
+            let is_settled = open().all(|source| source.succeeded() || source.is_failed_truncate());
+            let since = if is_settled { read.start } else { read.end.saturating_add(1) };
             let candidates = self.edit(at..end).flat_map(|(_, candidates)| candidates);
             for loser in candidates.filter(|candidate| loses(&candidate.source)) {
                 loser.suffer(Defeat { since, read, fill });

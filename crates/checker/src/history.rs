@@ -53,7 +53,8 @@ impl Call {
 pub enum Outcome {
     /// It never returned, and its client may be working on it still.
     Pending,
-    /// An error, or the death of its client. It may take effect all the same, at any later time.
+    /// An error, or the death of its process or its client. It may take effect all the same, even later. But a write,
+    /// truncate or fallocate never takes effect over a change that began after its `end`.
     Failed(String),
     /// Success, with nothing to tell.
     Done,
@@ -76,7 +77,7 @@ pub struct Event {
     pub client: u32,
     /// No later than the call began.
     pub start: u64,
-    /// No earlier than it returned; `u64::MAX` while it is pending.
+    /// No earlier than it returned, or than its process was reaped; `u64::MAX` while it is pending.
     pub end: u64,
     /// What was asked.
     pub call: Call,
@@ -90,9 +91,9 @@ impl Event {
         !matches!(self.outcome, Outcome::Pending | Outcome::Failed(_))
     }
 
-    /// The time after which the call can have no new effect.
-    pub(crate) fn effective_by(&self) -> u64 {
-        if self.is_definite() { self.end } else { u64::MAX }
+    /// Whether this change is ordered before that one. So is one that failed, though it may show only later.
+    pub(crate) fn precedes(&self, other: &Event) -> bool {
+        self.end < other.start
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {

@@ -9,9 +9,10 @@
 //!
 //! A [`LockedFile`] is stricter, for a file that is only used under a lock.
 //!
-//! It allows all that the design leaves open. A call that failed, or never returned, may take effect
-//! at any later time, in whole or in part. No call is atomic over more than one byte. A read that
-//! overlaps a write in time may see either side of it.
+//! It allows all that the design leaves open. A call that failed, or whose process was killed, may take effect in
+//! whole or in part, and may show only later. But such a write, truncate or fallocate is ordered before every change
+//! that began after its end. A call that never returned, and whose process nobody saw die, has no end.
+//! No call is atomic over more than one byte. A read that overlaps a write in time may see either side of it.
 //!
 //! It takes the design's strict reading of durability: a write counts from the moment it returns, so
 //! `fsync` changes no verdict. For buffered files, [`check_buffered`] relaxes that.

@@ -1,7 +1,7 @@
 //! Judges every size that stat reports, and every end of file that a read implies.
 //!
 //! Each write, fallocate and truncate makes a *claim* on the size. A claim stands until a truncate
-//! that began after it had returned has succeeded. The size is at least every successful claim, less
+//! that began after it had returned or failed has succeeded. The size is at least every successful claim, less
 //! what truncates may have cut from it, and some claim must account for it. Once a stat has seen the
 //! outcome of calls that raced, that is the only outcome.
 
@@ -87,7 +87,7 @@ impl<'a> Claim<'a> {
     }
 
     fn precedes(&self, other: &Claim) -> bool {
-        self.event.effective_by() < other.event.start
+        self.event.precedes(other.event)
     }
 
     fn voids(&self, old: &Claim) -> bool {

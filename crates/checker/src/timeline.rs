@@ -45,18 +45,10 @@ impl<'a> Timeline<'a> {
                 to_come.split_at(to_come.partition_point(|change| change.start < observation.start));
             running.extend(begun);
             let mut ended: Vec<_> =
-                running.extract_if(.., |change: &mut &Event| stops(change) < observation.start).collect();
+                running.extract_if(.., |change: &mut &Event| change.end < observation.start).collect();
             ended.sort_by_key(|change| change.end);
             let meanwhile = to_come.iter().take_while(|change| change.start <= observation.end);
             Step { ended, concurrent: running.iter().chain(meanwhile).copied().collect(), observation }
         })
-    }
-}
-
-/// When a change was last worked on. The service carries on with a truncate that its caller gave up.
-fn stops(change: &Event) -> u64 {
-    match change.call {
-        Call::Truncate { .. } => change.effective_by(),
-        _ => change.end,
     }
 }

@@ -14,6 +14,7 @@ enum Flaw {
     AcknowledgesEarly,
     TruncatesOnlyTheSize,
     AppliesARenameTwice,
+    LandsOverLaterChanges,
 }
 
 /// A call, and the parts of it that are still to be done, each at an instant of its own.
@@ -74,6 +75,9 @@ impl World {
             14 => Call::Rename { from: name, to },
             _ => Call::Unlink { name },
         };
+        if !matches!(self.flaw, Some(Flaw::LandsOverLaterChanges | Flaw::AcknowledgesEarly)) {
+            self.decide_late_parts(&call);
+        }
         let parts = match call {
             Call::Write { stamp, .. } => (offset / CHUNK..=(offset + len - 1) / CHUNK)
                 .map(|chunk| (offset.max(chunk * CHUNK), (offset + len).min((chunk + 1) * CHUNK)))
@@ -82,6 +86,23 @@ impl World {
             _ => vec![call.clone()],
         };
         Running { ticket: self.history.begin(client as u32, 0, call), parts, outcome: Outcome::Done }
+    }
+
+    /// What is left of failed calls happens before a later change that it could undo, or never.
+    fn decide_late_parts(&mut self, next: &Call) {
+        let could_undo = |late: &mut Call| match (&*late, next) {
+            (&Call::Write { offset: a, len: a_len, .. }, &Call::Write { offset: b, len: b_len, .. }) => {
+                a < b + b_len && b < a + a_len
+            }
+            (Call::Truncate { .. }, Call::Write { .. } | Call::Allocate { .. } | Call::Truncate { .. })
+            | (Call::Write { .. } | Call::Allocate { .. }, Call::Truncate { .. }) => true,
+            _ => false,
+        };
+        for part in Vec::from_iter(self.late.extract_if(.., could_undo)) {
+            if self.random.random() {
+                self.perform(&part);
+            }
+        }
     }
 
     fn advance(&mut self, mut running: Running, failures: f64) -> Option<Running> {
@@ -171,6 +192,14 @@ fn every_flaw_is_caught_in_every_run() {
                 "{flaw:?} passed with seed {seed}"
             );
         }
+    }
+}
+
+#[test]
+fn a_failed_call_that_lands_over_a_later_change_is_caught_in_every_run() {
+    for seed in 0..50 {
+        let history = World::run(seed, 10_000, 0.02, Some(Flaw::LandsOverLaterChanges));
+        assert!(check(&history).is_err(), "it passed with seed {seed}");
     }
 }
 

@@ -108,16 +108,32 @@ verdicts! {
     calls_that_touch_in_time_are_concurrent: None =>
         [write(1..2, 0..40, 1), write(3..4, 0..40, 2), read(4..5, &[(1, 40)])];
 
-    a_failed_write_may_land_in_part_even_after_later_writes: None =>
+    a_failed_write_must_not_land_over_a_later_write: Some(Kind::Stale) =>
         [failed(write(1..2, 0..40, 1)), write(3..4, 0..40, 2), read(5..6, &[(2, 40)]), read(7..8, &[(1, 9), (2, 40)])];
+    a_failed_write_may_land_in_part_over_a_write_that_began_before_it_failed: None =>
+        [failed(write(1..3, 0..40, 1)), write(2..4, 0..40, 2), read(5..6, &[(2, 40)]), read(7..8, &[(1, 9), (2, 40)])];
+    a_failed_write_may_land_late_where_nobody_has_written_since: None =>
+        [failed(write(1..2, 0..40, 1)), write(3..4, 0..20, 2), read(5..6, &[(2, 20)]), read(7..8, &[(2, 20), (1, 40)])];
+    a_failed_write_must_not_outlive_a_later_truncate: Some(Kind::Stale) =>
+        [failed(write(1..2, 0..40, 1)), truncate(3..4, 0), truncate(5..6, 40), read(7..8, &[(1, 40)])];
+    a_failed_fallocate_must_not_outlive_a_later_truncate: Some(Kind::TooLong) =>
+        [failed(allocate(1..2, 40)), truncate(3..4, 10), stat(5..6, 40)];
     a_failed_write_may_land_during_a_slow_read: None =>
         [write(1..2, 0..40, 1), failed(write(3..4, 0..40, 2)), read(5..9, &[(2, 40)]), read(6..7, &[(1, 40)])];
     a_failed_write_that_was_seen_must_stay: Some(Kind::Disagreement) =>
         [write(1..2, 0..40, 1), failed(write(3..4, 0..40, 2)), read(5..6, &[(2, 40)]), read(7..8, &[(1, 40)])];
     a_failed_write_excuses_no_other_bytes: Some(Kind::Zeros) =>
         [write(1..2, 0..40, 1), failed(write(3..4, 0..40, 2)), read(5..6, &[(HOLE, 40)])];
-    a_failed_truncate_may_land_at_any_later_time: None =>
+    a_failed_truncate_must_not_cut_a_later_write: Some(Kind::TooShort) =>
         [failed(truncate(1..2, 10)), write(3..4, 0..40, 1), stat(5..6, 40), stat(7..8, 10), read(9..10, &[(1, 10)])];
+    a_failed_truncate_must_not_zero_a_later_write: Some(Kind::Zeros) =>
+        [failed(truncate(1..2, 10)), write(3..4, 0..20, 1), write(5..6, 20..40, 2), read(7..8, &[(1, 10), (HOLE, 20), (2, 40)])];
+    a_failed_truncate_must_not_undo_a_later_truncate: Some(Kind::TooShort) =>
+        [failed(truncate(1..2, 10)), truncate(3..4, 40), stat(5..6, 10)];
+    a_failed_truncate_must_not_undo_a_later_fallocate: Some(Kind::TooShort) =>
+        [write(1..2, 0..40, 1), failed(truncate(3..4, 10)), allocate(5..6, 30), stat(7..8, 10)];
+    a_failed_truncate_may_land_after_any_number_of_reads: None =>
+        [write(1..2, 0..40, 1), failed(truncate(3..4, 10)), stat(5..6, 40), read(7..8, &[(1, 40)]), stat(9..10, 10)];
 
     the_size_covers_every_acknowledged_byte: Some(Kind::TooShort) => [write(1..2, 0..40, 1), stat(3..4, 39)];
     a_read_must_not_end_early: Some(Kind::TooShort) => [write(1..2, 0..40, 1), read(3..4, &[(1, 39)])];

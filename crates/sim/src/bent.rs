@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::faults::Fault;
-use crate::plan::{AGES, IMPATIENCE, some_of};
+use crate::plan::{AGES, IMPATIENCE, KILL_SHARES, some_of};
 use crate::scenario::demand;
 use crate::workload::Workload;
 use crate::{Failure, Plan, inspection};
@@ -58,6 +58,7 @@ impl Plan {
             metadata_nodes: dice.weighted(&[(3, 1), (1, 2)]),
             chunk: plan.chunk / plan.code.k() as u32 * k as u32,
             grace: Duration::from_secs(dice.pick(&[3, 3, 6])),
+            kill_share: dice.pick(&KILL_SHARES),
             compact_slack: 0,
             clients: 2,
             workers: 1,

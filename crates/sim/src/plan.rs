@@ -20,6 +20,8 @@ const WIDE_CODES: [(u32, &str); 4] = [(2, "8+3"), (2, "12+3"), (1, "12+4"), (2, 
 const WIDE_SHARE: f64 = 0.06;
 /// The share of seeds whose cluster changes its code.
 const MIXED_SHARE: f64 = 0.15;
+/// The choices for [`Plan::kill_share`].
+pub(crate) const KILL_SHARES: [f64; 4] = [0.0, 0.0, 0.05, 0.3];
 
 /// The shape of one run.
 #[derive(Clone, Debug)]
@@ -73,6 +75,8 @@ pub struct Plan {
     pub(crate) twin_loss: bool,
     /// Whether files are buffered, except the one that is used under a lock.
     pub(crate) buffered: bool,
+    /// The share of writes, truncates and fallocates whose caller is killed while its client lives on.
+    pub(crate) kill_share: f64,
 }
 
 impl Plan {
@@ -94,7 +98,7 @@ impl Plan {
         };
         let plan = if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers();
         let plan = if dice.chance(MIXED_SHARE) { plan.with_other_codes(dice) } else { plan };
-        Self { buffered: dice.chance(0.2), ..plan }
+        Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan }
     }
 
     fn with_other_codes(mut self, dice: &Dice) -> Self {
@@ -232,6 +236,7 @@ impl Plan {
             gentle: false,
             bent: false,
             buffered: false,
+            kill_share: 0.0,
             twin_loss: dice.chance(0.2),
         }
     }

@@ -4,6 +4,7 @@
 //! the faults. Every call that the checker can judge is recorded before it is made.
 
 mod buffered;
+mod kills;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use simhost::{Dice, Node, World};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
+use self::kills::{Kill, Process};
 pub(crate) use self::turns::{Edit, LOCKED};
 use crate::Plan;
 use crate::cluster::Cluster;
@@ -284,6 +286,10 @@ pub(crate) struct Worker {
     opened_for: Access,
     /// Tells this open from all others.
     descriptor: u64,
+    /// Whether it is killed at random, as the plan says.
+    is_mortal: bool,
+    /// For a staged scenario: how it is killed in each of its changes.
+    pub(crate) kill: Option<Kill>,
 }
 
 impl Worker {
@@ -297,11 +303,14 @@ impl Worker {
             access: Access::READ_WRITE,
             opened_for: Access::READ_WRITE,
             descriptor: 0,
+            is_mortal: false,
+            kill: None,
         }
     }
 
     async fn work(mut self, mut bell: watch::Receiver<bool>) {
         let dice = self.workload.0.dice.clone();
+        self.is_mortal = true;
         while *bell.borrow() && bell.changed().await.is_ok() {
             for _ in 0..dice.range(0..=self.workload.0.plan.burst_calls) {
                 sleep(dice.millis(0..=20)).await;
@@ -495,7 +504,10 @@ impl Worker {
         };
         let (began, _under_way) =
             (workload.0.world.elapsed(), workload.0.ledger.lock().under_way.subscribe());
-        let result = work.await;
+        let Some(result) = Process::new(workload, ticket).run(self.fate_of(&call), work).await else {
+            tracing::debug!("{call}: killed");
+            return None;
+        };
         let mut ledger = workload.0.ledger.lock();
         let took = workload.0.world.elapsed() - began;
         if workload.0.plan.gentle && took > LONGEST_GENTLE_CALL {
