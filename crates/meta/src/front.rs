@@ -16,7 +16,7 @@ use protocol::meta::{
 use protocol::wire;
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use transport::{Caller, Handler, Message};
+use transport::{Caller, Handler, Message, Progress};
 
 use crate::backup::{self, Shelf};
 use crate::context::Context;
@@ -28,6 +28,10 @@ use crate::office::Office;
 const MAX_REQUEST: usize = 2 << 20;
 /// How long a founder waits to lead its new cluster before it says that it is still at work.
 const FOUNDING: Duration = Duration::from_secs(2);
+/// A request that has taken this long is parked, if it can be, so that it holds none of the port's room.
+const PARK_AFTER: Duration = Duration::from_millis(100);
+/// Any request of up to this size can be parked. That covers all that name a file and its caller's groups.
+const PARKABLE_BYTES_MAX: usize = 8 << 10;
 
 pub(crate) struct Front {
     pub context: Arc<Context>,
@@ -43,9 +47,41 @@ pub(crate) struct Front {
 type Reply = (Verdict, Bytes);
 
 impl Handler for Front {
-    fn handle(self: Arc<Self>, _: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
-        Box::pin(async move { Message::new(wire::encode(&self.answer(&request.head).await)) })
+    fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
+        let started = self.start(caller, request);
+        Box::pin(async move { started.await.reply().await })
     }
+
+    fn start(self: Arc<Self>, _: &Arc<Caller>, request: Message) -> BoxFuture<'static, Progress> {
+        Box::pin(async move {
+            let ask = decode(&request.head);
+            let can_park =
+                request.head.len() <= PARKABLE_BYTES_MAX || ask.as_ref().is_ok_and(waits_for_others);
+            drop(request);
+            let mut reply = Box::pin(async move { Message::new(wire::encode(&self.answer(ask).await)) });
+            if !can_park {
+                return Progress::Replied(reply.await);
+            }
+            timeout(PARK_AFTER, &mut reply).await.map_or_else(|_| Progress::Parked(reply), Progress::Replied)
+        })
+    }
+}
+
+fn decode(request: &[u8]) -> Result<Ask, String> {
+    if request.len() > MAX_REQUEST {
+        return Err(format!("a request may have at most {MAX_REQUEST} bytes"));
+    }
+    wire::decode(request).map_err(|error| error.to_string())
+}
+
+/// Whether this is one of the large requests that can wait for another client, or for the storage servers.
+/// A client's limits on locks and open files bound what they hold.
+fn waits_for_others(ask: &Ask) -> bool {
+    use protocol::namespace::Request::{AwaitNotices, Declare, Fence, RenewLease};
+    matches!(
+        ask.question,
+        Question::Call(_, Request::Namespace(_, RenewLease(_) | Declare(_) | Fence(_) | AwaitNotices(_)))
+    )
 }
 
 impl Front {
@@ -55,14 +91,11 @@ impl Front {
         self.context.link.hear_of(directory);
     }
 
-    async fn answer(&self, request: &[u8]) -> Answer {
+    async fn answer(&self, ask: Result<Ask, String>) -> Answer {
         let refusal = |verdict| Answer { directory: None, verdict, reply: Bytes::new() };
-        if request.len() > MAX_REQUEST {
-            return refusal(Verdict::Rejected(format!("a request may have at most {MAX_REQUEST} bytes")));
-        }
-        let Ask { knows, question } = match wire::decode(request) {
+        let Ask { knows, question } = match ask {
             Ok(ask) => ask,
-            Err(error) => return refusal(Verdict::Rejected(error.to_string())),
+            Err(reason) => return refusal(Verdict::Rejected(reason)),
         };
         let directory = self.context.link.directory();
         let own = directory.borrow().as_ref().map(|own| own.cluster);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use host::Host;
-use transport::{Caller, Handler, Message};
+use transport::{Caller, Handler, Message, Progress};
 
 /// Has `handler` answer on the runtime of `host`, instead of on the port's.
 pub(crate) fn handle_on(host: &Host, handler: Arc<dyn Handler>) -> Arc<dyn Handler> {
@@ -22,5 +22,15 @@ struct Forwarder {
 impl Handler for Forwarder {
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message> {
         Box::pin(self.host.spawn(self.handler.clone().handle(caller, request)))
+    }
+
+    fn start(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Progress> {
+        let started = self.host.spawn(self.handler.clone().start(caller, request));
+        Box::pin(async move {
+            match started.await {
+                Progress::Parked(reply) => Progress::Parked(Box::pin(self.host.spawn(reply))),
+                replied => replied,
+            }
+        })
     }
 }

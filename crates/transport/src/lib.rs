@@ -26,7 +26,7 @@ pub use frame::{MAX_BULK, MAX_HEAD};
 pub use handshake::WIRE_VERSION;
 pub use key::{BadKey, ClusterKey, Credential, MAX_CLAIM};
 pub use link::{Link, Pending};
-pub use server::{Caller, Handler, Limit, Reservation, serve};
+pub use server::{Caller, Handler, Limit, Progress, Reservation, serve};
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

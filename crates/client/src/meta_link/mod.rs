@@ -131,11 +131,15 @@ impl MetaLink {
             let slot = self.shared.slots.take();
             self.deliver(Question::Call(slot.id(), request)).await
         };
-        let reply = match self.deadline {
-            Some(deadline) => timeout(deadline, delivery).await.map_err(|_| self.unreachable())?,
-            None => delivery.await,
-        };
-        Ok(wire::decode(&reply?)?)
+        Ok(wire::decode(&self.in_time(delivery).await??)?)
+    }
+
+    /// Gives up on something that waits for the service, at this link's deadline.
+    pub(crate) async fn in_time<T>(&self, wait: impl Future<Output = T>) -> Result<T, MetaError> {
+        match self.deadline {
+            Some(deadline) => timeout(deadline, wait).await.map_err(|_| self.unreachable()),
+            None => Ok(wait.await),
+        }
     }
 
     /// Follows the directory of this link's cluster. There is none until a leader has answered.

@@ -106,6 +106,7 @@ impl Handle {
         state.files.entry(id).or_insert_with(|| {
             reservation.in_doubt = false;
             OpenFile {
+                declared: Default::default(),
                 hold: reservation.hold.id,
                 file,
                 descriptors: Default::default(),

@@ -101,6 +101,11 @@ impl Holdings {
         self.of_owner(lock.family, lock.owner).any(|held| held.mode == mode && held.overlaps(&lock.range))
     }
 
+    /// Whether more than one call is asking for a lock.
+    pub fn has_several_wishes(&self) -> bool {
+        self.wishes.len() > 1
+    }
+
     pub fn wish(&mut self, wish: Wish) {
         self.wishes.push(wish);
     }

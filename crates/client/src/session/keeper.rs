@@ -23,6 +23,14 @@ pub(super) const PAUSE: Duration = Duration::from_secs(1);
 /// How long a client that is ending tries to give its lease back. It covers an election.
 const FAREWELL: Duration = Duration::from_secs(5);
 
+/// Which claim a leader has answered.
+#[derive(Clone, Copy)]
+pub(super) struct Declared {
+    lease: LeaseId,
+    term: Term,
+    serial: u64,
+}
+
 impl Session {
     /// Runs for the life of the client.
     pub async fn keep(self: &Arc<Self>) {
@@ -149,14 +157,41 @@ impl Session {
     }
 
     /// Tells the leader this client's claim on a file. With no lease or no hold, there is nothing to tell.
+    ///
+    /// One claim is on its way at a time, and it serves all who called before it was made. A claim lists every wish, so
+    /// if each of n waiters sent its own, n² wishes would queue ahead of the lease's renewal.
     pub(super) async fn declare(&self, link: &MetaLink, file: FileId) -> Result<()> {
-        loop {
-            let Some(declaration) = self.state.lock().declaration(file) else { return Ok(()) };
-            match link.call(declaration).await? {
-                Err(Setback::NewTerm(term)) => self.enter(term),
-                Ok(_) | Err(Setback::Lapsed | Setback::NotOpen) => return Ok(()),
+        let (called, declared) = {
+            let state = self.state.lock();
+            let Some(open) = state.files.get(&file) else { return Ok(()) };
+            (state.counter, open.declared.clone())
+        };
+        let declare = async {
+            let mut declared = declared.lock().await;
+            loop {
+                let (declaration, sent) = {
+                    let mut state = self.state.lock();
+                    let is_told = |last: Declared| {
+                        (Some(last.lease), last.term) == (state.lease, state.term) && last.serial > called
+                    };
+                    if declared.is_some_and(is_told) {
+                        return Ok(());
+                    }
+                    let Some(declaration) = state.declaration(file) else { return Ok(()) };
+                    let (lease, term, serial) =
+                        (declaration.lease, declaration.term, declaration.claim.serial);
+                    (declaration, Declared { lease, term, serial })
+                };
+                match self.patient.call(declaration).await? {
+                    Err(Setback::NewTerm(term)) => self.enter(term),
+                    Ok(_) | Err(Setback::Lapsed | Setback::NotOpen) => {
+                        *declared = Some(sent);
+                        return Ok(());
+                    }
+                }
             }
-        }
+        };
+        link.in_time(declare).await?
     }
 }
 

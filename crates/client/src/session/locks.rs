@@ -7,15 +7,17 @@
 use std::ops::RangeInclusive;
 
 use protocol::namespace::{
-    Claim, Declare, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience, Refusal, Setback, Ticket,
-    Verdict, Wish,
+    AwaitVerdict, Claim, Declare, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience, Refusal, Setback,
+    Term, Ticket, Verdict, Wish,
 };
 use tokio::time::Instant;
 
 use super::handle::Watch;
 use super::holdings::Holdings;
 use super::{Handle, State};
-use crate::{Error, Result};
+use crate::{Error, MetaLink, Result};
+
+type Reply = std::result::Result<Option<Verdict>, Setback>;
 
 impl Handle {
     /// Takes a lock, waiting in turn for as long as it takes. Dropping the future gives up the wait.
@@ -94,14 +96,15 @@ impl Watch {
         let link = if patience == Patience::Wait { &self.session.patient } else { &self.session.meta };
         loop {
             self.session.lease().await?;
-            let Some(declaration) = self.session.state.lock().declaration(self.id) else { continue };
-            let asked = (Some(declaration.lease), declaration.term);
-            match link.call(Declare { awaited: Some(asking.wish.ticket), ..declaration }).await? {
+            let Some((lease, term, reply)) = self.request_verdict(link, asking.wish.ticket).await? else {
+                continue;
+            };
+            match reply {
                 Ok(Some(verdict)) => {
-                    self.await_certainty(declaration.lease, patience).await?;
+                    self.await_certainty(lease, patience).await?;
                     let weakened = {
                         let state = &mut *self.session.state.lock();
-                        if (state.lease, state.term) != asked {
+                        if (state.lease, state.term) != (Some(lease), term) {
                             continue;
                         }
                         let weakened = asking.conclude(self.holdings(state)?, &verdict)?;
@@ -112,10 +115,34 @@ impl Watch {
                 }
                 Ok(None) => {}
                 Err(Setback::NewTerm(term)) => self.session.enter(term),
-                Err(Setback::Lapsed) => self.session.note_lapse(declaration.lease),
+                Err(Setback::Lapsed) => self.session.note_lapse(lease),
                 Err(Setback::NotOpen) => return Err(Error::Stale),
             }
         }
+    }
+
+    /// Returns the reply, and the lease and term that it is for. `None` if there is no lease to ask under.
+    ///
+    /// The file's only wish is declared and awaited in one request. Several share their declarations.
+    async fn request_verdict(
+        &self,
+        link: &MetaLink,
+        ticket: Ticket,
+    ) -> Result<Option<(LeaseId, Term, Reply)>> {
+        let alone = {
+            let state = &mut *self.session.state.lock();
+            if self.holdings(state)?.has_several_wishes() { None } else { state.declaration(self.id) }
+        };
+        if let Some(declaration @ Declare { lease, term, .. }) = alone {
+            return Ok(Some((
+                lease,
+                term,
+                link.call(Declare { awaited: Some(ticket), ..declaration }).await?,
+            )));
+        }
+        self.session.declare(link, self.id).await?;
+        let State { lease: Some(lease), term, .. } = *self.session.state.lock() else { return Ok(None) };
+        Ok(Some((lease, term, link.call(AwaitVerdict { lease, term, file: self.id, ticket }).await?)))
     }
 
     /// Waits until the lease is known to stand, or to have lapsed. A verdict that arrived while this node was

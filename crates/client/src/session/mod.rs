@@ -80,6 +80,8 @@ struct OpenFile {
     file: File,
     descriptors: BTreeSet<Descriptor>,
     holdings: Holdings,
+    /// Locked while a claim is on its way. It has the last one that a leader took.
+    declared: Arc<tokio::sync::Mutex<Option<keeper::Declared>>>,
     buffer: Arc<Buffer>,
     /// `None` unless the file or this client is buffered.
     permit: Option<FilePermit>,

@@ -21,7 +21,9 @@ use futures::stream::FuturesUnordered;
 use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::FileId;
-use protocol::namespace::{Declare, LEASE_TIME, LeaseId, Patience, RenewLease, Setback, Term, Verdict};
+use protocol::namespace::{
+    AwaitVerdict, Claim, Declare, LEASE_TIME, LeaseId, Patience, RenewLease, Setback, Term, Ticket, Verdict,
+};
 use tokio::sync::watch;
 use vault::Tables;
 
@@ -91,22 +93,39 @@ impl Leases {
     /// declared its claim there, and from then on the client ignores this one.
     pub async fn declare(&self, call: Declare) -> Result<Result<Option<Verdict>, Setback>, Deposed> {
         let Declare { lease, term, claim, awaited } = call;
-        let file = claim.file;
-        let is_test =
-            claim.wishes.iter().any(|it| Some(it.ticket) == awaited && it.patience == Patience::Test);
+        self.decide(lease, term, claim.file, Some(claim), awaited).await
+    }
+
+    pub async fn await_verdict(
+        &self,
+        call: AwaitVerdict,
+    ) -> Result<Result<Option<Verdict>, Setback>, Deposed> {
+        self.decide(call.lease, call.term, call.file, None, Some(call.ticket)).await
+    }
+
+    async fn decide(
+        &self,
+        lease: LeaseId,
+        term: Term,
+        file: FileId,
+        claim: Option<Claim>,
+        awaited: Option<Ticket>,
+    ) -> Result<Result<Option<Verdict>, Setback>, Deposed> {
         let admitted = self.admit(lease, term, |memory, tables| {
             if !holds::is_held_by(tables, file, lease)? {
                 return Ok(Err(Setback::NotOpen));
             }
             let locks = memory.files.entry(file).or_default();
-            locks.declare(lease, claim);
+            if let Some(claim) = claim {
+                locks.declare(lease, claim);
+            }
             Ok(Ok(awaited.and_then(|ticket| locks.decision(lease, ticket))))
         });
-        let verdict = match admitted.await? {
-            Ok(Some(decision)) => verdict(decision).await,
+        let (verdict, patience) = match admitted.await? {
+            Ok(Some((decision, patience))) => (verdict(decision).await, patience),
             other => return Ok(other.map(|_| None)),
         };
-        if verdict == Some(Verdict::Granted) && !is_test {
+        if verdict == Some(Verdict::Granted) && patience != Patience::Test {
             self.await_earlier_eras().await?;
             self.cluster.await_cuts(file).await?;
         }

@@ -100,10 +100,10 @@ impl FileLocks {
         self.decide();
     }
 
-    pub fn decision(&self, lease: LeaseId, ticket: Ticket) -> Option<Decision> {
+    pub fn decision(&self, lease: LeaseId, ticket: Ticket) -> Option<(Decision, Patience)> {
         let queued =
             self.queue.iter().find(|queued| queued.lease == lease && queued.wish.ticket == ticket)?;
-        Some(queued.verdict.subscribe())
+        Some((queued.verdict.subscribe(), queued.wish.patience))
     }
 
     /// Whether a client might believe that it holds a lock.
@@ -204,7 +204,7 @@ mod tests {
         let ticket = Ticket(claim.serial);
         claim.wishes.push(Wish { ticket, lock, patience });
         locks.declare(lease, claim);
-        locks.decision(lease, ticket).unwrap()
+        locks.decision(lease, ticket).unwrap().0
     }
 
     fn wait(locks: &mut FileLocks, lease: LeaseId, lock: Lock) -> Decision {

@@ -85,6 +85,7 @@ impl Service {
             }
             Request::RenewLease(call) => return Ok(wire::encode(&self.leases.renew(call).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
+            Request::AwaitVerdict(call) => return Ok(wire::encode(&self.leases.await_verdict(call).await?)),
             Request::EndLease(call) => {
                 let lease = call.0;
                 return self

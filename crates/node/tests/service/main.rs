@@ -13,3 +13,4 @@ mod opens;
 mod permits;
 mod site;
 mod truncates;
+mod waiters;

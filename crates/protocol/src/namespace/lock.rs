@@ -145,3 +145,16 @@ pub struct Declare {
     /// The wish whose verdict the reply waits for. There is none if a later claim withdraws it.
     pub awaited: Option<Ticket>,
 }
+
+/// Waits for the verdict on a wish that a [`Declare`] has listed. There is none if the leader's latest claim lacks it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitVerdict {
+    /// The client.
+    pub lease: LeaseId,
+    /// The leader that it believes in.
+    pub term: Term,
+    /// The file.
+    pub file: FileId,
+    /// The wish.
+    pub ticket: Ticket,
+}

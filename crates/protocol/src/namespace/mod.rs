@@ -17,7 +17,8 @@ pub use lease::{
     BeginLease, Close, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Retake, Setback, Term,
 };
 pub use lock::{
-    Claim, Declare, Fence, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict, Wish,
+    AwaitVerdict, Claim, Declare, Fence, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict,
+    Wish,
 };
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
 pub use permit::{AwaitNotices, AwaitRecall, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage};
@@ -82,6 +83,7 @@ crate::calls! {
         Exchange => Answer<Grant>,
         AwaitRecall => (),
         AwaitNotices => Notices,
+        AwaitVerdict => Result<Option<Verdict>, Setback>,
     }
 }
 

@@ -14,9 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use host::{Host, Listener, Stream, Task};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -45,8 +45,32 @@ pub trait Handler: Send + Sync + 'static {
     /// task, so they must not block, and are dropped if the connection goes.
     fn handle(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Message>;
 
+    /// What the port calls. A service whose requests can wait for one another overrides it, to park those.
+    fn start(self: Arc<Self>, caller: &Arc<Caller>, request: Message) -> BoxFuture<'static, Progress> {
+        self.handle(caller, request).map(Progress::Replied).boxed()
+    }
+
     /// Told each time a guest of `user` runs into one of the port's limits, so that the service can count it.
     fn over_limit(&self, _user: u32, _limit: Limit) {}
+}
+
+/// How a request gives up its room in the port's budgets.
+pub enum Progress {
+    /// It has ended.
+    Replied(Message),
+    /// It holds only a little memory now, and may wait for a later request. If it kept its room, enough waiters
+    /// for a lock would keep the unlock from being read.
+    Parked(BoxFuture<'static, Message>),
+}
+
+impl Progress {
+    /// Waits for the reply.
+    pub async fn reply(self) -> Message {
+        match self {
+            Self::Replied(reply) => reply,
+            Self::Parked(reply) => reply.await,
+        }
+    }
 }
 
 /// A limit that the port sets for each user.

@@ -1,6 +1,6 @@
 //! The server's end of one connection: admits requests, runs their handlers, and sends the replies.
 //!
-//! A request is charged from before its body is allocated until its handler ends. While it cannot be
+//! A request is charged from before its body is allocated until its handler ends or parks it. While it cannot be
 //! admitted the socket is not read, and TCP pushes back on the caller. Handlers are always polled, whatever
 //! the caller does, for they may hold what others need. A caller that stops or crawls in the middle of a
 //! frame, or in reading, is dropped: sooner, if others wait for the budget that it holds.
@@ -24,11 +24,14 @@ use crate::frame::{CallId, malformed};
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 use crate::silence::{PATIENCE, Silence, Ticker};
-use crate::{Caller, Handler, Message};
+use crate::{Caller, Handler, Message, Progress};
 
 /// With this much unsent, no more requests are admitted. It is above what handlers can reserve, so that
 /// reads alone do not hold up writes.
 const MAX_UNSENT: usize = 5 << 20;
+/// With more parked requests than this, the connection is dropped. A mount has far fewer calls that wait, so
+/// most of these have been abandoned, and the caller sends only the others again.
+const MAX_PARKED: usize = 65_536;
 /// The kind of error with which a session ends if its caller is too slow. No socket fails with it.
 pub(super) const TOO_SLOW: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 
@@ -41,7 +44,8 @@ pub(crate) struct Session {
     unsent: Unsent,
     /// For the request whose body is arriving.
     admitted: Option<Ticket>,
-    running: FuturesUnordered<Join<BoxFuture<'static, Message>, Ready<Ticket>>>,
+    running: FuturesUnordered<Join<BoxFuture<'static, Progress>, Ready<Ticket>>>,
+    parked: FuturesUnordered<Join<BoxFuture<'static, Message>, Ready<CallId>>>,
     ticker: Ticker,
     unheard: Silence,
     unread: Silence,
@@ -65,6 +69,7 @@ impl Session {
             outbox: Outbox::new(stream.writer, ciphers.sending),
             admitted: None,
             running: FuturesUnordered::new(),
+            parked: FuturesUnordered::new(),
             ticker: Ticker::new(host),
             unheard: Silence::default(),
             unread: Silence::default(),
@@ -87,7 +92,7 @@ impl Session {
             let wrote = self.write(context)?;
             let read = self.read(context)?;
             if !(finished || wrote || read) {
-                let busy = !self.running.is_empty() || !self.outbox.is_empty() || self.is_receiving();
+                let busy = self.owes_replies() || !self.outbox.is_empty() || self.is_receiving();
                 ready!(self.ticker.poll(context, busy));
                 self.tick()?;
             }
@@ -108,26 +113,45 @@ impl Session {
             let Some((_, request)) = self.inbox.take()? else { return Ok(()) };
             let ticket = self.admitted.take().expect("only an admitted request is let in");
             self.unheard.reset();
-            let reply = self.handler.clone().handle(&self.caller, request);
+            let reply = self.handler.clone().start(&self.caller, request);
             self.running.push(future::join(reply, future::ready(ticket)));
         }
     }
 
     fn collect_replies(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut any = false;
-        while let Poll::Ready(Some((reply, ticket))) = self.running.poll_next_unpin(context) {
-            if !reply.fits() {
-                return Err(malformed("a reply is over the size limit"));
+        while let Poll::Ready(Some((progress, ticket))) = self.running.poll_next_unpin(context) {
+            match progress {
+                Progress::Replied(reply) => self.send(ticket.call, reply)?,
+                Progress::Parked(_) if self.parked.len() >= MAX_PARKED => {
+                    return Err(io::Error::new(TOO_SLOW, "the caller has too many requests that wait"));
+                }
+                Progress::Parked(reply) => self.parked.push(future::join(reply, future::ready(ticket.call))),
             }
-            self.outbox.push(ticket.call, reply);
             self.ledger.release(ticket);
-            self.unsent.set(self.outbox.len());
-            if self.unsent.is_over_limit() {
-                return Err(io::Error::new(TOO_SLOW, "the caller's user has too many unread replies"));
-            }
+            any = true;
+        }
+        while let Poll::Ready(Some((reply, call))) = self.parked.poll_next_unpin(context) {
+            self.send(call, reply)?;
             any = true;
         }
         Ok(any)
+    }
+
+    fn send(&mut self, call: CallId, reply: Message) -> io::Result<()> {
+        if !reply.fits() {
+            return Err(malformed("a reply is over the size limit"));
+        }
+        self.outbox.push(call, reply);
+        self.unsent.set(self.outbox.len());
+        if self.unsent.is_over_limit() {
+            return Err(io::Error::new(TOO_SLOW, "the caller's user has too many unread replies"));
+        }
+        Ok(())
+    }
+
+    fn owes_replies(&self) -> bool {
+        !self.running.is_empty() || !self.parked.is_empty()
     }
 
     fn write(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
@@ -164,7 +188,7 @@ impl Session {
         if self.unread.tick(!self.outbox.is_empty()) > patience(&account.replies) {
             return Err(io::Error::new(TOO_SLOW, "the caller stopped reading its replies"));
         }
-        let caller_waits = !self.running.is_empty() || self.is_receiving();
+        let caller_waits = self.owes_replies() || self.is_receiving();
         if self.unspoken.tick(caller_waits && self.outbox.is_empty()) > 1 {
             self.outbox.push(CallId::ALIVE, Message::default());
         }
