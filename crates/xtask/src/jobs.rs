@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 
 use crate::costs::Cost;
@@ -16,6 +18,10 @@ use crate::costs::Cost;
 /// the cluster starts once and their tests meet each other's load.
 const SHARED_CLUSTER_MODULES: [&str; 9] =
     ["coherence", "growth", "locks", "permissions", "posix", "read_ahead", "splices", "tools", "walks"];
+
+/// A test whose own name starts with this shows a bug that is still open. It must be marked
+/// `#[should_panic(expected = "ID: ...")]`, so it fails if the bug is gone, and if it fails for any other reason.
+const KNOWN_BUG: &str = "known_bug_";
 
 /// The unit of the CPU times in `/proc` (`USER_HZ`).
 const TICKS_PER_SECOND: f64 = 100.0;
@@ -89,24 +95,37 @@ pub struct Success {
     pub passed: usize,
     /// The line of each ignored test, which gives the reason.
     pub ignored: Vec<String>,
+    /// Those of the passed tests that failed as they were expected to.
+    pub known_bugs: Vec<String>,
     pub cost: Cost,
 }
 
 impl Job {
     /// Succeeds only if the process does, and says of every test that it passed or is marked `#[ignore]`.
     /// An exit status is not enough, because a binary also exits with 0 when a name matches no test.
-    pub fn run(&self, threads: usize, log: &Path) -> Result<Success> {
+    /// A process that is still running after `time_limit` is killed.
+    pub fn run(&self, threads: usize, time_limit: Duration, log: &Path) -> Result<Success> {
         // A file and not a pipe, because a daemon that outlived the test would hold a pipe open.
         let file = File::create(log)?;
         let mut command = self.binary.command();
         command.arg(format!("--test-threads={threads}")).arg("--exact").args(&self.tests);
         let start = Instant::now();
         let mut child = command.stdout(file.try_clone()?).stderr(file).spawn()?;
-        let cpu_seconds = cpu_seconds_at_exit(Pid::from_child(&child));
+        let pid = Pid::from_child(&child);
+        let (exited, exit) = mpsc::channel::<()>();
+        let watchdog = thread::spawn(move || {
+            let is_late = exit.recv_timeout(time_limit) == Err(RecvTimeoutError::Timeout);
+            is_late.then(|| kill_tree(pid)).is_some()
+        });
+        let cpu_seconds = cpu_seconds_at_exit(pid);
+        drop(exited);
+        // The child is reaped only after this, so the watchdog cannot meet a pid that has been used again.
+        let timed_out = watchdog.join().expect("the watchdog does not panic");
         let status = child.wait()?;
         let seconds = start.elapsed().as_secs_f64();
 
         let output = String::from_utf8_lossy(&fs::read(log)?).into_owned();
+        ensure!(!timed_out, "{output}\n{} TIMED OUT after {time_limit:?}, and was killed.", self.name);
         ensure!(status.success(), "{output}\nIt ended with {status}.");
         let is_ignored = |line: &&str| line.starts_with("test ") && line.contains(" ... ignored");
         let ignored: Vec<String> = output.lines().filter(is_ignored).map(String::from).collect();
@@ -114,7 +133,30 @@ impl Job {
         let expected = format!("ok. {passed} passed; 0 failed; {} ignored;", ignored.len());
         let result = output.rsplit_once("test result: ").map_or("", |(_, result)| result);
         ensure!(result.starts_with(&expected), "{output}\nIt should have ended with {expected:?}.");
-        Ok(Success { passed, ignored, cost: Cost { seconds, cores: cpu_seconds? / seconds } })
+        let is_known_bug =
+            |test: &&String| test.rsplit("::").next().is_some_and(|it| it.starts_with(KNOWN_BUG));
+        let known_bugs = Vec::from_iter(self.tests.iter().filter(is_known_bug).cloned());
+        for test in &known_bugs {
+            let has_failed = output.contains(&format!("test {test} - should panic ... "));
+            ensure!(has_failed, "{output}\n{test} must run, and be marked #[should_panic(expected = ...)].");
+        }
+        Ok(Success { passed, ignored, known_bugs, cost: Cost { seconds, cores: cpu_seconds? / seconds } })
+    }
+}
+
+/// Kills a process and its descendants. A test's mounts must go too, because a thread that waits for one cannot die.
+fn kill_tree(root: Pid) {
+    let parent_of = |entry: std::io::Result<fs::DirEntry>| {
+        let entry = entry.ok()?;
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let stat = String::from_utf8_lossy(&fs::read(entry.path().join("stat")).ok()?).into_owned();
+        Some((pid, Pid::from_raw(stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?)?))
+    };
+    let parents = Vec::from_iter(fs::read_dir("/proc").into_iter().flatten().filter_map(parent_of));
+    let mut doomed = vec![root];
+    while let Some(pid) = doomed.pop() {
+        doomed.extend(parents.iter().filter(|(_, parent)| *parent == pid).map(|(child, _)| *child));
+        let _has_ended_already = kill_process(pid, Signal::KILL);
     }
 }
 

@@ -42,6 +42,9 @@ pub struct Options {
     /// Leave out the tests whose names contain this, and list them in `not-run.txt`.
     #[arg(long)]
     skip: Vec<String>,
+    /// Seconds after which a job is killed, and fails. The longest test takes about 400.
+    #[arg(long, default_value_t = 1200)]
+    time_limit: u64,
 }
 
 struct Planned {
@@ -68,6 +71,7 @@ pub fn run_tests(options: &Options) -> Result<ExitCode> {
     fs::write(options.logs.join("not-run.txt"), not_run.concat())?;
 
     let (mut passed, mut failed, mut ignored, mut measured) = (0, Vec::new(), Vec::new(), String::new());
+    let mut known_bugs = Vec::new();
     let mut outcomes = run_all(plan(jobs, options.cores)?, options);
     outcomes.sort_by(|a, b| a.0.name.cmp(&b.0.name));
     for (job, outcome) in outcomes {
@@ -75,6 +79,7 @@ pub fn run_tests(options: &Options) -> Result<ExitCode> {
             Ok(success) => {
                 passed += success.passed;
                 ignored.extend(success.ignored);
+                known_bugs.extend(success.known_bugs);
                 measured += &success.cost.line(&job.name);
             }
             Err(error) => {
@@ -86,6 +91,7 @@ pub fn run_tests(options: &Options) -> Result<ExitCode> {
     fs::write(options.logs.join("costs.txt"), measured)?;
 
     println!("\n{}", ignored.join("\n"));
+    known_bugs.iter().for_each(|test| println!("EXPECTED FAILURE {test}"));
     failed.iter().for_each(|job| println!("FAILED {}", job.name));
     let failed: usize = failed.iter().map(|job| job.tests.len()).sum();
     let (ignored, not_run) = (ignored.len(), not_run.len());
@@ -133,9 +139,9 @@ fn run_all(mut waiting: Vec<Planned>, options: &Options) -> Vec<(Job, Result<Suc
             let Planned { job, threads, reserved_cores, .. } = waiting.remove(index);
             running.push((job.name.clone(), reserved_cores));
             let log = options.logs.join(job.name.replace(['/', ' '], "-") + ".log");
-            let sender = sender.clone();
+            let (sender, time_limit) = (sender.clone(), Duration::from_secs(options.time_limit));
             thread::spawn(move || {
-                let outcome = job.run(threads, &log).with_context(|| log.display().to_string());
+                let outcome = job.run(threads, time_limit, &log).with_context(|| log.display().to_string());
                 sender.send((job, outcome)).expect("the pool waits for every job");
             });
         } else if let Ok((job, outcome)) = ended.recv_timeout(SILENCE_MAX) {

@@ -56,3 +56,19 @@ fn a_test_passes_only_with_both_a_result_and_a_clean_exit() {
 fn a_run_without_tests_fails() {
     assert!(!run(&[], &[]).0);
 }
+
+#[test]
+fn a_test_that_hangs_is_named_and_fails() {
+    let (succeeded, output, _) = run(&["hangs"], &["--time-limit=1"]);
+    assert!(!succeeded && output.contains("fake hangs TIMED OUT"), "{output}");
+}
+
+#[test]
+fn a_known_bug_is_listed_and_must_be_marked_as_expected_to_fail() {
+    let (succeeded, output, _) = run(&["known_bug_a1_marked"], &[]);
+    assert!(succeeded && output.contains("EXPECTED FAILURE known_bug_a1_marked"), "{output}");
+    for test in ["known_bug_a2_passes", "known_bug_a3_is_ignored"] {
+        let (succeeded, output, _) = run(&[test], &[]);
+        assert!(!succeeded && output.contains("must run, and be marked"), "{output}");
+    }
+}
