@@ -31,7 +31,7 @@ def make_directory(cluster, buffered):
     path = Path(cluster.mounts[0]) / name
     path.mkdir()
     if buffered:
-        subprocess.run([cluster.setup.binary, "setstripe", path, "--buffered"], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([cluster.setup.binary, "setstripe", path, "--disjoint"], check=True, stdout=subprocess.DEVNULL)
     return name
 
 

@@ -1,13 +1,13 @@
 //! The contract of buffered writes, as changes to a history that is then judged by the strict rules.
 //!
-//! Each change is one thing that the user gives up. A descriptor that can read must see every write that has returned,
+//! Each change is one thing that the user gives up. A descriptor that was not declared disjoint comes after every write that has returned,
 //! on any node, even before that write is synced.
 //!
 //! | what is given up | how the history changes |
 //! |---|---|
 //! | A write that was not synced may be lost with its node, or with an error. | The write never returned. |
 //! | Another node's `stat` need not cover a write until it is synced. | The `stat` began before the write. |
-//! | Write-only nodes may overwrite each other in any order until they sync. | The first write lasted until the second began. |
+//! | Nodes that were declared disjoint may overwrite each other in any order until they sync. | The first write lasted until the second began. |
 //! | A node without its lease may miss what other nodes have not synced. | As in the two rows above. |
 
 use crate::{Call, Event, History, Outcome};
@@ -28,9 +28,9 @@ pub struct Caller {
 /// What a caller is promised about the unsynced writes of other nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum View {
-    /// It has the file open for reading, and so comes after all of them.
+    /// It has the file open, even if only to write, and so comes after all of them.
     Reading,
-    /// It comes after those that were made through a descriptor that can read.
+    /// It was declared disjoint. It comes after those that were made through a descriptor that was not.
     WriteOnly,
     /// It has not opened the file, and comes after none.
     ByName,

@@ -28,6 +28,10 @@ pub struct Mount {
     /// Buffer writes to all files. If this node dies, it loses what was not yet synced
     #[arg(long)]
     buffered: bool,
+    /// Like --buffered, and beside other such nodes too. You promise that no node reads or overwrites another's bytes
+    /// before a sync. Not for MPI-IO
+    #[arg(long)]
+    disjoint: bool,
     /// Allow MAP_SHARED (Linux 6.6 on). Nodes that write to one mapped page can undo each other's bytes
     #[arg(long)]
     shared_maps: bool,
@@ -77,7 +81,8 @@ impl Mount {
     }
 
     async fn await_cluster(&self, entrance: &Entrance) -> Result<Client> {
-        let mut options = client::Options { buffered: self.buffered, ..Default::default() };
+        let (buffered, disjoint) = (self.buffered || self.disjoint, self.disjoint);
+        let mut options = client::Options { buffered, disjoint, ..Default::default() };
         options.deadline = self.deadline.unwrap_or(options.deadline);
         options.read_ahead_after = options.read_ahead_after.filter(|_| !self.no_read_ahead);
         let mut last_reason = None;

@@ -24,7 +24,7 @@ pub struct Run {
     #[arg(long, value_name = "FILE", env = "STRIPELINE_PRELOAD")]
     library: Option<PathBuf>,
     /// Promise that no node reads or overwrites another's bytes before a sync. Shared files in a buffered directory are then
-    /// buffered even if CMD opens them for reading too. Not for MPI-IO, which reads and rewrites its neighbours' bytes
+    /// buffered on several nodes at once. Not for MPI-IO, which reads and rewrites its neighbours' bytes
     #[arg(long)]
     disjoint: bool,
     /// The program, and its arguments

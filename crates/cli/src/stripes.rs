@@ -24,7 +24,8 @@ pub struct GetStripe {
 #[command(after_help = "\
 Examples:
   stripeline setstripe /mnt/scratch/logs --count 10
-  stripeline setstripe /mnt/scratch/checkpoints --buffered
+  stripeline setstripe /mnt/scratch/netcdf --buffered
+  stripeline setstripe /mnt/scratch/checkpoints --disjoint
   stripeline setstripe /mnt/scratch/small-calls --code 8+2
   stripeline setstripe /mnt/scratch/new-file --unit 64KiB")]
 pub struct SetStripe {
@@ -42,6 +43,10 @@ pub struct SetStripe {
     /// Buffer writes to the files. If a node dies, it loses what was not yet synced
     #[arg(long, conflicts_with = "no_buffered")]
     buffered: bool,
+    /// Buffer them on several nodes at once. You promise that no node reads or overwrites another's bytes before a sync.
+    /// Not for MPI-IO. --buffered alone takes the promise back
+    #[arg(long, conflicts_with = "no_buffered")]
+    disjoint: bool,
     /// Put every write on disk before it returns
     #[arg(long)]
     no_buffered: bool,
@@ -63,8 +68,10 @@ impl GetStripe {
 
 impl SetStripe {
     pub fn run(self) -> Result<()> {
-        let buffered = (self.buffered || self.no_buffered).then_some(self.buffered);
-        let mut striping = Striping { unit: self.unit, count: self.count, code: self.code, buffered };
+        let buffered = (self.buffered || self.disjoint || self.no_buffered).then_some(!self.no_buffered);
+        let disjoint = buffered.map(|_| self.disjoint);
+        let mut striping =
+            Striping { unit: self.unit, count: self.count, code: self.code, buffered, disjoint };
         // A directory's layout and its buffering are chosen separately: setting only one of them keeps the other.
         if self.path.is_dir()
             && let Stripes::Directory(old) = striping::get(&self.path)?
@@ -74,7 +81,7 @@ impl SetStripe {
             striping = striping.or(if sets_buffering_only {
                 old
             } else {
-                Striping { buffered: old.buffered, ..Striping::default() }
+                Striping { buffered: old.buffered, disjoint: old.disjoint, ..Striping::default() }
             });
         }
         striping::set(&self.path, striping)?;
@@ -83,11 +90,18 @@ impl SetStripe {
 }
 
 fn as_json(stripes: &Stripes) -> Value {
-    let FileStripes { code, first_code, unit, chunk, buffered, groups, servers } = match stripes {
+    let FileStripes { code, first_code, unit, chunk, buffered, disjoint, groups, servers } = match stripes {
         Stripes::File(file) => file,
-        Stripes::Directory(Striping { unit, count, code, buffered }) => {
+        Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
             let (code, buffered) = (code.map(|code| code.to_string()), *buffered == Some(true));
-            return json!({ "kind": "directory", "code": code, "unit": unit, "count": count, "buffered": buffered });
+            return json!({
+                "kind": "directory",
+                "code": code,
+                "unit": unit,
+                "count": count,
+                "buffered": buffered,
+                "disjoint": *disjoint == Some(true),
+            });
         }
     };
     let ids = Vec::from_iter(servers.keys().map(ToString::to_string));
@@ -103,19 +117,24 @@ fn as_json(stripes: &Stripes) -> Value {
         "chunk": chunk,
         "count": servers.len(),
         "buffered": buffered,
+        "disjoint": disjoint,
         "servers": Value::from_iter(servers),
         "groups": Value::from_iter(groups),
     })
 }
 
-fn writes(buffered: bool) -> &'static str {
-    if buffered { "buffered" } else { "on disk at once" }
+fn writes(buffered: bool, disjoint: bool) -> &'static str {
+    match (buffered, disjoint) {
+        (false, _) => "on disk at once",
+        (true, false) => "buffered",
+        (true, true) => "buffered, disjoint",
+    }
 }
 
 fn as_text(stripes: &Stripes) -> Result<String> {
-    let FileStripes { code, first_code, unit, chunk, buffered, groups, servers } = match stripes {
+    let FileStripes { code, first_code, unit, chunk, buffered, disjoint, groups, servers } = match stripes {
         Stripes::File(file) => file,
-        Stripes::Directory(Striping { unit, count, code, buffered }) => {
+        Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
             let shown =
                 |value: &Option<u32>| value.map_or("the default".to_owned(), |value| value.to_string());
             return Ok(format!(
@@ -123,7 +142,7 @@ fn as_text(stripes: &Stripes) -> Result<String> {
                 code.map_or("the default".to_owned(), |code| code.to_string()),
                 shown(unit),
                 shown(count),
-                writes(*buffered == Some(true))
+                writes(*buffered == Some(true), *disjoint == Some(true))
             ));
         }
     };
@@ -131,7 +150,7 @@ fn as_text(stripes: &Stripes) -> Result<String> {
     let mut text = format!(
         "  code   {code}{first}\n  unit   {unit}\n  chunk  {chunk}\n  count  {}\n  writes {}\n",
         servers.len(),
-        writes(*buffered)
+        writes(*buffered, *disjoint)
     );
     writeln!(text, "\n  server  id                address")?;
     for (number, (id, address)) in servers.iter().enumerate() {

@@ -45,6 +45,8 @@ pub struct Options {
     pub proxy_above: usize,
     /// Whether to buffer writes to all files, and not only to those that were made in a buffered directory.
     pub buffered: bool,
+    /// Whether the user promises, of every buffered file, that no node reads or overwrites another's bytes before a sync.
+    pub disjoint: bool,
     /// Read-ahead begins once a descriptor has read this many bytes in sequence. `None` switches it off.
     pub read_ahead_after: Option<u64>,
 }
@@ -57,6 +59,7 @@ impl Default for Options {
             priority: Priority::Client,
             proxy_above: 64,
             buffered: false,
+            disjoint: false,
             read_ahead_after: Some(64 << 10),
         }
     }

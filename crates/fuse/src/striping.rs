@@ -48,6 +48,8 @@ pub struct FileStripes {
     pub chunk: u32,
     /// Whether every mount buffers writes to it.
     pub buffered: bool,
+    /// See [`Striping::disjoint`].
+    pub disjoint: bool,
     /// Each group's members, by seat, as positions in `servers`. With their ids, 300 groups of 16+4 would not fit in an
     /// extended attribute.
     pub groups: BTreeMap<GroupId, Vec<usize>>,
@@ -115,7 +117,7 @@ impl Volume {
     pub(crate) async fn describe_stripes(&self, client: &Client, file: FileId) -> volume::Result<Vec<u8>> {
         let stripes = match client.get_stripes(file).await.map_err(Failure::of_inode)? {
             client::Stripes::Directory(striping) => Stripes::Directory(striping),
-            client::Stripes::File { layout, groups, buffered } => {
+            client::Stripes::File { layout, groups, buffered, disjoint } => {
                 let members = groups.iter().flat_map(|group| &group.members);
                 let servers: BTreeMap<_, _> =
                     members.map(|member| (member.server, member.address.clone())).collect();
@@ -124,7 +126,16 @@ impl Volume {
                     |group: &protocol::Group| group.members.iter().map(|it| positions[&it.server]).collect();
                 let groups = groups.iter().map(|group| (group.id, seated(group))).collect();
                 let layout::Layout { code, first_code, unit, chunk, .. } = layout;
-                Stripes::File(FileStripes { code, first_code, unit, chunk, buffered, groups, servers })
+                Stripes::File(FileStripes {
+                    code,
+                    first_code,
+                    unit,
+                    chunk,
+                    buffered,
+                    disjoint,
+                    groups,
+                    servers,
+                })
             }
         };
         Ok(encode(&stripes))

@@ -1,5 +1,5 @@
-//! For `stripeline run --disjoint`: after a program has opened a file to read and write, this tells the mount to count
-//! the descriptor as write-only. A descriptor that is opened in any other way keeps its coherence, and is only slower.
+//! For `stripeline run --disjoint`: after a program has opened a file for writing, this tells the mount that the
+//! descriptor keeps to its own node's bytes. A descriptor that is opened in any other way keeps its coherence, and is only slower.
 //!
 //! In C, the mode of `open` is a variadic argument. Every Linux ABI passes an integer there as it passes a fixed one.
 
@@ -57,6 +57,7 @@ macro_rules! after_open {
 after_open! {
     [open, open64](path: *const c_char, flags: c_int, mode: c_uint) -> c_int => std::convert::identity;
     [openat, openat64](directory: c_int, path: *const c_char, flags: c_int, mode: c_uint) -> c_int => std::convert::identity;
+    [creat, creat64](path: *const c_char, mode: c_uint) -> c_int => std::convert::identity;
     // With `_FORTIFY_SOURCE`.
     [__open_2, __open64_2](path: *const c_char, flags: c_int) -> c_int => std::convert::identity;
     [__openat_2, __openat64_2](directory: c_int, path: *const c_char, flags: c_int) -> c_int => std::convert::identity;
@@ -74,7 +75,7 @@ unsafe fn descriptor_of(stream: *mut FILE) -> c_int {
 fn declare(fd: c_int) {
     // SAFETY: `errno` is this thread's own, and the descriptor has just been opened.
     unsafe {
-        if fd >= 0 && libc::fcntl(fd, libc::F_GETFL) & libc::O_ACCMODE == libc::O_RDWR {
+        if fd >= 0 && libc::fcntl(fd, libc::F_GETFL) & libc::O_ACCMODE != libc::O_RDONLY {
             let errno = *libc::__errno_location();
             // The open has succeeded whatever happens here.
             let _panicked = catch_unwind(|| uncancelled(|| declare_disjoint(BorrowedFd::borrow_raw(fd))));

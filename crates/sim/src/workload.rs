@@ -282,8 +282,8 @@ pub(crate) struct Worker {
     opened: Duration,
     /// What it is opened for. Only buffered files are ever opened just to write.
     access: Access,
-    /// What the file that is open was opened for. It differs from `access` after an open has failed.
-    opened_for: Access,
+    /// Whether the descriptor that is open has been declared disjoint.
+    is_disjoint: bool,
     /// Tells this open from all others.
     descriptor: u64,
     /// Whether it is killed at random, as the plan says.
@@ -301,7 +301,7 @@ impl Worker {
             open: None,
             opened: Duration::ZERO,
             access: Access::READ_WRITE,
-            opened_for: Access::READ_WRITE,
+            is_disjoint: false,
             descriptor: 0,
             is_mortal: false,
             kill: None,
@@ -439,13 +439,14 @@ impl Worker {
         }
         let (plan, dice) = (&self.workload.0.plan, &self.workload.0.dice);
         let code = plan.other_codes.first().copied().filter(|_| dice.chance(0.15));
-        let striping = Striping { unit: None, count: dice.pick(&[None, None, Some(1)]), code, buffered };
+        let striping =
+            Striping { unit: None, count: dice.pick(&[None, None, Some(1)]), code, buffered, disjoint: None };
         let options = OpenOptions { exclusive, striping, access: self.access, ..OpenOptions::default() };
         let create = self.client.create(ROOT, name.as_bytes(), Permissions::default(), options);
         let call = Call::Create { name: name.into(), exclusive };
         let began = self.workload.0.world.elapsed();
         let created = self.record(call, create, |created| Outcome::File(created.handle.id().0)).await?;
-        (self.open, self.opened, self.opened_for) = (Some(created.handle), began, self.access);
+        (self.open, self.opened, self.is_disjoint) = (Some(created.handle), began, false);
         let descriptors = &mut self.workload.0.ledger.lock().descriptors;
         *descriptors += 1;
         self.descriptor = *descriptors;

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use checker::{Call, Caller, Event, History, Summary, View, Violation};
 
-/// In a buffered load, two clients in three open the shared files only to write.
+/// In a buffered load, two clients in three open the shared files only to write, and declare them disjoint.
 pub(crate) fn is_write_only(client: u32) -> bool {
     !client.is_multiple_of(3)
 }

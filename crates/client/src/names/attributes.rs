@@ -27,6 +27,8 @@ pub enum Stripes {
         groups: Vec<Group>,
         /// Whether every mount buffers writes to it.
         buffered: bool,
+        /// See [`Striping::disjoint`].
+        disjoint: bool,
     },
     /// A directory's default.
     Directory(Striping),
@@ -151,9 +153,9 @@ impl Client {
     /// The striping of a regular file or a directory.
     pub async fn get_stripes(&self, id: FileId) -> Result<Stripes> {
         match self.ask(Describe(id)).await?.body {
-            Body::File(contents) => {
-                let groups = self.meta().call(FetchGroups(contents.layout.groups.clone())).await?;
-                Ok(Stripes::File { layout: contents.layout, groups, buffered: contents.buffered })
+            Body::File(Contents { layout, buffered, disjoint, .. }) => {
+                let groups = self.meta().call(FetchGroups(layout.groups.clone())).await?;
+                Ok(Stripes::File { layout, groups, buffered, disjoint })
             }
             Body::Directory(striping) => Ok(Stripes::Directory(striping)),
             Body::Other => Err(Refusal::Invalid.into()),

@@ -139,7 +139,7 @@ impl Client {
     }
 
     fn intent(&self, access: Access) -> Intent {
-        self.session().intent(access, self.servers().options().buffered)
+        self.session().intent(access, self.servers().options())
     }
 
     /// Sends an open with a fresh hold, and again under the next lease if this one turns out to have lapsed. Then it
@@ -174,8 +174,9 @@ impl Client {
         let Committed { reservation, intent, reply: Opened { inode, grant, .. } } = committed;
         let id = inode.attributes.id;
         let Body::File(contents) = &inode.body else { return Err(Refusal::Invalid.into()) };
-        let granted =
-            (contents.buffered || intent.buffered_mount).then_some(Granted { usage: intent.usage, grant });
+        let is_disjoint = contents.disjoint || intent.disjoint_mount;
+        let usage = intent.usage(contents.buffered, contents.disjoint);
+        let granted = usage.map(|usage| Granted { usage, grant, is_disjoint });
         let Some(handle) = Handle::adopt(self, reservation, id, self.file(id, contents).await?, granted)
         else {
             return Ok(None);

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::keeper::PAUSE;
 use super::{Buffer, Buffering, Descriptor, Handle, OpenFile, Session, State};
-use crate::{Error, Result};
+use crate::{Error, Options, Result};
 
 /// How many opens of one user wait at the leader at once. They may wait for a whole lease, and must not fill the connection
 /// that carries other users' requests and the renewals.
@@ -28,9 +28,11 @@ pub(super) const RECALLS_PER_USER_MAX: usize = 256;
 /// What the client knows about its permit on one buffered file.
 #[derive(Default)]
 pub(super) struct FilePermit {
-    /// The descriptors that must see what other clients have written.
+    /// The descriptors whose calls must come after what other clients have written: all but the disjoint ones.
     readers: BTreeSet<Descriptor>,
     writers: BTreeSet<Descriptor>,
+    /// Whether the file or the mount makes every descriptor that can write disjoint.
+    is_disjoint: bool,
     held: Option<(PermitId, Permit)>,
     /// Whether other clients may be buffering, because the service has been told that the hold is write-only.
     others_may_buffer: bool,
@@ -57,6 +59,7 @@ pub(super) struct Permits {
 pub(crate) struct Granted {
     pub usage: Usage,
     pub grant: Grant,
+    pub is_disjoint: bool,
 }
 
 impl FilePermit {
@@ -131,9 +134,9 @@ impl State {
 
 impl Session {
     /// What an open for `access` tells the service.
-    pub fn intent(&self, access: Access, buffered_mount: bool) -> Intent {
+    pub fn intent(&self, access: Access, options: &Options) -> Intent {
         let wanted = access.includes(Access::WRITE).then(|| PermitId(self.state.lock().next()));
-        Intent { usage: Usage { write_only: access == Access::WRITE, wanted }, buffered_mount }
+        Intent { wanted, buffered_mount: options.buffered, disjoint_mount: options.disjoint }
     }
 
     /// Waits until the permits that this client's hold conflicts with have ended.
@@ -159,9 +162,10 @@ impl Session {
 
     /// Acts on the answer to the open that has just added `file` to the state.
     pub(super) fn begin_permit(self: &Arc<Self>, state: &mut State, file: FileId, granted: Granted) {
-        let Granted { usage, grant } = granted;
+        let Granted { usage, grant, is_disjoint } = granted;
         let Some(open) = state.files.get_mut(&file) else { return };
-        open.permit = Some(FilePermit { others_may_buffer: usage.write_only, ..FilePermit::default() });
+        open.permit =
+            Some(FilePermit { others_may_buffer: usage.write_only, is_disjoint, ..FilePermit::default() });
         // An open that had to wait has been given nothing, so it asks again at once.
         if grant != Grant::AfterRecall {
             self.accept(state, file, usage, grant);
@@ -318,8 +322,8 @@ impl Session {
 }
 
 impl Handle {
-    /// Makes this descriptor count as write-only, although it can read. Its reads may then miss bytes that other clients
-    /// have not synced.
+    /// Promises that this descriptor neither reads nor overwrites bytes that other clients have not synced, so that it
+    /// counts as write-only.
     pub async fn declare_disjoint(&self) -> Result<()> {
         self.redeclare(|permit, descriptor| {
             permit.has_asked &= !permit.readers.remove(&descriptor) || permit.held.is_some();
@@ -327,11 +331,12 @@ impl Handle {
         .await
     }
 
-    /// Adds to what this descriptor is used for. For reading, that waits for the buffers of other clients.
+    /// Adds to what this descriptor is used for. Unless it is disjoint, that waits for the buffers of other clients.
     pub(crate) async fn declare_access(&self, access: Access) -> Result<()> {
         self.redeclare(|permit, descriptor| {
-            permit.readers.extend((access != Access::WRITE).then_some(descriptor));
-            permit.writers.extend(access.includes(Access::WRITE).then_some(descriptor));
+            let writes = access.includes(Access::WRITE);
+            permit.readers.extend((!(writes && permit.is_disjoint)).then_some(descriptor));
+            permit.writers.extend(writes.then_some(descriptor));
         })
         .await
     }

@@ -12,7 +12,7 @@ use protocol::namespace::{
 use protocol::{FileId, Timestamp};
 use vault::Tables;
 
-use super::schema::{ABANDONED, HOLDERS, HOLDS, INODES, LEASES, Node};
+use super::schema::{HOLDERS, HOLDS, INODES, LEASES, Node};
 use super::{Edit, Stop, attributes, limbo, permits, remove, reopened, require};
 use crate::cluster;
 
@@ -39,7 +39,10 @@ pub fn retake(edit: &mut Edit, Retake { lease, holds }: Retake) -> Result<(), St
 pub fn lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
     let rows: Vec<_> =
         edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
-    rows.into_iter().filter_map(|(_, file)| file).for_each(|file| edit.tables.put(ABANDONED, &file.0, &()));
+    for ((_, id), file) in rows {
+        let Some(file) = file else { continue };
+        permits::abandon(edit.tables, file, Hold { lease, id: HoldId(id) })?;
+    }
     end_lease(edit, lease)
 }
 
@@ -200,8 +203,13 @@ pub fn redeclare(
     Ok(())
 }
 
+/// For a hold that exists.
+pub fn is_write_only(tables: &Tables, hold: Hold, file: FileId) -> Result<bool, vault::Error> {
+    Ok(tables.get(HOLDERS, &(file.0, false, hold.lease.0, hold.id.0))?.is_none())
+}
+
 fn delete_holder(tables: &mut Tables, hold: Hold, file: FileId) -> Result<(), vault::Error> {
-    let write_only = tables.get(HOLDERS, &(file.0, false, hold.lease.0, hold.id.0))?.is_none();
+    let write_only = is_write_only(tables, hold, file)?;
     tables.delete(HOLDERS, &(file.0, write_only, hold.lease.0, hold.id.0));
     Ok(())
 }

@@ -95,7 +95,8 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32,
         Blueprint::File(striping) => {
             let striping = striping.or(inherited);
             let (layout, buffered) = (choose_layout(edit.tables, striping)?, striping.buffered == Some(true));
-            Ok((Kind::File, 0, Detail::File { layout, mtime_order: edit.now, buffered }))
+            let disjoint = striping.disjoint == Some(true);
+            Ok((Kind::File, 0, Detail::File { layout, mtime_order: edit.now, buffered, disjoint }))
         }
         Blueprint::Directory => {
             let parent = parent.attributes.id;

@@ -23,8 +23,8 @@ pub struct Issued {
 
 /// What counts of an open's intent. A client that buffers nothing keeps every promise, so its holds end all permits.
 pub fn usage_of(intent: Intent, file: &Node) -> Usage {
-    let is_buffered = intent.buffered_mount || matches!(file.detail, Detail::File { buffered: true, .. });
-    if is_buffered { intent.usage } else { Usage::default() }
+    let Detail::File { buffered, disjoint, .. } = file.detail else { return Usage::default() };
+    intent.usage(buffered, disjoint).unwrap_or_default()
 }
 
 /// Answers a hold that has just been taken or redeclared.
@@ -65,11 +65,23 @@ pub fn id_of(tables: &Tables, file: FileId, hold: Hold) -> Result<Option<PermitI
 
 /// The permit that a client which has the file open would get.
 pub fn available(tables: &Tables, file: FileId, lease: LeaseId) -> Result<Option<Permit>, Error> {
-    if !holds::is_held_by_another(tables, file, lease)? && tables.get(ABANDONED, &file.0)?.is_none() {
-        return Ok(Some(Permit::Exclusive));
+    match tables.get(ABANDONED, &file.0)? {
+        Some(true) => return Ok(None),
+        None if !holds::is_held_by_another(tables, file, lease)? => return Ok(Some(Permit::Exclusive)),
+        Some(false) | None => {}
     }
     let has_reader = holds::has_reader(tables, file)? && !sabotaged(Sabotage::BufferBesideReader);
     Ok((!has_reader && !is_in_conflict(tables, file)?).then_some(Permit::WriteOnly))
+}
+
+/// Notes a hold whose lease has lapsed. Its client may be alive, and its reads and writes wait for no lease.
+pub fn abandon(tables: &mut Tables, file: FileId, hold: Hold) -> Result<(), Error> {
+    // The holder of an exclusive permit adds readers without telling the service.
+    let was_exclusive = matches!(tables.get(PERMITS, &key(file, hold))?, Some((_, Permit::Exclusive)));
+    let may_read = was_exclusive || !holds::is_write_only(tables, hold, file)?;
+    let earlier_may_read = tables.get(ABANDONED, &file.0)? == Some(true);
+    tables.put(ABANDONED, &file.0, &(may_read || earlier_may_read));
+    Ok(())
 }
 
 /// Whether the file's holds no longer allow its permits. That is true of all of them or of none.

@@ -32,8 +32,9 @@ pub const LIMBO: Table<u64, ()> = Table::new(56);
 /// By file, lease and hold.
 pub const PERMITS: Table<(u64, u64, u64), (PermitId, Permit)> = Table::new(57);
 /// By inode: the files that a client had open when its lease lapsed. It may be only cut off from the service, and go on
-/// reading and writing them, so no other client can ever be sure that it is their only user.
-pub const ABANDONED: Table<u64, ()> = Table::new(61);
+/// reading and writing them, so no other client can ever be sure that it is their only user. The value says whether such
+/// a client may use the file without having promised to keep to its own bytes. Then nobody may buffer it.
+pub const ABANDONED: Table<u64, bool> = Table::new(61);
 /// By inode: the latest era in which it was opened, unless that is the first. See `reopened`.
 pub const REOPENED: Table<u64, Era> = Table::new(60);
 
@@ -63,7 +64,7 @@ pub struct Node {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Detail {
-    File { layout: Layout, mtime_order: Timestamp, buffered: bool },
+    File { layout: Layout, mtime_order: Timestamp, buffered: bool, disjoint: bool },
     Directory(Directory),
     Symlink(Vec<u8>),
     Special,
@@ -114,9 +115,9 @@ impl Node {
     /// The inode as a client sees it.
     pub fn report(self, tables: &Tables) -> Result<Inode, Stop> {
         let body = match self.detail {
-            Detail::File { layout, mtime_order, buffered } => {
+            Detail::File { layout, mtime_order, buffered, disjoint } => {
                 let generation = cluster::generation(tables, self.attributes.id)?;
-                Body::File(Contents { layout, generation, mtime_order, buffered })
+                Body::File(Contents { layout, generation, mtime_order, buffered, disjoint })
             }
             Detail::Directory(directory) => Body::Directory(directory.striping),
             Detail::Symlink(_) | Detail::Special => Body::Other,

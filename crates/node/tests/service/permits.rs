@@ -13,17 +13,32 @@ use crate::site::{Site, await_leader, scenario, seconds};
 
 /// Clients of a cluster whose root directory is buffered.
 async fn clients<const N: usize>(site: &mut Site) -> [Client; N] {
+    clients_with(site, None).await
+}
+
+/// The same, and its files are disjoint.
+async fn disjoint_clients<const N: usize>(site: &mut Site) -> [Client; N] {
+    clients_with(site, Some(true)).await
+}
+
+async fn clients_with<const N: usize>(site: &mut Site, disjoint: Option<bool>) -> [Client; N] {
     let link = site.cluster(5).await;
     await_leader(&link, "m0").await;
     let names = Vec::from_iter((0..N).map(|number| format!("c{number}")));
     let clients = join_all(names.iter().map(|name| site.client(name))).await;
-    let striping = Striping { buffered: Some(true), ..Striping::default() };
+    let striping = Striping { buffered: Some(true), disjoint, ..Striping::default() };
     clients[0].set_default_striping(ROOT, striping).await.unwrap();
     clients.try_into().ok().unwrap()
 }
 
 async fn open(client: &Client, access: Access) -> Handle {
     client.create_path("f", OpenOptions { access, ..OpenOptions::default() }).await.unwrap()
+}
+
+async fn open_disjoint(client: &Client) -> Handle {
+    let handle = open(client, Access::WRITE).await;
+    handle.declare_disjoint().await.unwrap();
+    handle
 }
 
 async fn await_buffering(handle: &Handle, buffering: Buffering) {
@@ -33,6 +48,13 @@ async fn await_buffering(handle: &Handle, buffering: Buffering) {
         }
     };
     timeout(seconds(60), reached).await.unwrap_or_else(|_| panic!("it never became {buffering:?}"));
+}
+
+async fn assert_never_buffers(handle: &Handle) {
+    for _ in 0..500 {
+        assert_eq!(handle.buffering(), Buffering::None);
+        sleep(Duration::from_millis(10)).await;
+    }
 }
 
 #[track_caller]
@@ -67,7 +89,7 @@ fn a_reader_on_another_node_sees_buffered_bytes_and_stops_the_buffering_until_it
 #[test]
 fn write_only_nodes_all_buffer_until_one_of_them_opens_the_file_to_read_or_appends() {
     scenario(async |site| {
-        let [a, b] = clients(site).await;
+        let [a, b] = disjoint_clients(site).await;
         let first = open(&a, Access::WRITE).await;
         buffer(&first, 0, b"aaaa");
         let second = open(&b, Access::WRITE).await;
@@ -104,7 +126,7 @@ fn descriptors_that_are_declared_disjoint_count_as_write_only() {
 fn a_disjoint_descriptor_does_not_read_buffered_bytes_that_another_node_has_overwritten() {
     scenario(async |site| {
         let [a, b] = clients(site).await;
-        let (first, second) = (open(&a, Access::READ_WRITE).await, open(&b, Access::WRITE).await);
+        let (first, second) = (open(&a, Access::READ_WRITE).await, open_disjoint(&b).await);
         first.declare_disjoint().await.unwrap();
         await_buffering(&first, Buffering::WriteOnly).await;
         buffer(&first, 0, b"0000");
@@ -140,14 +162,14 @@ fn an_append_does_not_overwrite_what_a_node_wrote_after_its_lease_had_lapsed() {
         assert_eq!(appender.read(0, 100).await.unwrap(), "onetwothree");
 
         drop(appender);
-        await_buffering(&open(&a, Access::WRITE).await, Buffering::WriteOnly).await;
+        assert_never_buffers(&open_disjoint(&a).await).await;
     });
 }
 
 #[test]
 fn a_truncate_comes_after_the_buffered_writes_of_other_nodes() {
     scenario(async |site| {
-        let [a, b] = clients(site).await;
+        let [a, b] = disjoint_clients(site).await;
         let writer = open(&a, Access::WRITE).await;
         buffer(&writer, 0, b"by name");
         b.truncate(writer.id(), 2).await.unwrap();
@@ -191,9 +213,9 @@ fn a_dead_holder_delays_only_the_opens_of_its_own_file() {
         };
         let (handles, ()) = futures::join!(stuck, other);
         assert!(began.elapsed() > LEASE_TIME / 2);
-        // The service cannot tell that the holder is dead, so from now on it grants only write-only permits.
+        // The service cannot tell that the holder is dead, so from now on it grants no permit.
         assert!(handles.into_iter().all(|handle| handle.unwrap().buffering() == Buffering::None));
-        await_buffering(&open(&b, Access::WRITE).await, Buffering::WriteOnly).await;
+        assert_never_buffers(&open_disjoint(&b).await).await;
     });
 }
 
@@ -224,9 +246,9 @@ fn unbuffered_files_cost_no_request_for_permits_and_a_node_that_does_not_buffer_
 fn a_crowd_that_opens_one_file_write_only_costs_a_few_requests_for_each_node() {
     const NODES: usize = 256;
     scenario(async |site| {
-        let clients: [Client; NODES] = clients(site).await;
+        let clients: [Client; NODES] = disjoint_clients(site).await;
         // The close of this descriptor, which could read, is still on its way when the crowd arrives.
-        let id: FileId = open(&clients[0], Access::READ_WRITE).await.id();
+        let id: FileId = open(&clients[0], Access::READ).await.id();
         for truncate in [false, true] {
             let kinds = ["Open", "Exchange", "AwaitRecall", "AwaitNotices"];
             let (before, began) = (requests(&clients[0], &kinds).await, Instant::now());
@@ -243,5 +265,69 @@ fn a_crowd_that_opens_one_file_write_only_costs_a_few_requests_for_each_node() {
                 "{sent} in {took:?}"
             );
         }
+    });
+}
+
+#[test]
+fn a_write_only_open_does_not_buffer_over_a_later_write_that_another_node_has_synced() {
+    scenario(async |site| {
+        let [a, b] = clients(site).await;
+        let (first, second) = (open(&a, Access::WRITE).await, open(&b, Access::WRITE).await);
+        sleep(seconds(3)).await;
+        first.write(0, b"older").await.unwrap();
+        second.write(0, b"newer").await.unwrap();
+        second.sync().await.unwrap();
+        first.sync().await.unwrap();
+        assert_eq!(open(&b, Access::READ).await.read(0, 100).await.unwrap(), "newer");
+    });
+}
+
+#[test]
+fn disjoint_mounts_buffer_beside_each_other_but_not_beside_a_mount_that_made_no_promise() {
+    scenario(async |site| {
+        let [plain] = clients(site).await;
+        let options = client::Options { buffered: true, disjoint: true, ..Default::default() };
+        let (a, b) = (site.client_with("a", options.clone()).await, site.client_with("b", options).await);
+        let handles = [open(&a, Access::WRITE).await, open(&b, Access::READ_WRITE).await];
+        join_all(handles.iter().map(|handle| await_buffering(handle, Buffering::WriteOnly))).await;
+        let _writer = open(&plain, Access::WRITE).await;
+        join_all(handles.iter().map(assert_never_buffers)).await;
+    });
+}
+
+#[test]
+fn nobody_buffers_behind_the_back_of_a_node_whose_lease_lapsed_with_the_file_open() {
+    for has_unannounced_reader in [false, true] {
+        scenario(async |site| {
+            let [a, b] = clients(site).await;
+            // With a disjoint descriptor first, the hold is write-only, and the exclusive permit covers the second.
+            let first = if has_unannounced_reader { Some(open_disjoint(&a).await) } else { None };
+            if let Some(first) = &first {
+                await_buffering(first, Buffering::Exclusive).await;
+            }
+            let forgotten = open(&a, Access::READ_WRITE).await;
+            site.world.cut(&site.world.node("c0"), &site.world.node("m0"));
+            sleep(LEASE_TIME * 2).await;
+
+            let other = open_disjoint(&b).await;
+            sleep(seconds(3)).await;
+            other.write(0, b"older").await.unwrap();
+            assert_eq!(forgotten.read(0, 100).await.unwrap(), "older");
+            forgotten.write(0, b"newer").await.unwrap();
+            other.sync().await.unwrap();
+            assert_eq!(forgotten.read(0, 100).await.unwrap(), "newer");
+        });
+    }
+}
+
+#[test]
+fn the_death_of_one_disjoint_writer_does_not_stop_the_others_from_buffering() {
+    scenario(async |site| {
+        let [a, b, c] = disjoint_clients(site).await;
+        let handles = [open(&a, Access::WRITE).await, open(&b, Access::WRITE).await];
+        join_all(handles.iter().map(|handle| await_buffering(handle, Buffering::WriteOnly))).await;
+        site.power_off("c0");
+        sleep(LEASE_TIME * 2).await;
+        await_buffering(&open(&c, Access::WRITE).await, Buffering::WriteOnly).await;
     });
 }

@@ -129,6 +129,8 @@ pub struct Striping {
     pub code: Option<layout::Code>,
     /// Whether every mount buffers writes to the file.
     pub buffered: Option<bool>,
+    /// Whether the user promises that no node reads or overwrites another's bytes before a sync, so that several may buffer.
+    pub disjoint: Option<bool>,
 }
 
 impl Striping {
@@ -139,6 +141,7 @@ impl Striping {
             count: self.count.or(inherited.count),
             code: self.code.or(inherited.code),
             buffered: self.buffered.or(inherited.buffered),
+            disjoint: self.disjoint.or(inherited.disjoint),
         }
     }
 }
@@ -174,6 +177,8 @@ pub struct Contents {
     pub mtime_order: Timestamp,
     /// Whether every mount buffers writes to it.
     pub buffered: bool,
+    /// See [`Striping::disjoint`].
+    pub disjoint: bool,
 }
 
 impl Contents {

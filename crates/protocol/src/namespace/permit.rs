@@ -1,7 +1,10 @@
 //! Permits, which say when a client may buffer its writes to a file.
 //!
-//! A client may buffer only while no other client has the file open, or while every open of it is write-only. A
-//! permit belongs to a [`Hold`]. It is committed like the hold, so it survives a change of leader, and ends with it.
+//! A client may buffer only while no other client has the file open, or while every hold on it is *write-only*. That
+//! takes the user's promise that the nodes' bytes are disjoint. `O_WRONLY` alone is no such promise: a buffered write gets
+//! its version when it is sent, so it would replace what another node had written and synced in the meantime.
+//!
+//! A permit belongs to a [`Hold`]. It is committed like the hold, so it survives a change of leader, and ends with it.
 //!
 //! A client gives a permit back with [`Exchange`], and buffers nothing from before it sends that request until it has
 //! the reply. So once a permit has left the service's tables, every write that was buffered under it has an outcome.
@@ -14,7 +17,7 @@ use crate::FileId;
 /// Why a client may buffer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Permit {
-    /// Other clients may have the file open, but only to write.
+    /// Other clients may have the file open, but all have promised to keep to their own bytes.
     WriteOnly,
     /// No other client has the file open.
     Exclusive,
@@ -27,7 +30,7 @@ pub struct PermitId(pub u64);
 /// How a client uses a file. The default asks for no permit, and ends every other client's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
-    /// Whether the client can do without the bytes that other clients have buffered.
+    /// Whether the client neither reads nor overwrites the bytes that other clients have buffered.
     pub write_only: bool,
     /// The name for the permit, if the client wants one.
     pub wanted: Option<PermitId>,
@@ -36,10 +39,20 @@ pub struct Usage {
 /// What an open says about buffering.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Intent {
-    /// It counts only if the file or the mount is buffered. Otherwise the default counts.
-    pub usage: Usage,
+    /// The name for the permit, if the open is for writing.
+    pub wanted: Option<PermitId>,
     /// Whether the client buffers all files.
     pub buffered_mount: bool,
+    /// Whether the client promises of all files what [`super::Striping::disjoint`] does of one.
+    pub disjoint_mount: bool,
+}
+
+impl Intent {
+    /// How the open uses a file with these settings. `None` if the client does not buffer that file.
+    pub fn usage(self, buffered: bool, disjoint: bool) -> Option<Usage> {
+        let write_only = self.wanted.is_some() && (disjoint || self.disjoint_mount);
+        (buffered || self.buffered_mount).then_some(Usage { write_only, wanted: self.wanted })
+    }
 }
 
 /// What an open or an [`Exchange`] has been given.

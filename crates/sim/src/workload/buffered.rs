@@ -1,4 +1,5 @@
-//! What workers do differently when files are buffered: they often open them only to write, they sync, and they close
+//! What workers do differently when files are buffered: they often open them only to write, mostly declared disjoint,
+//! they sync, and they close
 //! them soon, so that permits are granted and recalled all the time.
 
 use std::time::Duration;
@@ -41,6 +42,9 @@ impl Worker {
                     .weighted(&[(2, Access::WRITE), (u32::from(deed == Deed::Reopen), Access::READ_WRITE)]);
                 self.open = None;
                 let opened = self.perform(Deed::Reopen, dice).await;
+                if self.access == Access::WRITE && dice.chance(0.8) {
+                    self.declare_disjoint().await;
+                }
                 return if deed == Deed::Reopen { opened } else { self.perform(deed, dice).await };
             }
             Deed::Read | Deed::ReadAll if self.access == Access::WRITE && dice.chance(0.8) => {
@@ -56,6 +60,11 @@ impl Worker {
             self.open = self.open.take().filter(|_| dice.chance(0.5));
         }
         Some(())
+    }
+
+    async fn declare_disjoint(&mut self) -> Option<()> {
+        self.is_disjoint = true;
+        self.judged("a promise to be disjoint", self.open.as_ref()?.declare_disjoint()).await
     }
 
     /// Unbuffered files need no sync.
@@ -94,7 +103,7 @@ impl Worker {
         let view =
             if self.workload.excuses().may_have_lapsed(machine, self.opened.saturating_sub(LEASELESS_MAX)) {
                 View::CutOff
-            } else if self.opened_for == Access::WRITE {
+            } else if self.is_disjoint {
                 View::WriteOnly
             } else {
                 View::Reading

@@ -46,7 +46,7 @@ pub enum Buffering {
     /// Every write is on the servers when it returns.
     #[default]
     None,
-    /// Writes may be buffered. Other nodes may be writing too, but none is reading.
+    /// Writes may be buffered. Other nodes may be writing too, but all have promised to keep to their own bytes.
     WriteOnly,
     /// No other node has the file open. So this one also knows the size, and may buffer appends.
     Exclusive,

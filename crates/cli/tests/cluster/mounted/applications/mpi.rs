@@ -101,7 +101,7 @@ fn independent_strided_mpi_io_is_right() {
 
 #[test]
 fn the_fortran_example_reads_back_the_rows_that_it_buffered() {
-    let site = Site::with_mount_flags(&["--buffered"]);
+    let site = Site::with_mount_flags(&["--disjoint"]);
     let program = site.build("mpif90 -O2 -o program $2/examples/rows.f90");
     succeed(site.mpirun(WAYS[0], 4, &program).args(["500", "1021", "rows"]));
     assert_eq!(fs::metadata(site.mount(0).join("rows")).unwrap().len(), 4 * 500 * 1021 * 8);
@@ -143,6 +143,10 @@ fn independent_mpi_io_and_write_only_fortran_are_right_on_buffered_mounts() {
     let program = site.build("mpifort -O2 -o program $1/records.f90");
     for way in [WAYS[0], WAYS[2]] {
         site.job(way, &program, "records", "");
+    }
+    super::permits::setstripe(&site.mount(0), "--disjoint");
+    for way in [WAYS[0], WAYS[2]] {
+        site.job(way, &program, "disjoint-records", "");
     }
 }
 

@@ -39,6 +39,36 @@ fn what_is_made_under_a_buffered_directory_inherits_that_and_keeps_its_layout() 
     assert_eq!(stripes(&top.join("sub/buffered"))["buffered"], true);
 }
 
+/// Whether `first` buffers a write beside `second`, as shown by a `stat` on the other node that misses it.
+fn buffers_beside(first: &Path, second: &Path) -> impl FnMut() -> bool + use<> {
+    let open = |path| fs::File::options().write(true).create(true).truncate(false).open(path).unwrap();
+    let (mut writer, other, mut size) = (open(first), open(second), 0);
+    move || {
+        writer.write_all(b"x").unwrap();
+        size += 1;
+        other.metadata().unwrap().len() < size
+    }
+}
+
+#[test]
+fn write_only_nodes_buffer_one_file_only_in_a_disjoint_directory_or_on_disjoint_mounts() {
+    let site = Site::new();
+    let writers = |site: &Site, name| buffers_beside(&site.mount(0).join(name), &site.mount(1).join(name));
+    setstripe(&site.mount(0), "--disjoint");
+    setstripe(&site.mount(0), "--unit=8KiB");
+    let mut write_is_buffered = writers(&site, "promised");
+    wait_until("a buffered write", || Ok(write_is_buffered())).unwrap();
+    assert_eq!(stripes(&site.mount(1).join("promised"))["disjoint"], true);
+
+    setstripe(&site.mount(0), "--buffered");
+    let mut write_is_buffered = writers(&site, "coherent");
+    assert!(!(0..50).any(|_| write_is_buffered()));
+
+    let site = Site::with_mount_flags(&["--disjoint"]);
+    let mut write_is_buffered = writers(&site, "any");
+    wait_until("a buffered write", || Ok(write_is_buffered())).unwrap();
+}
+
 /// A program that has a file open to read and write, and adds a byte to it for each line of its input.
 struct Writer(Child);
 
