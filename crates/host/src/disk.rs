@@ -29,8 +29,14 @@ pub struct Space {
     pub free: u64,
 }
 
-/// A flat directory that one process owns.
+/// A directory that one process owns. Every call goes to the directory that was opened, whatever its path leads to later.
 pub trait Disk: Send + Sync {
+    /// Opens a directory inside this one, like [`crate::Host::open_disk`].
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
+    /// Whether its path now leads to another directory that is not empty, as when a disk has been mounted over it.
+    fn is_displaced(&self) -> bool {
+        false
+    }
     /// Opens a file, making it if need be.
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>>;
     /// The names of the files and symbolic links, sorted.

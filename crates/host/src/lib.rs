@@ -6,6 +6,7 @@
 mod disk;
 mod latch;
 mod real;
+mod resolver;
 mod ring;
 mod task;
 mod window;
@@ -91,7 +92,9 @@ pub trait Listener: Send {
 
 /// A cheap handle on the machine.
 #[derive(Clone)]
-pub struct Host(Arc<dyn Machine>);
+pub struct Host(Arc<dyn Machine>, Option<Arc<OpenDisk>>);
+
+type OpenDisk = dyn Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync;
 
 tokio::task_local! {
     static CURRENT: Host;
@@ -100,7 +103,7 @@ tokio::task_local! {
 impl Host {
     /// Wraps a machine.
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self(machine)
+        Self(machine, None)
     }
 
     /// This computer, with tasks on the tokio runtime that the caller is in.
@@ -167,7 +170,7 @@ impl Host {
     /// A handle for a series of blocking jobs that allocate much. Allocators keep a heap for each thread, so
     /// such jobs would leave memory behind on every thread that they visited.
     pub fn with_own_thread(&self) -> Self {
-        self.0.with_own_thread().map_or_else(|| self.clone(), Self)
+        self.0.with_own_thread().map_or_else(|| self.clone(), |machine| Self(machine, self.1.clone()))
     }
 
     /// Runs a short job once every `period`, until it breaks. On a real machine it has a thread of its own, so it
@@ -179,7 +182,16 @@ impl Host {
     /// A handle whose tasks cannot hold up this one's, because they run on a thread of their own. That thread ends
     /// with the last clone and the last task. None on a simulated machine, where work takes no time.
     pub fn with_own_runtime(&self, name: &str) -> Option<Self> {
-        self.0.with_own_runtime(name).map(Self)
+        self.0.with_own_runtime(name).map(|machine| Self(machine, self.1.clone()))
+    }
+
+    /// A handle on which `open` answers [`Host::open_disk`]. A node gives one to its parts, so that they reach only the
+    /// folders that it has checked.
+    pub fn with_disks(
+        &self,
+        open: impl Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync + 'static,
+    ) -> Self {
+        Self(self.0.clone(), Some(Arc::new(open)))
     }
 
     /// The time of day, in nanoseconds since 1970. It may be wrong and may jump.
@@ -211,6 +223,6 @@ impl Host {
 
     /// Opens a directory, making it if need be. Fails with `WouldBlock` while anyone else has it open.
     pub fn open_disk(&self, directory: &Path) -> io::Result<Arc<dyn Disk>> {
-        self.0.open_disk(directory)
+        self.1.as_ref().map_or_else(|| self.0.open_disk(directory), |open| open(directory))
     }
 }

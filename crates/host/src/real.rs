@@ -4,22 +4,27 @@ use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::ops::{ControlFlow, Range};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{
+    AtFlags, CWD, Dir, FallocateFlags, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat,
+};
+use rustix::io::Errno;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::resolver::Resolver;
 use crate::ring::Ring;
 use crate::window::Windowed;
 use crate::{Access, BLOCK, Disk, DiskFile, Latch, Listener, Machine, Space, Stream};
@@ -40,11 +45,17 @@ pub(crate) struct Computer {
     own_thread: Option<mpsc::Sender<Job>>,
     /// If the runtime was made for this handle, it stops when the last of these is dropped.
     keep_runtime: Option<Arc<oneshot::Sender<()>>>,
+    resolver: Resolver,
 }
 
 impl Computer {
     pub(crate) fn new() -> Self {
-        Self { runtime: Handle::current(), own_thread: None, keep_runtime: None }
+        Self {
+            runtime: Handle::current(),
+            own_thread: None,
+            keep_runtime: None,
+            resolver: Resolver::system(),
+        }
     }
 }
 
@@ -76,6 +87,7 @@ impl Machine for Computer {
             runtime: self.runtime.clone(),
             own_thread: Some(jobs),
             keep_runtime: self.keep_runtime.clone(),
+            resolver: self.resolver.clone(),
         }))
     }
 
@@ -94,7 +106,12 @@ impl Machine for Computer {
         let runtime = start()
             .inspect_err(|error| tracing::warn!("cannot start a thread for the {name}: {error}"))
             .ok()?;
-        Some(Arc::new(Self { runtime, own_thread: None, keep_runtime: Some(Arc::new(keep)) }))
+        Some(Arc::new(Self {
+            runtime,
+            own_thread: None,
+            keep_runtime: Some(Arc::new(keep)),
+            resolver: self.resolver.clone(),
+        }))
     }
 
     fn repeat(&self, period: Duration, mut job: Box<dyn FnMut() -> ControlFlow<()> + Send>) {
@@ -115,9 +132,9 @@ impl Machine for Computer {
     }
 
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Stream>> {
-        let address = address.to_owned();
+        let (address, resolver) = (address.to_owned(), self.resolver.clone());
         async move {
-            let socket = TcpStream::connect(address).await?;
+            let socket = TcpStream::connect(&resolver.resolve(&address).await?[..]).await?;
             let peer = socket.peer_addr()?;
             stream(socket, peer)
         }
@@ -136,13 +153,13 @@ impl Machine for Computer {
 
     fn open_disk(&self, directory: &Path) -> io::Result<Arc<dyn Disk>> {
         let path = std::path::absolute(directory)?;
-        fs::create_dir_all(&path).map_err(|error| if is_dangling(&path) { dangling() } else { error })?;
+        fs::create_dir_all(&path)
+            .map_err(|error| if is_dangling(CWD, &path) { dangling() } else { error })?;
         if let Some(parent) = path.parent() {
             File::open(parent)?.sync_all()?;
         }
         let handle = File::open(&path)?;
-        handle.try_lock()?;
-        Ok(Arc::new(Directory { path, handle, ring: Ring::start(&self.runtime).ok() }))
+        Directory::lock(path, handle, &self.runtime)
     }
 }
 
@@ -168,43 +185,97 @@ fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
     Ok(Stream { peer: peer.to_string(), reader: Box::new(reader), writer: Box::new(Windowed::new(writer)) })
 }
 
-fn is_dangling(path: &Path) -> bool {
-    path.is_symlink() && matches!(path.try_exists(), Ok(false))
+fn is_dangling(parent: impl AsFd, name: &Path) -> bool {
+    statat(&parent, name, AtFlags::SYMLINK_NOFOLLOW).is_ok()
+        && statat(&parent, name, AtFlags::empty()).is_err_and(|error| error == Errno::NOENT)
 }
 
 fn dangling() -> io::Error {
     io::Error::new(io::ErrorKind::NotFound, "it is a symbolic link whose target is missing")
 }
 
+/// Every call names a file relative to `handle`. By path, it would reach any disk that was mounted there later.
 struct Directory {
+    /// Where it was when it was opened.
     path: PathBuf,
     /// Holds the lock.
     handle: File,
-    ring: Option<Ring>,
+    runtime: Handle,
+    /// Started with the first file that is read directly.
+    ring: OnceLock<Option<Ring>>,
+}
+
+impl Directory {
+    fn lock(path: PathBuf, handle: File, runtime: &Handle) -> io::Result<Arc<dyn Disk>> {
+        handle.try_lock()?;
+        Ok(Arc::new(Self { path, handle, runtime: runtime.clone(), ring: OnceLock::new() }))
+    }
+
+    fn open_at(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        match openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o600)) {
+            Ok(file) => Ok(file.into()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Opens a name, after `make` if it is missing.
+    fn open_or_make(
+        &self,
+        name: &str,
+        flags: OFlags,
+        make: impl FnOnce() -> io::Result<File>,
+    ) -> io::Result<File> {
+        match self.open_at(name, flags) {
+            // Creating the target would hide that its disk is not mounted.
+            Err(_) if is_dangling(&self.handle, name.as_ref()) => Err(dangling()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => make(),
+            opened => opened,
+        }
+    }
 }
 
 impl Disk for Directory {
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        let handle = self.open_or_make(name, OFlags::DIRECTORY, || {
+            mkdirat(&self.handle, name, Mode::from_raw_mode(0o777))?;
+            self.open_at(name, OFlags::DIRECTORY)
+        })?;
+        self.handle.sync_all()?;
+        Self::lock(self.path.join(name), handle, &self.runtime)
+    }
+
+    fn is_displaced(&self) -> bool {
+        let place = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| (it.dev(), it.ino()));
+        let places = place(self.handle.metadata()).zip(place(fs::metadata(&self.path)));
+        places.is_some_and(|(own, found)| own != found)
+            && fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some())
+    }
+
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
-        let path = self.path.join(name);
-        let mut options = File::options();
-        options.read(true).write(true).mode(0o600);
-        let file = match options.open(&path) {
-            // Creating the target would hide that its disk is not mounted.
-            Err(_) if is_dangling(&path) => Err(dangling()),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => options.create(true).open(&path),
-            opened => opened,
-        }?;
+        let file =
+            self.open_or_make(name, OFlags::RDWR, || self.open_at(name, OFlags::RDWR | OFlags::CREATE))?;
         // A file system that refuses direct I/O is used through the cache.
         let direct = access == Access::Direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
-        Ok(Arc::new(OpenFile { file: Arc::new(file), direct, ring: self.ring.clone() }))
+        let ring = (access == Access::Direct)
+            .then(|| self.ring.get_or_init(|| Ring::start(&self.runtime).ok()).clone())
+            .flatten();
+        Ok(Arc::new(OpenFile { file: Arc::new(file), direct, ring }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in Dir::new(self.open_at(".", OFlags::DIRECTORY)?)? {
             let entry = entry?;
+            let kind = match entry.file_type() {
+                FileType::Unknown => match statat(&self.handle, entry.file_name(), AtFlags::SYMLINK_NOFOLLOW)
+                {
+                    Err(Errno::NOENT) => continue,
+                    stat => FileType::from_raw_mode(stat?.st_mode),
+                },
+                kind => kind,
+            };
             // A symbolic link counts, even a dangling one, or its file would seem to be lost.
-            if !entry.file_type()?.is_dir() {
+            if kind != FileType::Directory {
                 names.push(entry.file_name().to_string_lossy().into_owned());
             }
         }
@@ -213,11 +284,11 @@ impl Disk for Directory {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(renameat(&self.handle, from, &self.handle, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(unlinkat(&self.handle, name, AtFlags::empty())?)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -293,6 +364,61 @@ mod tests {
         sockopt::set_socket_linger(&caller, Some(Duration::ZERO)).unwrap();
         drop(caller);
         Listener::accept(&mut port).await.unwrap();
+    }
+
+    /// A rename changes what a path leads to just as a mount does, and needs no privilege.
+    #[tokio::test]
+    async fn a_directory_that_takes_the_path_of_an_open_one_is_never_touched() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (path, hidden) = (scratch.path().join("node"), scratch.path().join("hidden"));
+        let disk = Computer::new().open_disk(&path).unwrap();
+        disk.open("kept", Access::Cached).unwrap();
+        fs::rename(&path, &hidden).unwrap();
+        fs::create_dir(&path).unwrap();
+        assert!(!disk.is_displaced(), "an empty mount point is no disk");
+        ["rows", "log"].iter().for_each(|name| fs::write(path.join(name), "precious").unwrap());
+
+        assert_eq!(disk.list().unwrap(), ["kept"]);
+        disk.open("log", Access::Cached).unwrap().write_at(0, b"junk").unwrap();
+        disk.rename("log", "rows").unwrap();
+        disk.remove("rows").unwrap();
+        disk.folder("voter").unwrap().open("rows", Access::Cached).unwrap();
+
+        assert!(disk.is_displaced() && hidden.join("voter/rows").exists());
+        assert_eq!(fs::read_dir(&path).unwrap().count(), 2);
+        assert_eq!(["rows", "log"].map(|name| fs::read(path.join(name)).unwrap()), [b"precious"; 2]);
+    }
+
+    #[test]
+    fn lookups_that_hang_hold_up_no_disk_job_and_no_other_name() {
+        let runtime = Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
+        let (answered, (began, lookups)) = (Arc::new(Latch::default()), mpsc::channel());
+        let latch = answered.clone();
+        let resolver = Resolver::new(move |name| {
+            if name == "dead" {
+                began.send(()).unwrap();
+                latch.wait(Duration::from_secs(60));
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            Ok(vec![([127, 0, 0, 1], 0).into()])
+        });
+        runtime.block_on(async {
+            let host = crate::Host::new(Arc::new(Computer { resolver, ..Computer::new() }));
+            for port in 1..100 {
+                assert!(host.connect(&format!("dead:{port}")).now_or_never().is_none());
+            }
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            host.connect(&format!("live:{}", listener.local_addr().unwrap().port())).await.unwrap();
+            host.unblock(|| ()).await;
+            lookups.recv().unwrap();
+            assert!(lookups.try_recv().is_err(), "the attempts share one lookup");
+
+            answered.set();
+            for _ in 0..2 {
+                assert_eq!(host.connect("dead:1").await.err().unwrap().kind(), io::ErrorKind::TimedOut);
+            }
+            lookups.recv().expect("a lookup that has ended is not remembered");
+        });
     }
 
     #[tokio::test]

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use transport::{Handler, Service};
 use vault::Vault;
 
+use crate::folders::Folders;
 use crate::identity::Home;
 use crate::keeper::{Door, Keeper};
 use crate::own_runtime::handle_on;
@@ -32,6 +33,8 @@ pub struct Daemon {
     stop_scribe: oneshot::Sender<()>,
     door: Arc<Door>,
     _fault_reports: Task,
+    folders: Arc<Folders>,
+    displaced: Task<Error>,
     /// Only a storage server has one.
     keeper: Option<Keeper>,
     /// The last reason for which the metadata service refused a storage server's address.
@@ -69,7 +72,7 @@ impl Daemon {
         };
         let daemon = Self::start(host, config, home, link, domain, refused).await?;
         // Only with the port its own may it register, for that displaces whoever had its address.
-        match Keeper::start(host, store, daemon.door.clone()).await {
+        match Keeper::start(&daemon.folders.host(host), store, daemon.door.clone()).await {
             Ok(keeper) => Ok(Self { keeper: Some(keeper), ..daemon }),
             Err(error) => {
                 daemon.stop().await;
@@ -97,6 +100,8 @@ impl Daemon {
         }
         let previous = home.identity().address.as_ref().unwrap_or(&config.advertise);
         meta::check_vacant(host, &config.key, id, &config.advertise, previous).await?;
+        let folders = Folders::new(&config.dir, home.disk(), id, link.directory());
+        let host = &folders.host(host);
         let server = (role == Role::Storage).then_some(id);
         let voter_host = server.and_then(|_| host.with_own_runtime("voter"));
         let meta = start_meta(
@@ -124,11 +129,25 @@ impl Daemon {
         };
         tracing::info!(%id, "{role} listening on {}", config.listen);
         let (records, voter) = (door.fault.subscribe(), meta.voter_fault());
+        let (address, backups) = (config.advertise.clone(), folders.backups_fault.subscribe());
         let _fault_reports =
-            host.spawn(faults::report(link.clone(), config.advertise.clone(), config.dir, records, voter));
+            host.spawn(faults::report(link.clone(), address, config.dir, records, voter, backups));
+        let displaced = host.spawn(Folders::watch(Arc::downgrade(&folders), host.clone()));
         let (stop_scribe, stop) = oneshot::channel();
         let scribe = host.spawn(remember_voters(home, config.advertise, link, stop));
-        Ok(Self { id, port, meta, scribe, stop_scribe, door, _fault_reports, keeper: None, refused })
+        Ok(Self {
+            id,
+            port,
+            meta,
+            scribe,
+            stop_scribe,
+            door,
+            _fault_reports,
+            folders,
+            displaced,
+            keeper: None,
+            refused,
+        })
     }
 
     /// Which node it is.
@@ -147,6 +166,7 @@ impl Daemon {
         tokio::select! {
             biased;
             error = self.meta.failed() => error.into(),
+            error = &mut self.displaced => error,
             Some(error) = duplicated(&mut self.refused) => error.into(),
         }
     }

@@ -1,4 +1,4 @@
-//! Tells the leader why this node's records or voter cannot be opened, so that `stripeline status` can show it.
+//! Tells the leader why this node's records, voter or backups cannot be opened, so that `stripeline status` can show it.
 
 use std::path::PathBuf;
 
@@ -7,7 +7,7 @@ use protocol::cluster::ReportFaults;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::{RECORDS, VOTER};
+use crate::{BACKUPS, RECORDS, VOTER};
 
 /// Why a directory cannot be used, for as long as it cannot.
 pub(crate) type Fault = watch::Receiver<Option<String>>;
@@ -18,6 +18,7 @@ pub(crate) async fn report(
     dir: PathBuf,
     mut records: Fault,
     mut voter: Fault,
+    mut backups: Fault,
 ) {
     let mut is_shown = false;
     loop {
@@ -25,8 +26,10 @@ pub(crate) async fn report(
             let why = fault.borrow_and_update().clone()?;
             Some(format!("cannot use {}, and keeps trying: {why}", dir.join(name).display()))
         };
-        let faults: Vec<_> =
-            [(RECORDS, &mut records), (VOTER, &mut voter)].into_iter().filter_map(describe).collect();
+        let faults: Vec<_> = [(RECORDS, &mut records), (VOTER, &mut voter), (BACKUPS, &mut backups)]
+            .into_iter()
+            .filter_map(describe)
+            .collect();
         let was_shown = std::mem::replace(&mut is_shown, !faults.is_empty());
         if (is_shown || was_shown)
             && let Err(error) = link.call(ReportFaults { address: address.clone(), faults }).await
@@ -37,6 +40,7 @@ pub(crate) async fn report(
             biased;
             Ok(()) = records.changed() => {}
             Ok(()) = voter.changed() => {}
+            Ok(()) = backups.changed() => {}
             () = sleep(ReportFaults::EVERY), if is_shown => {}
             else => return,
         }

@@ -14,6 +14,7 @@ use protocol::{ProcessId, ServerId, wire};
 use serde::{Deserialize, Serialize};
 use vault::DISK_VERSION;
 
+use crate::folders::Owner;
 use crate::{Error, RECORDS};
 
 const MAGIC: &[u8; 16] = b"stripeline node\n";
@@ -82,11 +83,14 @@ impl Home {
             _ => Error::Disk { dir: dir.clone(), error },
         };
         let disk = host.open_disk(&dir).map_err(trouble)?;
+        if let Some(owner) = disk.list().map_err(trouble)?.iter().find_map(|name| Owner::from_name(name)) {
+            return Err(Error::Folder { dir, owner: owner.to_string() });
+        }
         let copies = read(&*disk).map_err(trouble)?;
         let identity = match copies.iter().find(|copy| **copy != Copy::Damaged) {
             Some(Copy::Intact(identity)) => identity.clone(),
             Some(&Copy::OtherFormat(found)) => return Err(Error::OtherFormat { dir, found }),
-            _ if copies.is_empty() && !has_records(&host, &dir, role).map_err(trouble)? => {
+            _ if copies.is_empty() && !has_records(&*disk, role).map_err(trouble)? => {
                 Identity { role, server: ServerId(host.random()), directory: None, address: None }
             }
             _ => return Err(Error::Nameless(dir)),
@@ -107,6 +111,10 @@ impl Home {
         &self.identity
     }
 
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
     /// This node, and the process that holds its directory.
     pub fn process(&self) -> Process {
         Process { node: self.identity.server, id: self.process }
@@ -123,9 +131,9 @@ impl Home {
     }
 }
 
-/// Under a new identity they would belong to no seat, and be erased.
-fn has_records(host: &Host, dir: &Path, role: Role) -> io::Result<bool> {
-    Ok(role == Role::Storage && !host.open_disk(&dir.join(RECORDS))?.list()?.is_empty())
+/// Under a new identity they would be another server's, and be of no use.
+fn has_records(disk: &dyn Disk, role: Role) -> io::Result<bool> {
+    Ok(role == Role::Storage && !disk.folder(RECORDS)?.list()?.is_empty())
 }
 
 /// Notes which cluster a recovered voter belongs to. It is apart from the identity, because an empty directory has no
@@ -154,9 +162,9 @@ fn read_recovery(disk: &dyn Disk) -> Option<Edition> {
     edition
 }
 
-/// The cluster and the voters that a stopped node last knew. Damage is left for the node to report when it starts.
-pub(crate) fn last_directory(disk: &dyn Disk) -> io::Result<Option<Directory>> {
-    Ok(read(disk)?.into_iter().find_map(|copy| if let Copy::Intact(it) = copy { it.directory } else { None }))
+/// The identity of a stopped node. Damage is left for the node to report when it starts.
+pub(crate) fn last(disk: &dyn Disk) -> io::Result<Option<Identity>> {
+    Ok(read(disk)?.into_iter().find_map(|copy| if let Copy::Intact(it) = copy { Some(it) } else { None }))
 }
 
 /// The copies that exist.

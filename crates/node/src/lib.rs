@@ -9,10 +9,13 @@
 //!  records/                   a storage server's fragments
 //! ```
 //!
+//! Each folder names its owner, and a node uses no other node's (`folders`).
+//!
 //! Dropping a [`Daemon`] is like killing its process. `stop` is the clean way.
 
 mod daemon;
 mod faults;
+mod folders;
 mod identity;
 mod keeper;
 mod own_runtime;
@@ -121,6 +124,21 @@ pub enum Error {
     /// The records cannot be opened.
     #[error("cannot open the records: {0}")]
     Store(store::Error),
+    /// The directory is one of the folders that belong inside a node's directory.
+    #[error("{} is {owner}, and not a node's directory; nothing was changed, so correct --dir or the mount", dir.display())]
+    Folder {
+        /// The directory.
+        dir: PathBuf,
+        /// What it is, and whose.
+        owner: String,
+    },
+    /// The path of the directory, or of a folder in it, has come to lead to other files.
+    #[error(
+        "another directory has been mounted or moved to {} since this node opened it; nothing in that one was changed, so \
+         start the node again to use it, and keep the one that it hides until health is ok",
+        .0.display()
+    )]
+    Displaced(PathBuf),
 }
 
 /// What a node has done, for its metrics.

@@ -16,12 +16,13 @@ use consensus::VoterId;
 use futures::StreamExt;
 use host::{Disk, Host};
 use meta::backup::{BackupError, LATEST, Reader};
-use protocol::Timestamp;
 use protocol::backup::CopyInfo;
 use protocol::history::RecoveryId;
 use protocol::meta::{ClusterId, Edition};
+use protocol::{ServerId, Timestamp};
 use vault::Vault;
 
+use crate::folders::Owner;
 use crate::{BACKUPS, RECORDS, VOTER, identity};
 
 const NEW_VOTER: &str = "voter.new";
@@ -79,6 +80,8 @@ pub struct Recovery {
     host: Host,
     dir: PathBuf,
     disk: Arc<dyn Disk>,
+    /// None if no node has started on the directory.
+    node: Option<ServerId>,
     id: RecoveryId,
     /// The copy that will be used.
     pub copy: CopyInfo,
@@ -108,7 +111,9 @@ impl Recovery {
             io::ErrorKind::WouldBlock => Refusal::InUse(dir.into()),
             _ => at(dir)(error),
         })?;
-        let directory = identity::last_directory(&*lock).map_err(at(dir))?;
+        let identity = identity::last(&*lock).map_err(at(dir))?;
+        let (node, directory) = (identity.as_ref().map(|it| it.server), identity.and_then(|it| it.directory));
+        check_owners(dir, node, directory.as_ref().map(|it| it.cluster))?;
         let mut unreadable = Vec::new();
         let (own, mut addresses) = read_directory(host, dir, &mut unreadable).await;
 
@@ -170,6 +175,7 @@ impl Recovery {
             host: host.clone(),
             dir: dir.into(),
             disk: lock,
+            node,
             id,
             copy,
             source,
@@ -186,6 +192,8 @@ impl Recovery {
         if new.exists() {
             fs::remove_dir_all(&new).map_err(at(&new))?;
         }
+        let owner = Owner { folder: VOTER.into(), node: self.node, cluster: Some(self.copy.cluster) };
+        self.disk.folder(NEW_VOTER).and_then(|folder| owner.claim(&*folder)).map_err(at(&new))?;
         let vault = open(&self.host, &new).await?;
         let filled = self.fill(&vault, &new).await;
         filled.and(vault.close().await.map_err(in_vault(&new)))?;
@@ -194,6 +202,9 @@ impl Recovery {
         let kept = names.find(|path| !path.exists()).filter(|_| has_files(&voter));
         if let Some(kept) = &kept {
             fs::rename(&voter, kept).map_err(at(&voter))?;
+        }
+        for name in names_in(&voter).iter().filter(|name| Owner::from_name(name).is_some()) {
+            fs::remove_file(voter.join(name)).map_err(at(&voter))?;
         }
         fs::rename(&new, &voter).map_err(at(&voter))?;
         self.disk.sync().map_err(at(&self.dir))?;
@@ -354,8 +365,25 @@ async fn open(host: &Host, path: &Path) -> Result<Vault, Refusal> {
     Vault::open(host, path, vault::Options::default()).await.map_err(in_vault(path))
 }
 
+/// Even to read a vault changes its files, so none may be another node's.
+fn check_owners(dir: &Path, node: Option<ServerId>, cluster: Option<ClusterId>) -> Result<(), Refusal> {
+    for folder in [VOTER, BACKUPS, RECORDS] {
+        let (path, owner) = (dir.join(folder), Owner { folder: folder.into(), node, cluster });
+        let mut names = names_in(&path);
+        names.retain(|name| !path.join(name).is_dir());
+        owner.check(&names).map_err(at(&path))?;
+    }
+    Ok(())
+}
+
+/// Whoever opens the folder reports why it cannot be listed.
+fn names_in(path: &Path) -> Vec<String> {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect()
+}
+
 fn has_files(path: &Path) -> bool {
-    fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
+    names_in(path).iter().any(|name| Owner::from_name(name).is_none())
 }
 
 fn at(path: &Path) -> impl FnOnce(io::Error) -> Refusal {

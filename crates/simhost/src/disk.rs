@@ -44,6 +44,10 @@ struct Directory {
 }
 
 impl Disk for Directory {
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        open(self.process.clone(), &self.path.join(name))
+    }
+
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
         let inode = self.process.change_disk()?.open(&self.path, name);
         Ok(Arc::new(OpenFile { process: self.process.clone(), inode, access }))

@@ -139,6 +139,10 @@ struct Timed<T: ?Sized> {
 }
 
 impl Disk for Timed<dyn Disk> {
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        Ok(self.watchdog.wrap(self.watchdog.time("directory open", || self.inner.folder(name))?))
+    }
+
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
         let inner = self.watchdog.time("file open", || self.inner.open(name, access))?;
         Ok(Arc::new(Timed { inner, watchdog: self.watchdog.clone() }))

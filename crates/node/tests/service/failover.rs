@@ -10,7 +10,9 @@ use protocol::status::Health;
 use simhost::{Latency, World};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::site::{await_leader, await_voters, count, make, make_all, scenario, seconds, voters};
+use crate::site::{
+    await_leader, await_voters, count, has_voter_files, make, make_all, scenario, seconds, voters,
+};
 
 #[test]
 fn the_metadata_node_and_a_voter_are_lost_together_and_an_empty_one_is_taken_in() {
@@ -154,7 +156,7 @@ fn a_drained_server_hands_over_its_vote_and_frees_its_vault() {
         let server = &site.nodes[&leaver];
         link.call(Retire { server: server.id(), how: Retirement::Drain }).await.unwrap().unwrap();
         await_voters(&link, |voters| voters.len() == 6 && !voters.contains(&leaver)).await;
-        while site.world.node(&leaver).files().iter().any(|(path, _)| path.contains("voter")) {
+        while has_voter_files(&site.world.node(&leaver)) {
             sleep(seconds(1)).await;
         }
     });
@@ -301,7 +303,7 @@ fn a_voter_that_a_leader_has_left_out_gives_back_its_disk() {
         let link = site.cluster(4).await;
         await_voters(&link, |voters| voters == ["s0", "s1", "s2", "s3"]).await;
         let founder = site.world.node("m0");
-        let has_vault = || founder.files().iter().any(|(path, _)| path.starts_with("/node/voter/"));
+        let has_vault = || has_voter_files(&founder);
         assert!(has_vault(), "{:?}", founder.files());
         sleep(seconds(60)).await;
         assert!(!has_vault(), "{:?}", founder.files());

@@ -8,7 +8,7 @@ use stripeline_node::Error;
 use tokio::time::{sleep, timeout};
 use transport::ClusterKey;
 
-use crate::site::{await_leader, count, make, scenario, seconds, voters};
+use crate::site::{await_leader, count, has_voter_files, make, scenario, seconds, voters};
 
 fn belongs<T>(outcome: Result<T, MetaError>) -> bool {
     matches!(outcome, Err(MetaError::Format(FormatError::Belongs { .. })))
@@ -118,7 +118,7 @@ fn a_copy_of_the_founders_disk_from_any_moment_of_the_format_is_no_quorum() {
             site.start("m0 s0 s1 s2 s3 s4").await;
             let (link, founder) = (site.link("m0"), site.world.node("m0"));
             let copy = async {
-                while !founder.files().iter().any(|(path, _)| path.starts_with("/node/voter/")) {
+                while !has_voter_files(&founder) {
                     sleep(seconds(1) / 1000).await;
                 }
                 sleep(seconds(moment) / 1000).await;

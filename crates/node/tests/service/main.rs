@@ -7,6 +7,7 @@ mod buffers;
 mod chaos;
 mod copies;
 mod failover;
+mod folders;
 mod format;
 mod locks;
 mod opens;

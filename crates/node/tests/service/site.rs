@@ -147,6 +147,11 @@ pub async fn count(link: &MetaLink) -> usize {
     listed.expect("the service answers").expect("the root is there").len()
 }
 
+/// Whether a node's `voter` folder holds more than the name of its owner.
+pub fn has_voter_files(node: &simhost::Node) -> bool {
+    node.files().iter().any(|(path, _)| path.contains("voter") && !path.starts_with("/node/voter/owner-"))
+}
+
 /// The voters' names, as of now.
 pub async fn voters(link: &MetaLink) -> Vec<String> {
     count(link).await;
