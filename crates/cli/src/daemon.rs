@@ -97,6 +97,7 @@ impl Daemon {
         if advertise.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified()) {
             return Err(Usage(format!("others cannot reach {advertise}; give --advertise HOST:PORT")).into());
         }
+        process::check_directory(&self.dir)?;
         let Entrance { meta, key } = self.access.resolve()?;
         let mut tuning = Tuning::default();
         tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);

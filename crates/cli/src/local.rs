@@ -51,6 +51,7 @@ impl Local {
 
 impl Up {
     fn run(self) -> Result<()> {
+        harness::check_owners(&self.dir)?;
         let plan = self.plan()?;
         let was_running = harness::is_running(&self.dir);
         let cluster = Cluster::lasting(this_program()?, &self.dir, plan)?;

@@ -118,3 +118,11 @@ fn abort_on_panic() {
         std::process::abort();
     }));
 }
+
+/// Keeps root from using a node's directory that is, or lies below, another user's.
+pub fn check_directory(dir: &std::path::Path) -> Result<()> {
+    if rustix::process::geteuid().is_root() {
+        harness::check_owners(dir)?;
+    }
+    Ok(())
+}

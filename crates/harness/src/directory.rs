@@ -1,6 +1,7 @@
 //! A cluster's directory. It is the only record of the cluster, so any process can take one over.
 
 use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
@@ -9,11 +10,11 @@ use serde::de::DeserializeOwned;
 
 use crate::plan::Loopback;
 use crate::process::{self, Process};
-use crate::{Error, Node, Plan, Result, at, mountpoint};
+use crate::{Error, Node, Plan, Result, at, mountpoint, trust};
 
 /// Unmounts and stops the cluster in `dir`, whoever started it. The data stays.
 pub fn shut_down(dir: &Path) -> Result<()> {
-    let directory = Directory(dir.canonicalize().map_err(at(dir))?);
+    let directory = Directory::existing(dir)?;
     if directory.saved().is_none() {
         return Err(Error::Directory(dir.into(), "holds no local cluster"));
     }
@@ -22,7 +23,7 @@ pub fn shut_down(dir: &Path) -> Result<()> {
 
 /// Whether any process of the cluster in `dir` is running.
 pub fn is_running(dir: &Path) -> bool {
-    Directory(dir.into()).started().iter().any(|(_, process)| process.is_running())
+    Directory::existing(dir).is_ok_and(|it| it.started().iter().any(|(_, process)| process.is_running()))
 }
 
 /// What must stay the same when a cluster starts again.
@@ -32,18 +33,25 @@ pub(crate) struct Saved {
     pub loopback: Loopback,
 }
 
-/// A canonical path.
+/// A canonical path that no other user can tamper with. Its files name the processes to start and to kill.
 pub(crate) struct Directory(pub PathBuf);
 
 impl Directory {
     /// Lays out a new cluster in an empty or missing directory, or finds the one that is there.
     pub fn open(path: &Path) -> Result<Directory> {
-        fs::create_dir_all(path).map_err(at(path))?;
-        let directory = Directory(path.canonicalize().map_err(at(path))?);
+        trust::check_private(path)?;
+        fs::DirBuilder::new().recursive(true).mode(0o755).create(path).map_err(at(path))?;
+        let directory = Directory::existing(path)?;
         if directory.saved().is_none() && fs::read_dir(path).map_err(at(path))?.next().is_some() {
             return Err(Error::Directory(path.into(), "is neither empty nor a local cluster"));
         }
         Ok(directory)
+    }
+
+    pub fn existing(path: &Path) -> Result<Directory> {
+        let canonical = path.canonicalize().map_err(at(path))?;
+        trust::check_private(path).and_then(|()| trust::check_private(&canonical))?;
+        Ok(Directory(canonical))
     }
 
     pub fn saved(&self) -> Option<Saved> {

@@ -16,6 +16,7 @@ mod janitor;
 mod mountpoint;
 mod plan;
 mod process;
+mod trust;
 
 use std::io;
 use std::path::PathBuf;
@@ -24,6 +25,7 @@ use std::time::{Duration, Instant};
 pub use cluster::Cluster;
 pub use directory::{is_running, shut_down};
 pub use plan::{Network, Node, Plan};
+pub use trust::check_owners;
 
 /// How long anything may take before the harness gives up. Generous, for small and busy machines.
 pub const PATIENCE: Duration = Duration::from_secs(120);

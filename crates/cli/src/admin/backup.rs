@@ -1,8 +1,7 @@
 //! `backup`: a consistent copy of the metadata, from the running cluster.
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -36,39 +35,37 @@ impl Backup {
         let name = self.file.display();
         let is_replaceable = fs::metadata(&self.file).ok().is_none_or(|existing| existing.is_file());
         ensure!(is_replaceable, "cannot write {name}: it is not a regular file");
-        let draft = self.file.with_added_extension(format!("{}.partial", std::process::id()));
-        let saved = process::block_on(async {
+        let (CopyInfo { cluster, files, .. }, size) = process::block_on(async {
             let link = self.admin.link()?;
-            self.save(&link, &draft).await.with_context(|| format!("cannot back up the metadata to {name}"))
-        });
-        if saved.is_err() && draft.exists() {
-            fs::remove_file(&draft)
-                .unwrap_or_else(|error| eprintln!("cannot remove {}: {error}", draft.display()));
-        }
-        let (CopyInfo { cluster, files, .. }, size) = (saved?, fs::metadata(&self.file)?.len());
+            self.save(&link).await.with_context(|| format!("cannot back up the metadata to {name}"))
+        })?;
         self.admin.print(
             || json!({ "file": name.to_string(), "cluster": cluster.to_string(), "files": files, "bytes": size }),
             || format!("Backed up {files} files and directories of {cluster} to {name} ({}).\n", bytes(size)),
         )
     }
 
-    async fn save(&self, link: &MetaLink, draft: &Path) -> Result<CopyInfo, BackupError> {
-        let mut outcome = download(link, draft).await;
+    /// Returns the backup's size too. Another user may be able to write in its directory, so the draft is a new
+    /// file with a random name, and is opened only once.
+    async fn save(&self, link: &MetaLink) -> Result<(CopyInfo, u64), BackupError> {
+        let parent = std::path::absolute(&self.file)?.parent().map(Path::to_owned).unwrap_or_default();
+        let mut draft = tempfile::Builder::new().prefix("backup-").suffix(".partial").tempfile_in(&parent)?;
+        let mut outcome = download(link, draft.as_file_mut()).await;
         for _ in 0..RESTARTS_MAX {
             if matches!(outcome, Err(BackupError::Interrupted)) {
-                outcome = download(link, draft).await;
+                outcome = download(link, draft.as_file_mut()).await;
             }
         }
         let info = outcome?;
-        fs::rename(draft, &self.file)?;
-        let parent = std::path::absolute(&self.file)?.parent().map(Path::to_owned).unwrap_or_default();
+        let saved = draft.persist(&self.file).map_err(|failure| failure.error)?;
         File::open(parent)?.sync_all()?;
-        Ok(info)
+        Ok((info, saved.metadata()?.len()))
     }
 }
 
-async fn download(link: &MetaLink, path: &Path) -> Result<CopyInfo, BackupError> {
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+async fn download(link: &MetaLink, file: &mut File) -> Result<CopyInfo, BackupError> {
+    file.set_len(0)?;
+    file.rewind()?;
     let view = link.call(BeginBackup).await?;
     let mut download = Download::new(link.clone(), &view);
     while let Some(bytes) = download.next().await? {

@@ -13,5 +13,6 @@ mod hostile_peers;
 mod lifecycle;
 mod metadata_load;
 mod mounted;
+mod planted_links;
 mod recovery;
 mod spread;

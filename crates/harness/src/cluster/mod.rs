@@ -76,7 +76,7 @@ impl Cluster {
 
     /// The plan of the cluster in `dir`, if there is one.
     pub fn plan_in(dir: &Path) -> Option<Plan> {
-        Directory(dir.into()).saved().map(|saved| saved.plan)
+        Directory::existing(dir).ok()?.saved().map(|saved| saved.plan)
     }
 
     /// Moves a cluster that has not been started to another network.

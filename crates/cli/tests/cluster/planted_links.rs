@@ -1,0 +1,68 @@
+//! A command that root runs trusts nothing in a directory that another user can write (S2).
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, chown, lchown, symlink};
+use std::path::Path;
+
+use harness::Plan;
+
+use crate::fixture::{Running, assert_refused, command, launch};
+
+const OTHER_USER: Option<u32> = Some(61001);
+const PRECIOUS: &str = "root's own";
+
+#[test]
+fn as_root_no_command_adopts_a_directory_that_another_user_controls() {
+    let cluster = launch(Plan::servers(4));
+    let place = |name: &str| cluster.dir().join(name);
+    let make = |name: &str, owner: Option<u32>, mode: u32| {
+        fs::create_dir(place(name)).unwrap();
+        chown(place(name), owner, None).unwrap();
+        fs::set_permissions(place(name), Permissions::from_mode(mode)).unwrap();
+    };
+    fs::write(place("precious"), PRECIOUS).unwrap();
+    make("theirs", OTHER_USER, 0o755);
+    make("theirs/ours", None, 0o755);
+    make("ours", None, 0o755);
+    make("open", None, 0o777);
+    make("open/ours", None, 0o755);
+    make("sticky", None, 0o1777);
+    symlink(place("ours"), place("sticky/link")).unwrap();
+    lchown(place("sticky/link"), OTHER_USER, None).unwrap();
+    symlink("theirs/ours", place("our-link")).unwrap();
+    for name in ["theirs", "theirs/ours", "ours", "open", "open/ours", "sticky"] {
+        // Its addresses are taken, so no daemon is left behind if it is adopted.
+        fs::copy(place("plan.json"), place(name).join("plan.json")).unwrap();
+        symlink(place("precious"), place(name).join("stripeline.toml")).unwrap();
+    }
+
+    let foreign = ["theirs", "theirs/ours", "sticky/link", "our-link"].map(|name| (name, "another user"));
+    let open = ["open", "open/ours", "sticky"].map(|name| (name, "by other users"));
+    let refuses = |words: &str, dir: &Path, reason: &str| {
+        assert_refused(command(&cluster, words).arg("--dir").arg(dir), 1, reason);
+        assert_eq!(fs::read_to_string(place("precious")).unwrap(), PRECIOUS);
+    };
+    for (name, reason) in foreign.into_iter().chain(open) {
+        refuses("local down", &place(name), reason);
+        refuses("local up --servers 4", &place(name), reason);
+    }
+    for (name, reason) in foreign {
+        refuses("store --listen 127.0.0.1:1", &place(name), reason);
+        refuses("recover --yes", &place(name), reason);
+    }
+}
+
+#[test]
+fn a_backup_follows_no_link_beside_it_or_in_its_place() {
+    let cluster = launch(Plan::servers(4));
+    let (precious, backup) = (cluster.dir().join("precious"), cluster.dir().join("backup"));
+    fs::write(&precious, PRECIOUS).unwrap();
+    symlink(&precious, &backup).unwrap();
+    // The shell becomes the command, so it knows the pid after which a draft could be named.
+    let mut plant = std::process::Command::new("sh");
+    plant.args(["-c", r#"ln -s "$1" "$2.$$.partial" && exec "$0" backup "$2" --config "$3""#]);
+    plant.arg(crate::fixture::BINARY).args([&precious, &backup, &cluster.config_file()]);
+    let ended = Running::start(&mut plant).finish();
+    assert_eq!(ended.status, Some(0), "{ended:#?}");
+    assert!(fs::read(&precious).unwrap() == PRECIOUS.as_bytes() && !backup.is_symlink());
+}
