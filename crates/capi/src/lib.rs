@@ -136,16 +136,18 @@ unsafe fn list<'a>(ranges: *mut Range, count: usize) -> io::Result<&'a mut [Rang
     }
 }
 
-fn on<T>(file: Option<&File>, failure: T, work: impl FnOnce(&File) -> io::Result<T>) -> T {
+fn on<T: Copy>(file: Option<&File>, failure: T, work: impl FnOnce(&File) -> io::Result<T>) -> T {
     answer(failure, || work(file.ok_or(Errno::BADF)?))
 }
 
 /// Turns an error, or a panic, into `failure` and an `errno`.
-fn answer<T>(failure: T, work: impl FnOnce() -> io::Result<T>) -> T {
-    let outcome = catch_unwind(AssertUnwindSafe(|| direct::uncancelled(work)));
-    outcome.unwrap_or(Err(Errno::IO.into())).unwrap_or_else(|error| {
-        // SAFETY: `errno` is this thread's own.
-        unsafe { *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EIO) };
-        failure
+fn answer<T: Copy>(failure: T, work: impl FnOnce() -> io::Result<T>) -> T {
+    direct::deferring_handlers(|| {
+        let outcome = catch_unwind(AssertUnwindSafe(|| direct::uncancelled(work)));
+        outcome.unwrap_or(Err(Errno::IO.into())).unwrap_or_else(|error| {
+            // SAFETY: `errno` is this thread's own.
+            unsafe { *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EIO) };
+            failure
+        })
     })
 }

@@ -10,6 +10,7 @@
 
 mod canvass;
 mod compact;
+mod deadline;
 mod error;
 mod file;
 mod gather;

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use transport::{Credential, Link, Service};
 
+use crate::deadline::timeout_awake;
 use crate::gauge::{Proof, Reading};
 use crate::peer::{Miss, Peer};
 use crate::read_ahead::Memory;
@@ -280,7 +281,7 @@ impl Servers {
 
     /// Fails `call` if it takes longer than the deadline.
     pub async fn in_time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
-        timeout(self.0.options.deadline, call).await.unwrap_or(Err(Error::Unavailable))
+        timeout_awake(self.0.options.deadline, call).await.unwrap_or(Err(Error::Unavailable))
     }
 
     /// How long to wait for a member before asking another.

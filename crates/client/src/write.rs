@@ -76,7 +76,7 @@ impl Draft {
         write: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let mut write = pin!(write);
-        let mut outcome = timeout(servers.options().deadline, &mut write).await;
+        let mut outcome = crate::deadline::timeout_awake(servers.options().deadline, &mut write).await;
         if outcome.is_err() && self.held_back.by_read_lease.load(Relaxed) {
             outcome = timeout(SERVER_TERM, write).await;
         }

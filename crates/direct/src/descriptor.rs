@@ -11,6 +11,8 @@ use rustix::fs::{AtFlags, FileType, StatxFlags, statx};
 use rustix::io::Errno;
 use transport::Credential;
 
+use crate::Extent;
+
 pub(crate) type Pass = protocol::guest::Pass<Credential>;
 
 /// How many groups are asked for at a time. Fewer may fit in the answer.
@@ -60,8 +62,13 @@ impl<'a> Descriptor<'a> {
     }
 
     pub(crate) fn pass(&self, right: Right) -> Option<Pass> {
-        let Told::Pass(pass) = self.ask(&Question::Pass(right))? else { return None };
-        Some(pass)
+        self.try_pass(right).ok()
+    }
+
+    /// The same, with the reason why there is none.
+    pub(crate) fn try_pass(&self, right: Right) -> Result<Pass, Errno> {
+        let Told::Pass(pass) = self.try_ask(&Question::Pass(right))? else { return Err(Errno::NOTTY) };
+        Ok(pass)
     }
 
     pub(crate) fn pass_at_position(&self, right: Right) -> Option<Pass> {
@@ -105,9 +112,27 @@ impl<'a> Descriptor<'a> {
         groups.pop()
     }
 
-    /// The next pass shows whether this worked.
-    pub(crate) fn spill(&self) {
-        self.ask(&Question::Spill);
+    /// Has the mount note that the file reaches beyond its first group.
+    pub(crate) fn spill(&self) -> io::Result<()> {
+        Ok(self.try_ask(&Question::Spill).map(drop)?)
+    }
+
+    /// For a call that cannot be declined any more, because it may have claimed its range from the file position.
+    ///
+    /// # Safety
+    /// Each extent's memory must be there to be read.
+    pub(crate) unsafe fn write_through_kernel(&self, extents: &[Extent]) -> io::Result<()> {
+        for extent in extents.iter().filter(|extent| extent.len > 0) {
+            // SAFETY: the caller's promise.
+            let mut rest = unsafe { std::slice::from_raw_parts(extent.base, extent.len) };
+            while !rest.is_empty() {
+                match rustix::io::pwrite(self.fd, rest, extent.end() - rest.len() as u64)? {
+                    0 => return Err(Errno::IO.into()),
+                    written => rest = &rest[written..],
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Mappings, `copy_file_range` and asynchronous reads stop at the size that the kernel believes in.
@@ -116,6 +141,10 @@ impl<'a> Descriptor<'a> {
     }
 
     fn ask(&self, question: &Question) -> Option<Told<Credential>> {
+        self.try_ask(question).ok()
+    }
+
+    fn try_ask(&self, question: &Question) -> Result<Told<Credential>, Errno> {
         let question = wire::encode(question);
         let told = match self.ioctl(&question, SMALL_BUFFER) {
             Err(Errno::RANGE) => self.ioctl(&question, LARGE_BUFFER),
@@ -124,7 +153,7 @@ impl<'a> Descriptor<'a> {
         if told == Err(Errno::NOTTY) {
             FOREIGN.store(self.device, Relaxed);
         }
-        wire::decode(&told.ok()?).ok()
+        wire::decode(&told?).map_err(|_| Errno::NOTTY)
     }
 
     fn ioctl(&self, question: &[u8], room: usize) -> Result<Vec<u8>, Errno> {

@@ -14,7 +14,9 @@ mod annex;
 mod descriptor;
 mod pool;
 mod process;
+mod signals;
 mod stay;
+mod tether;
 mod transfer;
 mod window;
 
@@ -30,7 +32,10 @@ pub use protocol::guest::{DISJOINT_VARIABLE, Right};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{OFlags, fcntl_getfl, tell};
 use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
+pub use signals::deferring_handlers;
 use stay::Visit;
+use tether::Tether;
 pub use transfer::Extent;
 
 /// A smaller call gains nothing, for asking the mount costs as much as handing it the bytes.
@@ -43,6 +48,7 @@ pub struct Shortcut<'a> {
     visit: Arc<Visit>,
     /// Whether its capability is good beyond the file's first group.
     spilled: bool,
+    tether: Arc<Tether>,
 }
 
 impl<'a> Shortcut<'a> {
@@ -61,10 +67,12 @@ impl<'a> Shortcut<'a> {
         if right == Right::Write && is_write_special(fd) {
             return None;
         }
+        let asked = clock_gettime(ClockId::Boottime).try_into().ok()?;
         let pass = ask(&descriptor, right)?;
         let spilled = pass.capability.terms.spilled;
         let visit = Process::current()?.visit(&descriptor, pass)?;
-        Some(Self { descriptor, right, visit, spilled })
+        let tether = Arc::new(Tether::new(&visit.annex.host, asked));
+        Some(Self { descriptor, right, visit, spilled, tether })
     }
 
     /// Reads or writes the extents, all at once. Returns where the file ends, if that cut any of them short.
@@ -72,15 +80,19 @@ impl<'a> Shortcut<'a> {
     /// # Safety
     /// Each extent's memory must be there to be read, or for a read to be written, until this returns.
     pub unsafe fn transfer(&self, extents: &[Extent]) -> io::Result<Option<u64>> {
-        let Self { descriptor, right, visit, spilled } = self;
-        let plan = transfer::Plan::new(visit, *right, extents, descriptor.cached_size())?;
+        let Self { descriptor, right, visit, spilled, tether } = self;
+        let plan = transfer::Plan::new(visit, tether, *right, extents, descriptor.cached_size())?;
         let layout = visit.file.layout();
         let spills = |extent: &Extent| extent.len > 0 && extent.end() > layout.chunk.into();
-        if *right == Right::Write && !spilled && layout.groups.len() > 1 && extents.iter().any(spills) {
-            visit.spill(descriptor)?;
+        let must_spill =
+            *right == Right::Write && !spilled && layout.groups.len() > 1 && extents.iter().any(spills);
+        if must_spill && !visit.spill(descriptor)? {
+            // SAFETY: the caller's promise.
+            return unsafe { descriptor.write_through_kernel(extents) }.map(|()| None);
         }
         // The annex returns only when the last task that has these addresses is gone.
-        let end = visit.annex.run(|errand| plan.carry_out(errand), || visit.tend(descriptor, *right))??;
+        let end =
+            visit.annex.run(|errand| plan.carry_out(errand), || visit.tend(descriptor, *right, tether))??;
         if *right == Right::Write {
             let furthest = extents.iter().filter(|extent| extent.len > 0).max_by_key(|extent| extent.end());
             if let Some(extent) = furthest.filter(|extent| extent.end() > descriptor.cached_size()) {
@@ -95,6 +107,11 @@ impl<'a> Shortcut<'a> {
     pub fn shift(&self, from: u64, to: u64) -> bool {
         self.descriptor.shift(from, to)
     }
+}
+
+/// Rules out nearly every descriptor that is not on a mount, with one system call. Leaves `errno` alone.
+pub fn may_be_on_mount(fd: BorrowedFd) -> bool {
+    Descriptor::recognize(fd).is_some()
 }
 
 /// Prepares for a read that the kernel would answer by itself, with no bytes, if it began beyond the size that it

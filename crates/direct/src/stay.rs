@@ -14,6 +14,7 @@ use transport::Credential;
 
 use crate::annex::Annex;
 use crate::descriptor::{Descriptor, Pass};
+use crate::tether::Tether;
 use crate::window::Window;
 use crate::{lock, warn};
 
@@ -125,19 +126,21 @@ impl Stay {
 
 impl Visit {
     /// Fetches from the mount what a long call needs: a new capability, and news of groups that have moved.
-    pub(crate) fn tend(&self, descriptor: &Descriptor, right: Right) {
-        let Some(pass) = descriptor.pass(right).filter(|pass| self.is_for(pass)) else { return };
-        self.renew(&pass);
+    /// A lock that was taken since the call began stops new capabilities, but not the news.
+    pub(crate) fn tend(&self, descriptor: &Descriptor, right: Right, tether: &Tether) {
+        // The capability comes first, because the last one may have expired while the process was stopped.
+        tether.ask(|| descriptor.try_pass(right).map(|pass| self.is_for(&pass).then(|| self.renew(&pass))));
         let deserted = self.servers.wallet().into_iter().flat_map(|wallet| wallet.take_deserted());
         self.learn(deserted.filter_map(|group| descriptor.deserted(group)).collect());
     }
 
-    /// Gets a capability that is good beyond the file's first group.
-    pub(crate) fn spill(&self, descriptor: &Descriptor) -> io::Result<()> {
-        descriptor.spill();
+    /// Gets a capability that is good beyond the file's first group. Returns whether the mount gave one: it does
+    /// not if a lock has been taken since the call began.
+    pub(crate) fn spill(&self, descriptor: &Descriptor) -> io::Result<bool> {
+        descriptor.spill()?;
         let pass =
             descriptor.pass(Right::Write).filter(|pass| self.is_for(pass) && pass.capability.terms.spilled);
-        pass.map(|pass| self.renew(&pass)).ok_or(io::Error::from_raw_os_error(libc::EIO))
+        Ok(pass.map(|pass| self.renew(&pass)).is_some())
     }
 
     fn is_for(&self, pass: &Pass) -> bool {

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::annex::Errand;
 use crate::stay::Visit;
+use crate::tether::Tether;
 
 /// About the most bytes in a batch.
 const BATCH: u64 = 2 << 20;
@@ -50,6 +51,7 @@ impl Extent {
 /// A call, cut into batches.
 pub(crate) struct Plan {
     visit: Arc<Visit>,
+    tether: Arc<Tether>,
     right: Right,
     batches: Vec<Batch>,
     /// The file is believed to be at least this long.
@@ -63,19 +65,25 @@ struct Batch(Vec<Extent>);
 type End = Option<u64>;
 
 impl Plan {
-    pub(crate) fn new(visit: &Arc<Visit>, right: Right, extents: &[Extent], size: u64) -> io::Result<Self> {
+    pub(crate) fn new(
+        visit: &Arc<Visit>,
+        tether: &Arc<Tether>,
+        right: Right,
+        extents: &[Extent],
+        size: u64,
+    ) -> io::Result<Self> {
         if extents.iter().any(|extent| extent.end() > MAX_FILE_SIZE) {
             return Err(io::Error::from_raw_os_error(libc::EINVAL));
         }
         let batches = cut(visit.file.layout(), extents);
-        Ok(Self { visit: visit.clone(), right, batches, size })
+        Ok(Self { visit: visit.clone(), tether: tether.clone(), right, batches, size })
     }
 
     /// Stops at the first failure.
     ///
     /// The extents' memory must last for as long as the errand does.
     pub(crate) async fn carry_out(self, errand: Errand) -> io::Result<End> {
-        let Self { visit, right, batches, size } = self;
+        let Self { visit, tether, right, batches, size } = self;
         let mut flight = Flight::default();
         for batch in batches {
             while flight.bytes >= visit.window.size() {
@@ -85,13 +93,15 @@ impl Plan {
                 continue;
             }
             let (visit, errand, cost) = (visit.clone(), errand.clone(), batch.len().max(LEAST_BATCH));
+            let tether = tether.clone();
             flight.bytes += cost;
             flight.tasks.spawn(async move {
                 let (_errand, began) = (errand, Instant::now());
                 let end = match right {
-                    Right::Read => batch.read(&visit.file, size).await?,
-                    Right::Write => batch.write(&visit).await.map(|()| None)?,
+                    Right::Read => tether.hold(batch.read(&visit.file, size)).await?,
+                    Right::Write => tether.hold(batch.write(&visit)).await?.map(|()| None),
                 };
+                let end = end.map_err(|error| io::Error::from_raw_os_error(error.errno()))?;
                 visit.window.note(cost, began.elapsed());
                 Ok((cost, end))
             });
@@ -106,7 +116,7 @@ impl Plan {
 /// The batches that are under way. Dropping it cancels them.
 #[derive(Default)]
 struct Flight {
-    tasks: JoinSet<client::Result<(usize, End)>>,
+    tasks: JoinSet<io::Result<(usize, End)>>,
     bytes: usize,
     /// The nearest that any batch has met.
     end: End,
@@ -117,7 +127,7 @@ impl Flight {
         let Some(Ok(done)) = self.tasks.join_next().await else {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         };
-        let (cost, end) = done.map_err(|error| io::Error::from_raw_os_error(error.errno()))?;
+        let (cost, end) = done?;
         self.bytes -= cost;
         self.end = self.end.into_iter().chain(end).min();
         Ok(())

@@ -6,13 +6,13 @@ use std::os::fd::BorrowedFd;
 use std::panic::catch_unwind;
 use std::{io, slice};
 
-use direct::{Extent, LEAST_CALL, Right, Shortcut, uncancelled};
+use direct::{Extent, LEAST_CALL, Right, Shortcut, deferring_handlers, may_be_on_mount, uncancelled};
 use libc::{iovec, ssize_t};
 
 use crate::position::{self, Outcome};
 
 thread_local! {
-    /// Set while this thread is in the shortcut, so that a signal handler's call goes to the kernel.
+    /// Set while this thread is in the shortcut, so that a call from the handler of a fault goes to the kernel.
     static BUSY: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -55,7 +55,16 @@ pub(crate) unsafe fn offer(fd: c_int, right: Right, memory: Memory, at: At) -> O
         Memory::Parts(..) => return None,
     };
     let len = length(parts).filter(|&len| len >= LEAST_CALL as i64)?;
-    if fd < 0 || BUSY.replace(true) {
+    // SAFETY: it is not -1, and any other number that is not open gives errors.
+    if fd < 0 || !may_be_on_mount(unsafe { BorrowedFd::borrow_raw(fd) }) {
+        return None;
+    }
+    // SAFETY: the caller's promise.
+    deferring_handlers(|| unsafe { attempt(fd, right, parts, len, at) })
+}
+
+unsafe fn attempt(fd: c_int, right: Right, parts: &[iovec], len: i64, at: At) -> Option<ssize_t> {
+    if BUSY.replace(true) {
         return None;
     }
     // SAFETY: `errno` is this thread's own, and the rest is the caller's promise.

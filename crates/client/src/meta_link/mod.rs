@@ -22,7 +22,7 @@ use protocol::namespace::{self, Credentials, MAX_REQUESTS_PER_USER};
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use transport::{Credential, Link, Message};
 
 pub use inspect::{Inspection, Outage, VoterState};
@@ -30,6 +30,7 @@ use search::{Leader, Map};
 use slots::Slots;
 
 use crate::PerUser;
+use crate::deadline::timeout_awake;
 
 /// How long a call keeps trying, unless it is told otherwise.
 const DEADLINE: Duration = Duration::from_secs(60);
@@ -137,7 +138,7 @@ impl MetaLink {
     /// Gives up on something that waits for the service, at this link's deadline.
     pub(crate) async fn in_time<T>(&self, wait: impl Future<Output = T>) -> Result<T, MetaError> {
         match self.deadline {
-            Some(deadline) => timeout(deadline, wait).await.map_err(|_| self.unreachable()),
+            Some(deadline) => timeout_awake(deadline, wait).await.map_err(|_| self.unreachable()),
             None => Ok(wait.await),
         }
     }

@@ -2,6 +2,7 @@
 
 mod capi;
 mod guests;
+mod interrupted;
 mod mpi;
 mod package;
 mod permits;
