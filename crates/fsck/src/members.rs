@@ -1,19 +1,26 @@
-//! Asks the members of groups, and stops asking those that do not answer.
+//! Asks the members of groups, and for a while stops asking those that do not answer.
+//!
+//! A server is silent only if it fails a cheap call. A fetch proves nothing by being slow, because it queues behind
+//! the jobs' traffic.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use client::{Client, Miss, Result, Servers};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::cluster::{FetchGroups, GroupList, ListGroups};
-use protocol::store::{Answer, Refusal, Request};
+use protocol::store::{Answer, Learn, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, GroupId};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
-/// Reads queue behind those of clients, so a server that is only busy can take a while.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a call waits before its server is asked whether it lives, and how long the server then has to say so.
+const HAIL_AFTER: Duration = Duration::from_secs(10);
+const HAIL_TIMEOUT: Duration = Duration::from_secs(20);
+/// A silent server is hailed again after this long, and has this long to answer.
+const SILENCE: Duration = Duration::from_secs(2);
 
 /// How many groups are fetched at a time.
 const PAGE: usize = 256;
@@ -21,7 +28,8 @@ const PAGE: usize = 256;
 pub struct Members {
     servers: Servers,
     groups: Mutex<BTreeMap<GroupId, Group>>,
-    silent: Mutex<BTreeSet<String>>,
+    /// When each may be hailed again.
+    silent: Mutex<BTreeMap<String, Instant>>,
     /// See [`GroupList::unreported`].
     pub unreported_groups: u32,
 }
@@ -45,6 +53,33 @@ impl Members {
         })
     }
 
+    pub async fn refresh(&self, client: &Client, groups: &[GroupId]) -> Result<()> {
+        for page in groups.chunks(PAGE) {
+            client
+                .meta()
+                .call(FetchGroups(page.to_vec()))
+                .await?
+                .into_iter()
+                .for_each(|group| self.learn(group));
+        }
+        Ok(())
+    }
+
+    /// Waits, and then catches up with the groups' members and with the servers that have come back.
+    pub async fn look_again_after(&self, client: &Client, pause: Duration) -> Result<()> {
+        sleep(pause).await;
+        self.refresh(client, &self.group_ids()).await?;
+        let group_of =
+            |address: &str| self.groups.lock().values().find(|it| it.server_at(address).is_some()).cloned();
+        let hail = async |address: String| {
+            if let Some(group) = group_of(&address) {
+                self.hail(&group, &address, SILENCE).await;
+            }
+        };
+        join_all(self.silent().into_iter().map(hail)).await;
+        Ok(())
+    }
+
     pub fn group_ids(&self) -> Vec<GroupId> {
         self.groups.lock().keys().copied().collect()
     }
@@ -60,7 +95,7 @@ impl Members {
     }
 
     pub fn silent(&self) -> Vec<String> {
-        self.silent.lock().iter().filter(|address| !address.is_empty()).cloned().collect()
+        self.silent.lock().keys().filter(|address| !address.is_empty()).cloned().collect()
     }
 
     /// `None` if the member or former does not answer, or refuses.
@@ -76,21 +111,67 @@ impl Members {
     where
         C: Call<Request = Request> + Clone,
     {
-        if self.silent.lock().contains(address) {
+        if self.is_silent(group, address).await {
             return None;
         }
-        match timeout(PATIENCE, self.servers.ask_at(group, address, call, Bytes::new())).await {
-            Ok(Ok(reply)) => Some(Ok(reply)),
-            Ok(Err(Miss::Refused(refusal))) => {
+        let falls_silent = async {
+            loop {
+                sleep(HAIL_AFTER).await;
+                if !self.hail(group, address, HAIL_TIMEOUT).await {
+                    return;
+                }
+            }
+        };
+        let answer = tokio::select! {
+            biased;
+            reply = self.servers.ask_at(group, address, call, Bytes::new()) => self.answer_in(reply),
+            () = falls_silent => None,
+        };
+        self.note(address, answer.is_some());
+        answer
+    }
+
+    /// Only one caller at a time finds out whether a silent server is back. The others do not wait for it.
+    async fn is_silent(&self, group: &Group, address: &str) -> bool {
+        match self.silent.lock().get_mut(address) {
+            None => return false,
+            Some(until) if Instant::now() < *until => return true,
+            Some(until) => *until = Instant::now() + SILENCE,
+        }
+        !self.hail(group, address, SILENCE).await
+    }
+
+    /// Whether a server serves. One whose disk hangs refuses this, and would never answer a fetch.
+    async fn hail(&self, group: &Group, address: &str, patience: Duration) -> bool {
+        let reply =
+            timeout(patience, self.servers.ask_at(group, address, Learn(group.clone()), Bytes::new())).await;
+        let serves = matches!(
+            reply.ok().and_then(|reply| self.answer_in(reply)),
+            Some(Ok(_) | Err(Refusal::Ahead(_)))
+        );
+        self.note(address, serves);
+        serves
+    }
+
+    fn note(&self, address: &str, answered: bool) {
+        let mut silent = self.silent.lock();
+        if answered {
+            silent.remove(address);
+        } else {
+            silent.insert(address.to_owned(), Instant::now() + SILENCE);
+        }
+    }
+
+    fn answer_in<T>(&self, reply: std::result::Result<T, Miss>) -> Option<Answer<T>> {
+        match reply {
+            Ok(reply) => Some(Ok(reply)),
+            Err(Miss::Refused(refusal)) => {
                 if let Refusal::Ahead(later) = &refusal {
                     self.learn((**later).clone());
                 }
                 Some(Err(refusal))
             }
-            Ok(Err(_)) | Err(_) => {
-                self.silent.lock().insert(address.to_owned());
-                None
-            }
+            Err(_) => None,
         }
     }
 

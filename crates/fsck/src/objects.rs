@@ -10,10 +10,11 @@ use layout::Piece;
 use protocol::quorum::{Standing, Tally};
 use protocol::store::ListChunks;
 use protocol::{FileId, Group, Seat};
+use tokio::time::sleep;
 
 use crate::members::Members;
 use crate::names::{Named, Tree, unless_gone};
-use crate::{Problem, Report, orphans};
+use crate::{PAUSES, Problem, Report, orphans};
 
 /// A chunk that some member has records in.
 pub struct Object<'a> {
@@ -31,8 +32,22 @@ pub async fn list<'a>(
 ) -> Result<Vec<Object<'a>>> {
     let (mut objects, mut nameless) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     let mut has_every_group = members.unreported_groups == 0;
-    for group in members.group_ids().into_iter().map(|id| members.group(id)) {
-        let Some(chunks) = chunks_in(members, &group, tree).await else {
+    let mut pauses = PAUSES[..2].iter();
+    for id in members.group_ids() {
+        let mut chunks = chunks_in(members, &members.group(id), tree).await;
+        // A server may be restarting, or seats may have moved. Groups that fail in a row share the time for that.
+        if chunks.is_none() {
+            members.refresh(client, &[id]).await?;
+            chunks = chunks_in(members, &members.group(id), tree).await;
+        }
+        while chunks.is_none()
+            && let Some(&pause) = pauses.next()
+        {
+            members.look_again_after(client, pause).await?;
+            chunks = chunks_in(members, &members.group(id), tree).await;
+        }
+        let group = members.group(id);
+        let Some(chunks) = chunks else {
             has_every_group = false;
             let affected = tree.files.values().filter(|named| named.layout.groups.contains(&group.id));
             report.problems.extend(
@@ -40,6 +55,7 @@ pub async fn list<'a>(
             );
             continue;
         };
+        pauses = PAUSES[..2].iter();
         for (file, offset) in chunks {
             let Some(Named { path, layout, .. }) = tree.files.get(&file) else {
                 nameless.entry(file).or_default().push((group.id, offset));
@@ -79,10 +95,15 @@ async fn chunks_of(
     tree: &Tree,
 ) -> Option<(Standing, Vec<(FileId, u64)>)> {
     let (mut standing, mut chunks) = (Standing::CaughtUp, Vec::new());
-    let mut next = Some((FileId(0), 0));
+    let (mut next, mut pauses) = (Some((FileId(0), 0)), [].iter());
     while let Some(from) = next.and_then(|from| skip_to_wanted(tree, from)) {
-        let (page, _) =
-            members.ask(group, &group.member(seat).address, ListChunks { group: group.id, from }).await?;
+        let call = ListChunks { group: group.id, from };
+        let Some((page, _)) = members.ask(group, &group.member(seat).address, call).await else {
+            sleep(*pauses.next()?).await;
+            continue;
+        };
+        // A long list outlasts a rolling restart, so a member that has begun one is given time to come back.
+        pauses = PAUSES[..4].iter();
         standing = standing.min(page.standing);
         chunks.extend(page.chunks);
         next = page.next;

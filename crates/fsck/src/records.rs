@@ -1,7 +1,6 @@
 //! Checks the live records of one chunk: every fragment against its checksums, and the parity against the data.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -9,16 +8,17 @@ use futures::{StreamExt, stream};
 use layout::Stripe;
 use protocol::quorum::{Doubt, Standing, is_stranded};
 use protocol::resolve::{Plan, Source, resolve};
-use protocol::store::{Fetch, Found, Lookup, Priority, Refusal};
-use protocol::{Group, Header, Holding, Seat, Sighting};
+use protocol::store::{Decide, Fetch, Found, Lookup, Priority, Refusal};
+use protocol::{Epoch, Group, Header, Holding, Ranges, Seat, Sighting};
 
 use crate::members::Members;
 use crate::objects::Object;
 use crate::{Problem, Report};
 
-/// A change of epoch during the check can make a chunk look out of reach.
+/// A restart, or a write in flight, can make a chunk look out of reach. So a problem counts only at this look.
 const LOOKS: usize = 3;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+/// How many changes of epoch one lookup, or one record's examination, follows.
+const EPOCHS_MAX: usize = 16;
 
 const RECORDS_AT_ONCE: usize = 8;
 
@@ -32,31 +32,80 @@ enum Condition {
     Lost,
 }
 
-pub async fn check(members: &Members, object: &Object<'_>) -> Report {
-    for _ in 1..LOOKS {
-        let report = look(members, object).await;
-        if report.problems.is_empty() {
-            return report;
-        }
-        tokio::time::sleep(BETWEEN_LOOKS).await;
-    }
-    look(members, object).await
+/// What the looks at one chunk have found so far.
+#[derive(Default)]
+pub struct Findings {
+    /// Those of the latest look.
+    report: Report,
+    undecided: Vec<Undecided>,
+    looks: usize,
 }
 
-async fn look(members: &Members, object: &Object<'_>) -> Report {
-    let (group, mut report) = (&members.group(object.piece.group), Report::default());
+/// A record that a reader would have to wait for. It may have been acknowledged.
+struct Undecided {
+    header: Header,
+    /// Its bytes that no later record covers, in the file.
+    ranges: Vec<Range<u64>>,
+    /// Whether enough members answer, and enough of them hold it, for it to be filled in.
+    may_be_filled: bool,
+    /// Whether an earlier look found it undecided too, or could not tell. A write that is merely in flight is not.
+    has_lasted: bool,
+}
+
+impl Findings {
+    /// Looks at the chunk once more. Returns whether that leaves something that a later look may clear up.
+    pub async fn look(&mut self, members: &Members, object: &Object<'_>) -> bool {
+        let (report, mut undecided) = look(members, object).await;
+        let was_blind = self.report.problems.iter().any(|it| matches!(it, Problem::Unchecked { .. }));
+        for record in &mut undecided {
+            record.has_lasted = was_blind || self.undecided.iter().any(|old| old.header == record.header);
+            if record.has_lasted {
+                ask_to_decide(members, &members.group(object.piece.group), &record.header).await;
+            }
+        }
+        *self = Self { report, undecided, looks: self.looks + 1 };
+        match self.looks < LOOKS {
+            true => !self.report.problems.is_empty() || !self.undecided.is_empty(),
+            false => self.undecided.iter().any(|record| record.has_lasted && record.may_be_filled),
+        }
+    }
+
+    /// A record that the members were asked to decide, and could not, makes reads of its bytes fail.
+    pub fn into_report(self, object: &Object<'_>) -> Report {
+        let Self { mut report, undecided, .. } = self;
+        for Undecided { ranges, has_lasted, .. } in undecided {
+            report.undecided_records += u64::from(!has_lasted);
+            let ranges = ranges.into_iter().filter(|_| has_lasted);
+            report
+                .problems
+                .extend(ranges.map(|range| Problem::Unreachable { path: object.path.to_owned(), range }));
+        }
+        report
+    }
+}
+
+/// As a reader would, so that the members give its writer no more time.
+async fn ask_to_decide(members: &Members, group: &Group, header: &Header) {
+    let decide = Decide { group: group.id, header: header.clone() };
+    join_all(group.members.iter().map(|member| members.ask(group, &member.address, decide.clone()))).await;
+}
+
+async fn look(members: &Members, object: &Object<'_>) -> (Report, Vec<Undecided>) {
+    let (mut report, mut all_undecided) = (Report::default(), Vec::new());
     let start = object.piece.chunk.start;
     let in_file = |span: &Range<u32>| start + u64::from(span.start)..start + u64::from(span.end);
     let path = || object.path.to_owned();
 
     let mut left = object.piece.range.clone();
     while !left.is_empty() {
-        let Some(plan) = look_up(members, group, object, left.clone(), &mut report).await else {
-            report.problems.push(Problem::Unchecked { path: path(), group: group.id });
+        let Some(Resolved { plan, problems, undecided, .. }) = look_up(members, object, left.clone()).await
+        else {
+            report.problems.push(Problem::Unchecked { path: path(), group: object.piece.group });
             break;
         };
-        let examine =
-            |source| async move { (source, condition_if_live(members, group, object, source).await) };
+        report.problems.extend(problems);
+        all_undecided.extend(undecided);
+        let examine = |source| async move { (source, condition_if_live(members, object, source).await) };
         let mut examined = stream::iter(&plan.sources).map(examine).buffered(RECORDS_AT_ONCE);
         while let Some((Source { spans, .. }, condition)) = examined.next().await {
             let Some(condition) = condition else { continue };
@@ -79,18 +128,37 @@ async fn look(members: &Members, object: &Object<'_>) -> Report {
         }
         left.start = plan.end;
     }
-    report
+    (report, all_undecided)
+}
+
+/// What a lookup has found.
+struct Resolved {
+    /// That of the answers.
+    epoch: Epoch,
+    plan: Plan,
+    problems: Vec<Problem>,
+    undecided: Vec<Undecided>,
 }
 
 /// Resolves a range as a reader would, but passes over a record that a reader would have settled, or waited for in vain.
-async fn look_up(
+async fn look_up(members: &Members, object: &Object<'_>, range: Range<u32>) -> Option<Resolved> {
+    for _ in 0..EPOCHS_MAX {
+        let group = members.group(object.piece.group);
+        let (epoch, resolved) = (group.epoch, look_up_in(members, group, object, range.clone()).await);
+        if members.group(object.piece.group).epoch == epoch {
+            return resolved;
+        }
+    }
+    None
+}
+
+async fn look_up_in(
     members: &Members,
-    group: &Group,
+    group: Group,
     object: &Object<'_>,
     range: Range<u32>,
-    report: &mut Report,
-) -> Option<Plan> {
-    let (file, chunk) = (object.file, object.piece.chunk.start);
+) -> Option<Resolved> {
+    let (file, chunk, code) = (object.file, object.piece.chunk.start, group.code);
     let lookup = Lookup {
         at: group.at(),
         file,
@@ -101,36 +169,43 @@ async fn look_up(
         lease: None,
     };
     let ask = |seat| {
-        let reply = members.ask(group, &group.member(seat).address, lookup.clone());
+        let reply = members.ask(&group, &group.member(seat).address, lookup.clone());
         async move { reply.await.map(|(found, _)| (seat, found)) }
     };
     let mut answers: Vec<(Seat, Found)> =
-        join_all(group.code.seats().map(ask)).await.into_iter().flatten().collect();
+        join_all(code.seats().map(ask)).await.into_iter().flatten().collect();
     answers.retain(|(_, found)| found.end > range.start);
-    loop {
+    let (mut problems, mut passed_over) = (Vec::new(), Vec::new());
+    let plan = loop {
         let borrowed: Vec<_> = answers.iter().map(|(seat, found)| (*seat, found)).collect();
-        match resolve(group.code, chunk, range.clone(), &borrowed) {
-            Ok(plan) => return Some(plan),
+        let header = match resolve(code, chunk, range.clone(), &borrowed) {
+            Ok(plan) => break plan,
             Err(Doubt::TooFew) => return None,
-            Err(Doubt::Undecided(header)) => {
-                if is_stranded(group.code, answers.len(), count(&answers, &header, Holding::Fragment)) {
-                    let range = chunk + u64::from(header.range().start)..header.end();
-                    let path = object.path.to_owned();
-                    report.problems.push(
-                        match count(&answers, &header, Holding::Inherited(Standing::Waiting)) {
-                            0 => Problem::Stranded { path, range },
-                            _ => Problem::InDoubt { path, range },
-                        },
-                    );
-                } else {
-                    report.undecided_records += 1;
-                }
-                answers
-                    .iter_mut()
-                    .for_each(|(_, found)| found.records.retain(|record| record.header != header));
-            }
+            Err(Doubt::Undecided(header)) => header,
+        };
+        let holders = count(&answers, &header, Holding::Fragment);
+        if is_stranded(code, answers.len(), holders) {
+            let range = chunk + u64::from(header.range().start)..header.end();
+            let path = object.path.to_owned();
+            problems.push(match count(&answers, &header, Holding::Inherited(Standing::Waiting)) {
+                0 => Problem::Stranded { path, range },
+                _ => Problem::InDoubt { path, range },
+            });
+        } else {
+            passed_over.push((header.clone(), holders >= code.k() && answers.len() > code.k()));
         }
-    }
+        answers.iter_mut().for_each(|(_, found)| found.records.retain(|record| record.header != header));
+    };
+    let describe = |(header, may_be_filled): (Header, bool)| {
+        let mut live = Ranges::new(header.range());
+        let later = plan.sources.iter().filter(|source| source.header.version > header.version);
+        later.flat_map(|source| &source.spans).for_each(|span| drop(live.take(span)));
+        let in_file = |span: Range<u32>| chunk + u64::from(span.start)..chunk + u64::from(span.end);
+        let ranges = live.take(&(range.start..plan.end)).into_iter().map(in_file).collect();
+        Undecided { header, ranges, may_be_filled, has_lasted: false }
+    };
+    let undecided = passed_over.into_iter().map(describe).collect();
+    Some(Resolved { epoch: group.epoch, plan, problems, undecided })
 }
 
 fn count(answers: &[(Seat, Found)], header: &Header, holding: Holding) -> usize {
@@ -140,27 +215,34 @@ fn count(answers: &[(Seat, Found)], header: &Header, holding: Holding) -> usize 
 
 /// `None` if the record seems lost only because it was overwritten, cut or compacted after it was looked up. On a range
 /// that is rewritten all the time, that can happen at every look.
-async fn condition_if_live(
-    members: &Members,
-    group: &Group,
-    object: &Object<'_>,
-    source: &Source,
-) -> Option<Condition> {
-    let condition = condition(members, group, source).await;
-    if !matches!(condition, Condition::Lost | Condition::Unreachable) {
-        return Some(condition);
-    }
-    let mut left = source.header.range();
-    while !left.is_empty() {
-        let group = members.group(group.id);
-        match look_up(members, &group, object, left.clone(), &mut Report::default()).await {
-            Some(plan) if plan.sources.iter().all(|live| live.header != source.header) => {
-                left.start = plan.end
+///
+/// A record is lost only if a lookup finds it live afterwards, in the epoch in which its fragments were sought. In a later
+/// one they may have moved.
+async fn condition_if_live(members: &Members, object: &Object<'_>, source: &Source) -> Option<Condition> {
+    for _ in 0..EPOCHS_MAX {
+        let sought_in = members.group(object.piece.group);
+        let condition = condition(members, &sought_in, source).await;
+        if !matches!(condition, Condition::Lost | Condition::Unreachable) {
+            return Some(condition);
+        }
+        let mut left = source.header.range();
+        let live_in = loop {
+            if left.is_empty() {
+                return None;
             }
-            _ => return Some(condition),
+            let Some(Resolved { epoch, plan, .. }) = look_up(members, object, left.clone()).await else {
+                return Some(Condition::Unreachable);
+            };
+            if plan.sources.iter().any(|live| live.header == source.header) {
+                break epoch;
+            }
+            left.start = plan.end;
+        };
+        if live_in == sought_in.epoch {
+            return Some(condition);
         }
     }
-    None
+    Some(Condition::Unreachable)
 }
 
 async fn condition(members: &Members, group: &Group, source: &Source) -> Condition {
@@ -198,7 +280,7 @@ async fn copies(members: &Members, group: &Group, header: &Header, seat: Seat) -
     for address in [&member.address].into_iter().chain(member.formers.iter().map(|former| &former.address)) {
         let answer = members.try_ask(group, address, fetch.clone()).await;
         // A server with no address has been replaced there by an empty one.
-        silent |= !address.is_empty() && matches!(answer, None | Some(Err(Refusal::NotReady)));
+        silent |= !address.is_empty() && !matches!(answer, Some(Ok(_) | Err(Refusal::Missing)));
         let Some(Ok(((), sealed))) = answer else { continue };
         let is_sound = header.stripe.verify(seat, blocks.clone(), &sealed).is_ok();
         copies.push((seat, sealed));

@@ -10,6 +10,8 @@
 //! ```
 
 mod bent;
+#[cfg(test)]
+mod checking;
 mod cluster;
 #[cfg(test)]
 mod crowds;
