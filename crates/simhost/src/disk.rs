@@ -49,7 +49,11 @@ impl Disk for Directory {
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
-        let inode = self.process.change_disk()?.open(&self.path, name);
+        let mut drive = self.process.change_disk()?;
+        if let Some(code) = drive.open_error {
+            return Err(io::Error::from_raw_os_error(code));
+        }
+        let inode = drive.open(&self.path, name);
         Ok(Arc::new(OpenFile { process: self.process.clone(), inode, access }))
     }
 

@@ -67,12 +67,22 @@ pub(crate) struct Drive {
     pub(crate) capacity: u64,
     /// The share of writes and syncs that fail.
     pub(crate) failing: f64,
+    /// The error with which opening any file fails.
+    pub(crate) open_error: Option<i32>,
 }
 
 impl Drive {
     pub(crate) fn new(dice: Dice) -> Self {
         let (open, locks) = Default::default();
-        Self { dice, image: Image::default(), open, locks, capacity: Node::DEFAULT_CAPACITY, failing: 0.0 }
+        Self {
+            dice,
+            image: Image::default(),
+            open,
+            locks,
+            capacity: Node::DEFAULT_CAPACITY,
+            failing: 0.0,
+            open_error: None,
+        }
     }
 
     pub(crate) fn list(&mut self, directory: &Path) -> Vec<String> {

@@ -204,6 +204,11 @@ impl Node {
         self.drive().failing = share;
     }
 
+    /// Makes every attempt to open a file fail with this error number, or none again.
+    pub fn fail_opens(&self, code: Option<i32>) {
+        self.drive().open_error = code;
+    }
+
     /// The space taken on its disk.
     pub fn used(&self) -> u64 {
         self.drive().used()

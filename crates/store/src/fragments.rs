@@ -165,12 +165,10 @@ impl Server {
 }
 
 /// File systems report a bad sector under many codes (EIO, ENODATA, EBADMSG, EUCLEAN), so this names the errors that
-/// are not one: the process has run out of descriptors or memory.
+/// are not one: the process has run out of memory, or the file could not even be opened ([`vault::Error::Open`]).
 fn is_about_the_bytes(error: &vault::Error) -> bool {
     match error {
-        vault::Error::Io(error) => {
-            !matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
-        }
+        vault::Error::Io(error) => error.raw_os_error() != Some(libc::ENOMEM),
         error => matches!(error, vault::Error::Gone),
     }
 }

@@ -82,8 +82,7 @@ impl Directory {
 
     pub(crate) fn file(&self, name: &str, access: Access) -> Result<Arc<dyn DiskFile>> {
         let disk = self.disk()?;
-        let name_it =
-            |error: io::Error| io::Error::new(error.kind(), format!("cannot open `{name}`: {error}"));
+        let name_it = |error| io::Error::other(Error::failed_open(name, error));
         self.with_room(|| disk.open(name, access).map_err(name_it))
     }
 

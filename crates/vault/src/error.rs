@@ -41,6 +41,14 @@ pub enum Error {
     /// The disk refused a call.
     #[error("disk error: {0}")]
     Io(Arc<io::Error>),
+    /// A file could not be opened, as when the process has no descriptor left. Its bytes were never reached.
+    #[error("cannot open `{name}`: {cause}")]
+    Open {
+        /// The file.
+        name: String,
+        /// Why not.
+        cause: Arc<io::Error>,
+    },
 }
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
@@ -56,6 +64,17 @@ impl From<io::Error> for Error {
 }
 
 impl Error {
+    /// Only a failure of the medium, such as a bad sector in the file's inode, counts against the file.
+    pub(crate) fn failed_open(name: &str, cause: io::Error) -> Self {
+        match cause.raw_os_error() {
+            _ if is_full(&cause) => Self::Full,
+            Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN) => {
+                Self::Io(Arc::new(io::Error::new(cause.kind(), format!("cannot open `{name}`: {cause}"))))
+            }
+            _ => Self::Open { name: name.into(), cause: Arc::new(cause) },
+        }
+    }
+
     /// A failed sync is never [`Error::Full`], whatever its cause, lest it be tried again.
     pub(crate) fn failed_sync(error: io::Error) -> Self {
         Self::Io(Arc::new(error))

@@ -6,6 +6,8 @@
 //!
 //! In every release, the file `format` begins with the magic and the version and ends with its checksum.
 
+use std::io::ErrorKind::{NotFound, PermissionDenied};
+
 use host::{Access, BLOCK};
 
 use crate::batch::{Identity, checksum};
@@ -72,7 +74,7 @@ fn identify(directory: &Directory) -> Result<Option<Identity>> {
                     "`{FORMAT}` and `{SPARE}` are from different directories"
                 )));
             }
-            Err(error @ (Error::Corrupt(_) | Error::Io(_))) => failure = Some(error),
+            Err(error @ (Error::Corrupt(_) | Error::Io(_) | Error::Open { .. })) => failure = Some(error),
             Err(error) => return Err(error),
         }
     }
@@ -141,6 +143,10 @@ pub(crate) fn mend(directory: &Directory, identity: Identity) -> Result<()> {
         let problem = match directory.has(name)?.then(|| read(directory, name)) {
             Some(Ok(_)) => continue,
             Some(Err(error @ (Error::Corrupt(_) | Error::Io(_)))) => error.to_string(),
+            // A link to nowhere, or a file that is another user's.
+            Some(Err(Error::Open { cause, .. })) if matches!(cause.kind(), NotFound | PermissionDenied) => {
+                cause.to_string()
+            }
             Some(Err(error)) => return Err(error),
             None => "it is missing".to_owned(),
         };

@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! frame: | block | block | ... | parity block |
-//! block: | its place in the frame | the frame's length in bytes | part of the frame | checksum |
+//! block: | its place in the frame | the frame's length and checksum | part of the frame | checksum |
 //! ```
 //!
 //! The parity block's part is the XOR of the others'. Any sound block says where its frame begins and ends. The
-//! checksum also covers the vault's identity and the block's offset, so a block is valid nowhere else.
+//! checksum also covers the vault's identity and the block's offset, so a block is valid nowhere else. The frame's own checksum
+//! keeps a block of the file that this one replaced from passing for one of ours, in a copy that has parts of both.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use crate::error::Result;
 use crate::key::Key;
 use crate::row_log;
 
-const LABEL: usize = 12;
+const LABEL: usize = 16;
 const SUM: usize = 4;
 const PART: usize = BLOCK - LABEL - SUM;
 /// How much is read or written at once.
@@ -48,6 +49,7 @@ pub(crate) struct Frame {
 struct Block<'a> {
     frame_start: u64,
     frame_bytes: usize,
+    frame_sum: u32,
     part: &'a [u8],
 }
 
@@ -60,7 +62,7 @@ impl FrameFile {
     /// Writes a frame, without a sync.
     pub(crate) fn append(&mut self, directory: &Directory, frame: &[u8]) -> Result<()> {
         assert!(!frame.is_empty());
-        let mut parity = [0; PART];
+        let (mut parity, frame_sum) = ([0; PART], checksum(frame).to_be_bytes());
         frame.chunks(PART).for_each(|part| xor(&mut parity, part));
         let parts: Vec<_> = (0u32..).zip(frame.chunks(PART).chain([&parity[..]])).collect();
         let mut buffer = AlignedBuffer::default();
@@ -69,7 +71,7 @@ impl FrameFile {
             let offsets = (self.end..).step_by(BLOCK);
             for ((block, offset), (place, part)) in blocks.chunks_mut(BLOCK).zip(offsets).zip(parts) {
                 let (body, sum) = block.split_at_mut(BLOCK - SUM);
-                fill(body, &[&place.to_be_bytes(), &(frame.len() as u64).to_be_bytes(), part]);
+                fill(body, &[&place.to_be_bytes(), &(frame.len() as u64).to_be_bytes(), &frame_sum, part]);
                 sum.copy_from_slice(&self.sum(offset, body));
             }
             directory.check()?;
@@ -83,14 +85,16 @@ impl FrameFile {
     pub(crate) fn read(&self, start: u64) -> Result<Option<Frame>> {
         let head = self.blocks(start..start + 2 * BLOCK_BYTES)?;
         let first = self.verify_each(start, &head).flatten().find(|block| block.frame_start == start);
-        let Some(Block { frame_bytes, .. }) = first else { return Ok(None) };
+        let Some(Block { frame_bytes, frame_sum, .. }) = first else { return Ok(None) };
         let extent = start..start + (frame_bytes.div_ceil(PART) as u64 + 1) * BLOCK_BYTES;
         if extent.end > self.end + BLOCK_BYTES {
             return Ok(None);
         }
         let (mut bytes, mut rest, mut lost) = (Vec::new(), [0; PART], Vec::new());
         for block in self.verify_each(start, &self.blocks(extent.clone())?) {
-            match block.filter(|block| (block.frame_start, block.frame_bytes) == (start, frame_bytes)) {
+            match block.filter(|block| {
+                (block.frame_start, block.frame_bytes, block.frame_sum) == (start, frame_bytes, frame_sum)
+            }) {
                 Some(block) => {
                     xor(&mut rest, block.part);
                     bytes.extend_from_slice(block.part);
@@ -141,10 +145,10 @@ impl FrameFile {
 
     fn verify<'a>(&self, offset: u64, block: &'a [u8]) -> Option<Block<'a>> {
         let (mut body, _) = block.split_last_chunk().filter(|(body, sum)| **sum == self.sum(offset, body))?;
-        let (place, frame_bytes) =
-            <(u32, u64)>::decode(&mut body).filter(|label| (1..1 << 48).contains(&label.1))?;
+        let (place, frame_bytes, frame_sum) =
+            <(u32, u64, u32)>::decode(&mut body).filter(|label| (1..1 << 48).contains(&label.1))?;
         let frame_start = offset.checked_sub(u64::from(place) * BLOCK_BYTES)?;
-        Some(Block { frame_start, frame_bytes: frame_bytes as usize, part: body })
+        Some(Block { frame_start, frame_bytes: frame_bytes as usize, frame_sum, part: body })
     }
 
     fn sum(&self, offset: u64, body: &[u8]) -> [u8; SUM] {

@@ -2,8 +2,9 @@
 //!
 //! It is only a cache: whenever it fails, is missing or is out of date, it is rebuilt from the `row_log`.
 //!
-//! Every commit is durable and saves redb's allocator, so opening never walks the tree. The index is never
-//! shut down cleanly: there is one way to open it, and dropping it touches no file.
+//! Every commit is durable. The index is never shut down cleanly: there is one way to open it, and dropping it touches
+//! no file. Opening checks redb's whole tree of checksums, because a backup program may have copied parts of the file at
+//! different moments. Every page is then sound by itself, but one that redb has reused meanwhile is in the wrong tree.
 
 use std::sync::Arc;
 
@@ -64,7 +65,7 @@ impl Index {
     ) -> Result<Snapshot> {
         directory.remove(DRAFT)?;
         let pages = Pages::new(directory.clone(), directory.file(DRAFT, Access::Cached)?, identity);
-        Self::over(pages, directory, cache_bytes)?.commit(Summary::default(), |_, _| Ok(()))
+        Self::over(pages, directory, cache_bytes, false)?.commit(Summary::default(), |_, _| Ok(()))
     }
 
     pub(crate) fn open(directory: &Arc<Directory>, identity: Identity, cache_bytes: u64) -> Result<Snapshot> {
@@ -79,16 +80,18 @@ impl Index {
             file.sync().map_err(Error::failed_sync)?;
             let pages = Pages::new(directory.clone(), file, identity);
             pages.check_length()?;
-            let index = Self::over(pages, directory, cache_bytes)?;
+            let index = Self::over(pages, directory, cache_bytes, true)?;
             index.pages.mirror()?;
             index.snapshot()
         };
         open().map_err(|error| directory.blame_index(error))
     }
 
-    fn over(pages: Pages, directory: &Arc<Directory>, cache_bytes: u64) -> Result<Arc<Self>> {
-        let database =
-            Database::builder().set_cache_size(cache_bytes as usize).create_with_backend(pages.clone());
+    fn over(pages: Pages, directory: &Arc<Directory>, cache_bytes: u64, verify: bool) -> Result<Arc<Self>> {
+        let database = Database::builder()
+            .set_cache_size(cache_bytes as usize)
+            .set_check_integrity_on_open(verify)
+            .create_with_backend(pages.clone());
         Ok(Arc::new(Self { database: database.map_err(translate)?, pages, directory: directory.clone() }))
     }
 
@@ -257,6 +260,6 @@ impl Snapshot {
 
     /// The same rows, read past redb's cache. This must be the latest snapshot, and outlive the result.
     pub(crate) fn uncached(&self) -> Result<Self> {
-        Index::over(self.index.pages.read_only(), &self.index.directory, 0)?.snapshot()
+        Index::over(self.index.pages.read_only(), &self.index.directory, 0, false)?.snapshot()
     }
 }

@@ -14,7 +14,7 @@ use host::BLOCK;
 use crate::batch::checksum;
 
 /// The least that a disk writes all or none of.
-const SECTOR: usize = 512;
+pub(crate) const SECTOR: usize = 512;
 
 /// The checksum of each sector of a parity block.
 pub(crate) type SectorSums = [u32; BLOCK / SECTOR];

@@ -61,14 +61,16 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
     let (index, origin) = load_index(directory, identity, options, rows.as_mut())?;
     let rows = rows.filter(|rows| rows.last.end == index.summary.boundary);
 
-    let Replayed { changes, end, is_next_lost, repair } =
+    let Replayed { changes, end, is_next_lost, is_next_rotten, repair } =
         replay::replay(&segments, identity, index.summary.boundary)?;
     // Without the row log's word for it, the index may be an old copy, and the gap in the log may have been swept.
     if is_next_lost && (on_loss == OnLoss::Refuse || rows.is_none()) {
         return Err(end.next.segment.corrupt(&format!("has lost the batch at offset {}", end.next.offset)));
     }
+    // An owner that cannot go on from a loss takes this for a disk that has gone back, which it allows for at any start.
+    let is_next_lost = is_next_lost || is_next_rotten && on_loss == OnLoss::Salvage;
     let state = State::new(index, changes, end);
-    check_blobs_exist(&state, &segments, options)?;
+    check_blobs_exist(&state, &segments)?;
 
     if origin == Origin::Rebuilt {
         directory.rename(index::DRAFT, index::FILE)?;
@@ -181,9 +183,9 @@ fn rebuild(
     Ok(index)
 }
 
-/// Checks that no live blob lies in a segment that is missing, or beyond the end of one. Only a gap between segments, or
-/// a short segment, costs a look at the index.
-fn check_blobs_exist(state: &State, segments: &Segments, options: &Options) -> Result<()> {
+/// Checks that no live blob lies in a segment that is missing, or beyond the end of one. A segment's length alone
+/// says nothing, because a full one runs past `segment_bytes` by up to a batch.
+fn check_blobs_exist(state: &State, segments: &Segments) -> Result<()> {
     let last_in = |range| BLOBS.rows(state.view(), BLOBS.span(range)).next_back().transpose();
     let mut expected = SegmentId::default();
     for segment in segments.list() {
@@ -194,10 +196,7 @@ fn check_blobs_exist(state: &State, segments: &Segments, options: &Options) -> R
         }
         expected = segment.next();
         let length = segments.reader(segment)?.length()?;
-        if length < options.segment_bytes
-            && last_in(segment.at(0)..expected.at(0))?
-                .is_some_and(|(blob, bytes)| blob.offset + bytes > length)
-        {
+        if last_in(segment.at(0)..expected.at(0))?.is_some_and(|(blob, bytes)| blob.offset + bytes > length) {
             return Err(segment.corrupt("is cut short"));
         }
     }

@@ -3,14 +3,17 @@
 //! Nothing but its parity and zeros is written after a batch until that batch is durable. So a later header, or an end marker, shows that
 //! a batch was once whole and may have been acknowledged:
 //!
-//! | the batch | something follows it | nothing does |
-//! |---|---|---|
-//! | either copy of its header and changes is sound, and so are its blobs | replayed | replayed |
-//! | either copy is sound, but one block of its blobs is not | replayed: the blob's owner finds the damage | repaired from parity |
-//! | either copy is sound, but several such blocks are not | the same | torn |
-//! | neither copy is sound | lost | torn |
+//! | the batch | something follows it | nothing does, but no tear explains it | a tear does |
+//! |---|---|---|---|
+//! | either copy of its header and changes is sound, and so are its blobs | replayed | replayed | replayed |
+//! | either copy is sound, but one block of its blobs is not | replayed: the blob's owner finds the damage | repaired from parity | repaired from parity |
+//! | either copy is sound, but several such blocks are not | the same | replayed, with the damage | torn |
+//! | neither copy is sound | lost | rotten: lost, if the owner can go on from a loss | torn |
 //!
-//! So only the last batch's blobs are checked, or even read.
+//! A tear leaves some sector as it was before, which beyond the end of the log is zeros. So a header counts its batch's
+//! sectors of zeros. If no more are found, every sector was written, and the batch may have been acknowledged before it rotted.
+//!
+//! Only the last batch's blobs are checked, or even read.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -19,11 +22,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use host::BLOCK;
 
-use crate::batch::{Boundary, HEADER_BYTES, Header, Identity, Outline, checksum};
-use crate::blocks::{block_ceiling, block_floor, read_or_zeros};
+use crate::batch::{Boundary, HEADER_BYTES, Header, Identity, checksum, count_zero_sectors};
+use crate::blocks::{BLOCK_BYTES, block_ceiling, block_floor, read_or_zeros};
 use crate::error::{Error, Result};
 use crate::overlay::Overlay;
-use crate::parity::Parity;
+use crate::parity::{Parity, SECTOR, SectorSums};
 use crate::segments::{Position, SegmentId, Segments};
 
 /// How much is read at once when looking for a header.
@@ -35,6 +38,8 @@ pub(crate) struct Replayed {
     pub end: Boundary,
     /// Whether the batch after that was once whole.
     pub is_next_lost: bool,
+    /// Whether it may have been, because it is damaged in a way that no tear explains.
+    pub is_next_rotten: bool,
     /// Blob bytes of the last batch that are wrong on disk, and must be written there before anything relies on them.
     pub repair: Option<Repair>,
 }
@@ -52,7 +57,9 @@ pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -
     }
     let last_header = log.find_last(start.next)?;
     let (mut changes, mut end, mut repair) = (Overlay::default(), start, None);
-    while let Some((outline, bytes, repaired)) = log.batch_after(end)? {
+    let mut last_parity = None;
+    while let Some((Header { outline, parity_sums, .. }, bytes, repaired)) = log.batch_after(end)? {
+        last_parity = Some(parity_sums);
         if !changes.apply_all(&bytes) {
             return Err(outline.segment().corrupt("has a malformed batch"));
         }
@@ -67,7 +74,8 @@ pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -
     if is_next_lost && log.length(end.next.segment)? <= block_ceiling(end.next.offset) {
         return Err(end.next.segment.corrupt("is cut short"));
     }
-    Ok(Replayed { changes, end, is_next_lost, repair })
+    let is_next_rotten = !is_next_lost && log.is_rotten(end, last_parity)?;
+    Ok(Replayed { changes, end, is_next_lost, is_next_rotten, repair })
 }
 
 struct Log<'a> {
@@ -128,14 +136,11 @@ impl Log<'_> {
     }
 
     /// The next batch and its changes, unless it is torn or lost or was never written.
-    fn batch_after(&self, start: Boundary) -> Result<Option<(Outline, Bytes, Option<Repair>)>> {
+    fn batch_after(&self, start: Boundary) -> Result<Option<(Header, Bytes, Option<Repair>)>> {
         let segment = start.next.segment;
         let length = self.length(segment)?;
-        let Some(Header { outline, blob_sum, change_sum, parity_sums, .. }) =
-            self.header_after(start, length)?
-        else {
-            return Ok(None);
-        };
+        let Some(header) = self.header_after(start, length)? else { return Ok(None) };
+        let Header { outline, blob_sum, change_sum, parity_sums, .. } = header;
         if outline.changes().end > length {
             return Ok(None);
         }
@@ -149,8 +154,13 @@ impl Log<'_> {
                 let mut parity = Parity::default();
                 parity.add(0, &self.read(segment, outline.parity())?);
                 if !parity.is_overwritten(&parity_sums) {
-                    let Some((at, bytes)) = parity.repair(offset, &blobs, blob_sum) else { return Ok(None) };
-                    repair = Some(Repair { at: segment.at(at), bytes });
+                    match parity.repair(offset, &blobs, blob_sum) {
+                        Some((at, bytes)) => repair = Some(Repair { at: segment.at(at), bytes }),
+                        None if self.may_be_torn(&header)? => return Ok(None),
+                        None => {
+                            tracing::warn!("the last batch of `{}` has rotted, and is kept", segment.name())
+                        }
+                    }
                 }
             }
         }
@@ -160,7 +170,54 @@ impl Log<'_> {
             }
             sound => sound,
         };
-        Ok(changes.map(|changes| (outline, changes, repair)))
+        Ok(changes.map(|changes| (header, changes, repair)))
+    }
+
+    /// Whether some sector of a batch may still be as it was before the batch was written.
+    fn may_be_torn(&self, Header { outline, zero_sectors, .. }: &Header) -> Result<bool> {
+        let (Position { segment, offset }, mut found) = (outline.start.next, 0);
+        for piece in outline.fresh_sectors().into_iter().flat_map(pieces) {
+            found += count_zero_sectors(&self.read(segment, piece)?);
+        }
+        let first = Header::decode(
+            &self.read(segment, offset..offset + HEADER_BYTES)?,
+            self.identity,
+            outline.start.next,
+        );
+        let has_first = first.is_some_and(|first| !first.is_end_marker());
+        Ok(found > *zero_sectors || !has_first && !self.is_garbage(outline.start.next)?)
+    }
+
+    /// Whether the place of a header begins with what was never written there: neither zeros, nor any header.
+    fn is_garbage(&self, Position { segment, offset }: Position) -> Result<bool> {
+        let identity = self.identity.0.to_be_bytes();
+        let sector_end = (offset + 1).next_multiple_of(SECTOR as u64);
+        let bytes = self.read(segment, offset..sector_end.min(offset + identity.len() as u64))?;
+        Ok(!identity.starts_with(&bytes) && bytes.iter().any(|&byte| byte != 0))
+    }
+
+    /// Whether a batch that cannot be replayed follows `end`, and no tear explains its state. `last_parity` describes
+    /// the parity of the batch before it, if that was replayed.
+    fn is_rotten(&self, end: Boundary, last_parity: Option<SectorSums>) -> Result<bool> {
+        let (Position { segment, offset }, length) = (end.next, self.length(end.next.segment)?);
+        if let Some(header) = self.header_after(end, length)? {
+            let is_torn = self.may_be_torn(&header)?;
+            if is_torn {
+                tracing::warn!(
+                    "dropping the last batch of `{}`, at offset {offset}, which is torn",
+                    segment.name()
+                );
+            }
+            return Ok(!is_torn);
+        }
+        if !self.is_garbage(end.next)? {
+            return Ok(false);
+        }
+        // One bad sector where the log ends is no sign of a batch. Nor is the parity that follows it.
+        let (after, mut parity) = (block_ceiling(offset + HEADER_BYTES), Parity::default());
+        parity.add(0, &self.read(segment, after..after + BLOCK_BYTES)?);
+        Ok(last_parity.is_some_and(|sums| parity.is_overwritten(&sums))
+            || !self.has_only_zeros(segment, after + BLOCK_BYTES..length)?)
     }
 
     /// Either copy of the next batch's header. The second begins a block, but only a header says which.

@@ -6,6 +6,7 @@ mod addresses;
 mod buffers;
 mod chaos;
 mod copies;
+mod disks;
 mod failover;
 mod folders;
 mod format;

@@ -2,8 +2,10 @@
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod backups;
 mod crashes;
 mod damage;
+mod last_batch;
 mod machine;
 mod model;
 mod real_disk;

@@ -16,7 +16,7 @@ async fn open(node: &Node) -> Result<Vault, Error> {
     open_with(node, Options { runway_bytes: 8 * BLOCK as u64, ..Options::default() }).await
 }
 
-/// Commits a batch with one blob, which begins at its byte 105.
+/// Commits a batch with one blob, which begins at its byte 109.
 async fn add(vault: &Vault, key: u16, length: usize) -> Result<(), Error> {
     let blob = vault.lock().append_blob(Bytes::from(vec![9; length]))?;
     vault.lock().put(FILES, &key, &blob);
