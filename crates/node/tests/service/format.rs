@@ -220,3 +220,10 @@ fn a_format_finishes_on_machines_that_stall() {
         }
     });
 }
+
+/// L8.
+#[test]
+fn the_documents_offer_no_cluster_that_format_refuses() {
+    let refused = format!("\n| 1 to {} | none: `format` refuses", protocol::meta::MIN_DOMAINS - 1);
+    assert!(include_str!("../../../../docs/SEMANTICS.md").contains(&refused));
+}
