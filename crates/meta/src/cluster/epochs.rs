@@ -2,13 +2,13 @@
 //!
 //! Any later epoch will do, so a request that finds its group moved on has had its way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use layout::GroupId;
 use protocol::cluster::NewEpoch;
-use protocol::{FileId, Group, Sabotage, sabotaged};
-use tokio::time::sleep;
+use protocol::{Epoch, FileId, Group, Sabotage, sabotaged};
+use tokio::time::{Instant, sleep};
 
 use super::command::Amendment;
 use super::survey::Survey;
@@ -20,6 +20,35 @@ const RETRY: Duration = Duration::from_millis(200);
 /// The second rounds that begin within this time share one new epoch, as when a whole job has died.
 const GATHERING: Duration = Duration::from_millis(100);
 const MAX_FILES_LOGGED: usize = 256;
+/// Each new epoch restarts the group's writes. So over time, fences begin at most one in this interval.
+const FENCING_INTERVAL: Duration = Duration::from_secs(2);
+/// A group that has been quiet may have this many at once, which is three fences.
+const FENCING_BURST: u32 = 6;
+
+/// Paces the epochs that fences begin. It only delays them: a fence needs an epoch that begins after it was asked for.
+#[derive(Default)]
+pub(super) struct FencePacer {
+    /// For each group, the last epoch that a fence ended, and when the group will have its whole burst again.
+    groups: BTreeMap<GroupId, (Epoch, Instant)>,
+}
+
+impl FencePacer {
+    /// Whether a fence may end this epoch now. All who ask for the same one share it.
+    fn admit(&mut self, group: &Group) -> bool {
+        let now = Instant::now();
+        let (ended, rested) =
+            self.groups.get(&group.id).map_or((None, now), |&(epoch, at)| (Some(epoch), at));
+        if ended >= Some(group.epoch) {
+            return true;
+        }
+        let rested = rested.max(now) + FENCING_INTERVAL;
+        let is_due = rested <= now + FENCING_INTERVAL * FENCING_BURST;
+        if is_due {
+            self.groups.insert(group.id, (group.epoch, rested));
+        }
+        is_due
+    }
+}
 
 impl Service {
     /// Gives groups new epochs. Returns once each file's writes to them in earlier epochs are either complete or
@@ -38,9 +67,18 @@ impl Service {
     async fn end_epochs(&self, files: &[(FileId, GroupId)], before: Survey) -> Result<(), Deposed> {
         let ids = BTreeSet::from_iter(files.iter().map(|&(_, group)| group));
         tracing::debug!(rare = "groups fenced for a lock", groups = ids.len());
-        let old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();
-        let amendments = old.iter().map(|group| before.amendment(group, Vec::new())).collect();
-        self.propose(None, Command::Amend(amendments)).await?;
+        let mut old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();
+        while !old.is_empty() {
+            let roster = self.roster()?;
+            let has_ended = |group: &Group| roster.group(group.id).is_none_or(|now| now.epoch > group.epoch);
+            let due = old.extract_if(.., |group| has_ended(group) || self.fence_pacer.lock().admit(group));
+            let amendments = Vec::from_iter(due.map(|group| before.amendment(group, Vec::new())));
+            if amendments.is_empty() {
+                sleep(GATHERING).await;
+            } else {
+                self.propose(None, Command::Amend(amendments)).await?;
+            }
+        }
         if sabotaged(Sabotage::FenceWithoutSettling) {
             return Ok(());
         }

@@ -44,6 +44,7 @@ pub struct Service {
     pub(super) admission: Admission,
     pub(super) attendance: Mutex<Attendance>,
     pub(super) steward: Mutex<Steward>,
+    pub(super) fence_pacer: Mutex<super::epochs::FencePacer>,
     pub(super) chronicle: Mutex<Chronicle>,
     /// Wakes the heartbeats that are held: a group has changed, or the roll is called.
     pub(super) summons: watch::Sender<()>,
@@ -68,6 +69,7 @@ impl Service {
             admission: Admission::default(),
             attendance: Mutex::default(),
             steward: Mutex::default(),
+            fence_pacer: Mutex::default(),
             chronicle: Mutex::default(),
             summons: watch::Sender::new(()),
             reports: watch::Sender::new(()),

@@ -1,11 +1,13 @@
-//! No number of calls that wait for a lock keeps a lease from being renewed, or an unlock from arriving (S1).
+//! Crowds at a lock harm nobody else. No number of waiters keeps a lease from being renewed, or an unlock from arriving (S1).
 
 use client::Handle;
 use client::namespace::LockMode::Exclusive;
 use client::namespace::{LEASE_TIME, Lock, LockFamily, LockOwner, OpenOptions};
-use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use futures::{FutureExt, StreamExt};
+use protocol::cluster::FetchGroups;
+use tokio::time::{Instant, timeout};
 
 use crate::site::{Site, scenario, seconds};
 
@@ -59,4 +61,35 @@ fn many_waiters_on_one_file_cost_nobody_a_lease() {
 #[test]
 fn many_waiters_on_many_files_and_nodes_cost_nobody_a_lease() {
     scenario(async |site| crowd(site, 3, 60, 100).await);
+}
+
+/// S7. Each new epoch restarts every user's writes to the group.
+#[test]
+fn writers_that_keep_being_killed_under_locks_bring_few_new_epochs_and_their_locks_still_pass_on() {
+    scenario(async |site| {
+        let link = site.cluster(4).await;
+        let client = site.client("a").await;
+        let mut handles = Vec::new();
+        for file in 0..20 {
+            handles.push(client.create_path(&format!("f{file}"), OpenOptions::default()).await.unwrap());
+        }
+        let group = handles[0].layout().groups[0];
+        let epoch = async || link.call(FetchGroups(vec![group])).await.unwrap()[0].epoch.0;
+        let (before, began) = (epoch().await, Instant::now());
+        let keep_dying = async |handle: &Handle| {
+            while began.elapsed() < seconds(30) {
+                handle.lock(whole_file(1)).await.unwrap();
+                assert!(handle.write(0, b"x").now_or_never().is_none());
+                let unlock = handle.unlock(LockFamily::Whole, LockOwner(1), Lock::EVERYTHING);
+                timeout(seconds(10), unlock).await.expect("the lock passes on").unwrap();
+            }
+        };
+        join_all(handles.iter().map(keep_dying)).await;
+        let epochs = u64::from(epoch().await - before);
+        assert!(
+            (10..=began.elapsed().as_secs()).contains(&epochs),
+            "{epochs} epochs in {:?}",
+            began.elapsed()
+        );
+    });
 }
