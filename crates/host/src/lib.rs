@@ -74,6 +74,8 @@ pub trait Machine: Send + Sync + 'static {
 pub struct Stream {
     /// The other end's address, for messages.
     pub peer: String,
+    /// The addresses and ports of both ends. It is the same at both, unless a relay or address translation lies between them.
+    pub route: String,
     /// What the other end sends.
     pub reader: Box<dyn AsyncRead + Send + Unpin>,
     /// What it receives.

@@ -181,8 +181,15 @@ fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEP_ALIVE)?;
+    let mut ends = [socket.local_addr()?, peer].map(|end| (end.ip().to_canonical(), end.port()));
+    ends.sort();
     let (reader, writer) = socket.into_split();
-    Ok(Stream { peer: peer.to_string(), reader: Box::new(reader), writer: Box::new(Windowed::new(writer)) })
+    Ok(Stream {
+        peer: peer.to_string(),
+        route: format!("{ends:?}"),
+        reader: Box::new(reader),
+        writer: Box::new(Windowed::new(writer)),
+    })
 }
 
 fn is_dangling(parent: impl AsFd, name: &Path) -> bool {

@@ -42,6 +42,8 @@ impl Wire {
         let wire = Arc::new(Self { ends, pipes: Mutex::default() });
         let streams = [0, 1].map(|end| Stream {
             peer: wire.ends[1 - end].node.name().to_string(),
+            // A simulated relay stands for someone on the network's path, which neither end can notice.
+            route: String::new(),
             reader: Box::new(Reader { wire: wire.clone(), sender: 1 - end, timer: None }),
             writer: Box::new(Writer { wire: wire.clone(), sender: end }),
         });

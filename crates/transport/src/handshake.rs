@@ -1,7 +1,7 @@
 //! Both ends prove that they hold the same secret, and agree on keys for this connection alone, in one round trip.
 //!
 //! ```text
-//! caller  hello    magic, version u16, service u8, guest u8, claim length u16, claim, Noise message 1, with an option
+//! caller  hello    magic, version u16, service u8, guest u8, claim length u16, claim, Noise message 1, with an option and the route
 //! server  answer   magic, version u16, Noise message 2, with the verdict and the option
 //! caller  confirm  the tag of an empty segment; then requests, without waiting
 //! ```
@@ -12,7 +12,8 @@
 //! key, and can only pass on frames that they cannot read. A hello can be replayed, but not the confirmation.
 //!
 //! The option says whether bulk is encrypted, which it is if either end asks. The metadata service and Raft always
-//! do, because their bulk holds names.
+//! do, because their bulk holds names. So does a connection whose two ends see different routes. Any user of a
+//! machine can take the port of a stopped server, and relay its callers to a live one.
 //!
 //! Magic and version come first in every version, so that a mismatch can always be named.
 
@@ -34,8 +35,10 @@ const MAGIC: [u8; 8] = *b"STRPLINE";
 /// Covers the frames and everything that they carry.
 pub const WIRE_VERSION: u16 = 11;
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
-/// A public key, the option and a tag.
-const NOISE_HELLO: usize = 32 + 1 + TAG;
+/// A digest of [`Stream::route`].
+const ROUTE: usize = 16;
+/// A public key, the option, the route and a tag.
+const NOISE_HELLO: usize = 32 + 1 + ROUTE + TAG;
 /// A public key, the verdict, the option and a tag.
 const NOISE_ANSWER: usize = 32 + 2 + TAG;
 
@@ -91,7 +94,8 @@ pub(crate) async fn introduce(
 ) -> Result<Ciphers, Refusal> {
     let prologue = prologue(service as u8, credential.claim());
     let mut noise = start_noise(host, credential, &prologue, |builder| builder.build_initiator());
-    let hello: [u8; NOISE_HELLO] = write_noise(&mut noise, &[credential.encrypts_data.into()])?;
+    let payload = [&[credential.encrypts_data.into()][..], &route(stream)].concat();
+    let hello: [u8; NOISE_HELLO] = write_noise(&mut noise, &payload)?;
     stream.writer.write_all(&[&prologue[..], &hello].concat()).await?;
 
     read_preamble(stream).await?;
@@ -132,13 +136,16 @@ impl Hello {
         let credential = claim.clone().map_or_else(|| key.clone().into(), |claim| key.credential_for(claim));
         let prologue = prologue(service, claim.as_ref());
         let mut noise = start_noise(host, &credential, &prologue, |builder| builder.build_responder());
-        let mut caller_asks = [0];
-        if noise.read_message(&message, &mut caller_asks).is_err() {
+        let mut payload = [0; 1 + ROUTE];
+        if noise.read_message(&message, &mut payload).is_err() {
             // An answer that cannot be decrypted tells the caller that the keys differ.
             stream.writer.write_all(&[&preamble()[..], &[1; NOISE_ANSWER]].concat()).await?;
             return Err(Refusal::WrongKey);
         }
-        let encrypts_bulk = caller_asks != [0] || key.encrypts_data || service != Service::Store as u8;
+        let [caller_asks, callers_route @ ..] = payload;
+        let is_relayed = callers_route != route(stream);
+        let encrypts_bulk =
+            caller_asks != 0 || is_relayed || key.encrypts_data || service != Service::Store as u8;
         Ok(Self { service, claim, encrypts_bulk, noise })
     }
 
@@ -161,6 +168,10 @@ impl Hello {
             write_noise(&mut self.noise, &[verdict as u8, self.encrypts_bulk.into()])?;
         stream.writer.write_all(&[&preamble()[..], &answer].concat()).await
     }
+}
+
+fn route(stream: &Stream) -> [u8; ROUTE] {
+    *blake3::hash(stream.route.as_bytes()).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 /// The ciphers toward the server and toward the caller, from a finished exchange.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 /// The caller's hello and confirmation.
-const HANDSHAKE: usize = 63 + 16;
+const HANDSHAKE: usize = 79 + 16;
 
 /// Counts its requests, and the most bytes that it has held at once.
 #[derive(Default)]
@@ -298,5 +298,42 @@ fn strangers_who_linger_lock_nobody_out() {
             tokio::task::unconstrained(it.reader.read_u8()).now_or_never().is_none().then_some(())
         });
         assert!(open.count() <= 1024);
+    });
+}
+
+#[test]
+fn a_listener_on_the_network_sees_bulk_only_if_it_is_file_data_and_neither_end_asks_for_encryption() {
+    let cases = [
+        (Service::Store, false, false, true),
+        (Service::Store, true, false, false),
+        (Service::Store, false, true, false),
+        (Service::Raft, false, false, false),
+    ];
+    simulate(async |world, meter| {
+        let [server, tap, client] = ["tapped", "tap", "client"].map(|name| world.node(name).boot());
+        let key = |asks| ClusterKey::from_bytes([1; 32]).with_data_encryption(asks);
+        let mut listener = tap.listen("tap:1").await.unwrap();
+        for (port, (service, caller_asks, server_asks, is_seen)) in cases.into_iter().enumerate() {
+            let address = format!("tapped:{}", port + 1);
+            let _port =
+                serve(&server, &address, key(server_asks), vec![(service, meter.clone())]).await.unwrap();
+            let link = Link::new(&client, "tap:1", service, key(caller_asks).into());
+            let mut call = link.call(Message { head: "write".into(), bulk: vec![vec![b'x'; 5000].into()] });
+            let (mut near, mut far) =
+                (listener.accept().await.unwrap(), tap.connect(&address).await.unwrap());
+            let mut heard = Vec::new();
+            loop {
+                let (mut up, mut down) = (Vec::new(), Vec::new());
+                tokio::select! {
+                    biased;
+                    reply = &mut call => break drop(reply.unwrap()),
+                    _ = near.reader.read_buf(&mut up) => far.writer.write_all(&up).await.unwrap(),
+                    _ = far.reader.read_buf(&mut down) => near.writer.write_all(&down).await.unwrap(),
+                }
+                heard.extend([up, down].concat());
+            }
+            assert!(!heard.windows(5).any(|bytes| bytes == b"write"));
+            assert_eq!(heard.windows(16).any(|bytes| bytes == [b'x'; 16]), is_seen);
+        }
     });
 }

@@ -74,7 +74,7 @@ async fn a_wrong_key_is_named() {
 }
 
 #[tokio::test]
-async fn bulk_is_encrypted_if_either_end_asks_or_it_is_not_file_data() {
+async fn whoever_takes_a_port_and_relays_its_callers_reads_no_bulk() {
     let is_seen = async |service, caller_asks, server_asks| {
         let ((listener, relay), (_, address)) = (free_port().await, free_port().await);
         let _server = serve_at(&address, key().with_data_encryption(server_asks)).await;
@@ -94,10 +94,18 @@ async fn bulk_is_encrypted_if_either_end_asks_or_it_is_not_file_data() {
         assert!(!heard.windows(4).any(|bytes| bytes == b"head"));
         heard.windows(16).any(|bytes| bytes == [b'x'; 16])
     };
-    assert!(is_seen(Service::Store, false, false).await);
+    assert!(!is_seen(Service::Store, false, false).await);
     assert!(!is_seen(Service::Store, true, false).await);
     assert!(!is_seen(Service::Store, false, true).await);
     assert!(!is_seen(Service::Raft, false, false).await);
+}
+
+/// Otherwise all file data would be encrypted, at a cost that nobody chose.
+#[tokio::test]
+async fn the_ends_of_a_direct_connection_see_the_same_route() {
+    let (host, (_, address)) = (Host::real(), free_port().await);
+    let mut listener = host.listen(&address).await.unwrap();
+    assert_eq!(host.connect(&address).await.unwrap().route, listener.accept().await.unwrap().route);
 }
 
 #[tokio::test]
@@ -146,7 +154,7 @@ async fn a_caller_with_a_false_proof_is_not_served() {
     let (_server, address) = server().await;
     let (listener, relay) = free_port().await;
     let _call = Link::new(&Host::real(), &relay, Service::Store, key().into()).call(Message::default());
-    let mut hello = [0; 63];
+    let mut hello = [0; 79];
     listener.accept().await.unwrap().0.read_exact(&mut hello).await.unwrap();
 
     let mut socket = TcpStream::connect(address).await.unwrap();

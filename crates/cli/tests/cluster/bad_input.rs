@@ -170,7 +170,7 @@ async fn assert_hangs_up(mut stream: TcpStream) {
 
 /// A bare socket that has proved the key, by relaying a real link's handshake.
 async fn authenticated(cluster: &Cluster, address: &str) -> TcpStream {
-    const HELLO: usize = 63;
+    const HELLO: usize = 79;
     const ANSWER: usize = 60;
     const PROOF: usize = 16;
     async fn relay<const N: usize>(from: &mut TcpStream, to: &mut TcpStream) {

@@ -1,4 +1,4 @@
-//! What someone who listens on the network sees.
+//! What someone sees who has a daemon's port, and relays its callers.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -91,7 +91,7 @@ fn overheard(encrypts_data: bool) -> [bool; 3] {
 }
 
 #[test]
-fn names_are_never_seen_on_the_wire_and_file_data_only_if_it_is_not_encrypted() {
-    assert_eq!(overheard(false), [false, true, true]);
+fn a_relay_sees_neither_names_nor_file_data_whatever_the_key_says() {
+    assert_eq!(overheard(false), [false; 3]);
     assert_eq!(overheard(true), [false; 3]);
 }
