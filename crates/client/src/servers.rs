@@ -78,6 +78,8 @@ struct Shared {
     /// By name and address. The rosters own the peers, so a server that has left every group is forgotten.
     peers: Mutex<BTreeMap<(ServerId, String), Weak<Peer>>>,
     rosters: RwLock<BTreeMap<GroupId, Arc<Roster>>>,
+    /// How often `rosters` has changed. It rises before the change can be seen.
+    epochs_learnt: AtomicU64,
     /// Held while it is being consulted.
     directory: Arc<tokio::sync::Mutex<Option<MetaLink>>>,
     /// Held while groups are fetched, so that a burst of opens asks once.
@@ -125,6 +127,7 @@ impl Servers {
             options,
             peers: Mutex::default(),
             rosters: RwLock::default(),
+            epochs_learnt: AtomicU64::new(0),
             directory: Arc::default(),
             fetching: Default::default(),
             usual_read: AtomicU64::new(100_000),
@@ -150,7 +153,13 @@ impl Servers {
                 .map(move |former| (seat, self.peer(former.server, &former.address)))
         });
         let formers = formers.collect();
+        self.0.epochs_learnt.fetch_add(1, Relaxed);
         rosters.insert(group.id, Arc::new(Roster { group, members, formers }));
+    }
+
+    /// Counts the epochs of all groups that it has ever learnt.
+    pub(crate) fn epochs_learnt(&self) -> u64 {
+        self.0.epochs_learnt.load(Relaxed)
     }
 
     /// Names the service to ask for a group if too few of its members answer: they may have been replaced.

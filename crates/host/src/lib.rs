@@ -60,6 +60,10 @@ pub trait Machine: Send + Sync + 'static {
     fn uptime(&self) -> Duration {
         real::uptime()
     }
+    /// See [`Host::monotonic`].
+    fn monotonic(&self) -> tokio::time::Instant {
+        tokio::time::Instant::now()
+    }
     /// A number that nobody else can predict.
     fn random(&self) -> u64;
     /// Opens a connection to `HOST:PORT`.
@@ -206,6 +210,11 @@ impl Host {
     /// the clock by which the holder of a lease must count.
     pub fn uptime(&self) -> Duration {
         self.0.uptime()
+    }
+
+    /// The clock of `tokio::time`, except that a simulated machine stops it during a suspend, as a real one does.
+    pub fn monotonic(&self) -> tokio::time::Instant {
+        self.0.monotonic()
     }
 
     /// A number that nobody else can predict.

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use host::Host;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::drive::Drive;
 use crate::network::{Network, Station};
@@ -62,6 +63,9 @@ struct State {
     clock_error_ms: i64,
     /// How fast its uptime runs, in percent of the true rate.
     uptime_percent: u32,
+    /// How long it has been suspended or frozen, and how much of that was frozen.
+    asleep: Duration,
+    frozen: Duration,
     disk_latency: Latency,
     /// How many more changes the disk takes before the process is stopped.
     fuse: Option<(u32, Stop)>,
@@ -88,6 +92,8 @@ impl Node {
             process: None,
             clock_error_ms: 0,
             uptime_percent: 100,
+            asleep: Duration::ZERO,
+            frozen: Duration::ZERO,
             disk_latency: Latency::QUICK,
             fuse: None,
         });
@@ -167,6 +173,24 @@ impl Node {
     /// Like `SIGCONT`.
     pub fn resume(&self) {
         self.process().inspect(|process| process.resume());
+    }
+
+    /// Suspends the machine while `meanwhile` runs. [`Host::monotonic`] leaves that time out. Timers still count it.
+    pub async fn suspend<T>(&self, meanwhile: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        self.pause();
+        let outcome = meanwhile.await;
+        self.0.state.lock().asleep += began.elapsed();
+        self.resume();
+        outcome
+    }
+
+    /// The same for a virtual machine whose hypervisor stops [`Host::uptime`] and the wall clock too.
+    pub async fn freeze<T>(&self, meanwhile: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        let outcome = self.suspend(meanwhile).await;
+        self.0.state.lock().frozen += began.elapsed();
+        outcome
     }
 
     /// Resets each of its connections with this probability. What was on the way is lost.
@@ -324,11 +348,19 @@ impl Node {
     }
 
     pub(crate) fn uptime(&self) -> Duration {
-        self.0.referee.start.elapsed() * self.0.state.lock().uptime_percent / 100
+        self.unfrozen_time() * self.0.state.lock().uptime_percent / 100
+    }
+
+    pub(crate) fn monotonic(&self) -> Instant {
+        Instant::now() - self.0.state.lock().asleep
+    }
+
+    fn unfrozen_time(&self) -> Duration {
+        self.0.referee.start.elapsed() - self.0.state.lock().frozen
     }
 
     pub(crate) fn wall_clock(&self) -> SystemTime {
-        let truth = Duration::from_secs(CREATION) + self.0.referee.start.elapsed();
+        let truth = Duration::from_secs(CREATION) + self.unfrozen_time();
         let millis = (truth.as_millis() as u64).saturating_add_signed(self.0.state.lock().clock_error_ms);
         SystemTime::UNIX_EPOCH + Duration::from_millis(millis)
     }

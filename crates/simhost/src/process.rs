@@ -121,6 +121,10 @@ impl Machine for Process {
         self.node.uptime()
     }
 
+    fn monotonic(&self) -> tokio::time::Instant {
+        self.node.monotonic()
+    }
+
     fn random(&self) -> u64 {
         self.node.dice().word()
     }

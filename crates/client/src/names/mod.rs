@@ -47,9 +47,9 @@ impl Client {
         let credential = credential.into();
         let meta =
             MetaLink::new(host, meta.to_vec(), credential.clone()).with_deadline(Some(options.deadline));
-        let session = Session::begin(host, meta.clone(), options.deadline).await?;
         let patron = credential.key().map(|key| (key, host.random()));
         let servers = Servers::new(host, credential, options);
+        let session = Session::begin(&servers, meta.clone()).await?;
         servers.set_directory(meta.clone());
         let kept = session.clone();
         let keeper = Mutex::new(Some(host.spawn(async move { kept.keep().await })));

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use protocol::namespace::{Close, Fence, Hold, HoldId, LeaseId, Refusal};
 use protocol::{FileId, GroupId, Sabotage, sabotaged};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::holdings::Holdings;
 use super::keeper::{MAX_HOLDS, PAUSE};
@@ -95,11 +95,9 @@ impl Change {
         if sabotaged(Sabotage::FlushAfterLapse) {
             return Ok(());
         }
-        let verdict = |state: &mut State| match state.lease == Some(self.lease) {
-            true => (Instant::now() < state.safe_until).then_some(Ok(())),
-            false => Some(Err(Refusal::Lapsed)),
-        };
-        self.session.in_time(self.session.until(verdict)).await??;
+        if !self.session.in_time(self.session.lease_stands(self.lease)).await? {
+            return Err(Refusal::Lapsed.into());
+        }
         self.sent.lock().groups.insert(group);
         Ok(())
     }

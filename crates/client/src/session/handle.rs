@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
-use protocol::namespace::{Attributes, Changes, Credentials, Refusal};
+use protocol::namespace::{Attributes, Changes, Credentials, LeaseId, Refusal};
 use protocol::{FileId, Timestamp, wire};
-use tokio::time::Instant;
 use transport::Credential;
 
-use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Session, State};
+use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Session};
 use crate::file::Guard;
 use crate::{Client, File, Result};
 
@@ -166,13 +165,14 @@ impl Watch {
         locks_allow && permit.as_mut().is_none_or(|permit| permit.admit_guest())
     }
 
-    /// Whether a read may return, or `None` while that depends on the next renewal.
-    fn permits(&self, state: &State) -> Option<bool> {
-        let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return Some(true) };
+    /// The lease under which this descriptor holds a lock, if it holds any. It fails once one has been lost.
+    pub fn lease_of_locks(&self) -> Result<Option<LeaseId>> {
+        let state = self.session.state.lock();
+        let Some(OpenFile { holdings, .. }) = state.files.get(&self.id) else { return Ok(None) };
         if holdings.is_lost(self.descriptor) {
-            return Some(false);
+            return Err(Refusal::Lapsed.into());
         }
-        (!holdings.is_locked_through(self.descriptor) || Instant::now() < state.safe_until).then_some(true)
+        Ok(state.lease.filter(|_| holdings.is_locked_through(self.descriptor)))
     }
 }
 
@@ -183,7 +183,8 @@ impl Guard for Watch {
 
     fn admit_read(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async {
-            let permitted = self.session.in_time(self.session.until(|state| self.permits(state))).await?;
+            let Some(lease) = self.lease_of_locks()? else { return Ok(()) };
+            let permitted = self.session.in_time(self.session.lease_stands(lease)).await?;
             if permitted { Ok(()) } else { Err(Refusal::Lapsed.into()) }
         })
     }

@@ -6,12 +6,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::FileId;
-use protocol::namespace::{
-    BeginLease, Close, Declare, EndLease, LEASE_TIME, LeaseId, RenewLease, Retake, Setback, Term,
-};
-use tokio::time::{Instant, sleep, timeout};
+use protocol::namespace::{BeginLease, Close, Declare, EndLease, LeaseId, RenewLease, Retake, Setback, Term};
+use tokio::time::{sleep, timeout};
 
-use super::{Session, State};
+use super::{Moment, Session, State};
 use crate::{MetaLink, Result};
 
 /// Closes are gathered for this long, so that a stream of small files shares a commit.
@@ -34,7 +32,13 @@ pub(super) struct Declared {
 impl Session {
     /// Runs for the life of the client.
     pub async fn keep(self: &Arc<Self>) {
-        futures::join!(self.keep_lease(), self.send_closes(), self.send_claims(), self.follow_notices());
+        futures::join!(
+            self.keep_lease(),
+            self.send_confirmations(),
+            self.send_closes(),
+            self.send_claims(),
+            self.follow_notices()
+        );
     }
 
     /// Gives the lease back, so that nobody has to wait for it to lapse. [`Session::keep`] must have stopped.
@@ -57,13 +61,14 @@ impl Session {
             state.closed.clear();
             state.files.iter().map(|(&id, open)| (open.hold, id)).collect()
         };
-        let (sent, mut pages) = (Instant::now(), holds.chunks(MAX_HOLDS).map(<[_]>::to_vec));
+        let (sent, mut pages) = (Moment::now(&self.servers), holds.chunks(MAX_HOLDS).map(<[_]>::to_vec));
         let lease = link.call(BeginLease { holds: pages.next().unwrap_or_default() }).await??;
         for holds in pages {
             link.call(Retake { lease, holds }).await??;
         }
-        self.state.lock().lease = Some(lease);
-        self.note_renewal(sent);
+        let state = &mut *self.state.lock();
+        state.lease = Some(lease);
+        self.note_vouched(state, lease, sent);
         Ok(())
     }
 
@@ -104,21 +109,16 @@ impl Session {
     /// `reclaimed` is the term whose leader is known to have all this client's claims.
     async fn renew(&self, lease: LeaseId, reclaimed: &mut Option<Term>) -> Result<()> {
         let renewal = self.state.lock().renewal(lease, *reclaimed);
-        let (term, sent) = (renewal.term, Instant::now());
+        let (term, sent) = (renewal.term, Moment::now(&self.servers));
         match self.patient.call(renewal).await? {
             Ok(()) => {
                 *reclaimed = Some(term);
-                self.note_renewal(sent);
+                self.note_vouched(&mut self.state.lock(), lease, sent);
             }
             Err(Setback::NewTerm(term)) => self.enter(term),
             Err(Setback::Lapsed | Setback::NotOpen) => self.note_lapse(lease),
         }
         Ok(())
-    }
-
-    fn note_renewal(&self, sent: Instant) {
-        self.state.lock().safe_until = sent + LEASE_TIME;
-        self.lease_news.notify_waiters();
     }
 
     fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {

@@ -6,11 +6,11 @@
 
 use std::ops::RangeInclusive;
 
+use futures::FutureExt;
 use protocol::namespace::{
     AwaitVerdict, Claim, Declare, LeaseId, Lock, LockFamily, LockMode, LockOwner, Patience, Refusal, Setback,
     Term, Ticket, Verdict, Wish,
 };
-use tokio::time::Instant;
 
 use super::handle::Watch;
 use super::holdings::Holdings;
@@ -148,9 +148,8 @@ impl Watch {
     /// Waits until the lease is known to stand, or to have lapsed. A verdict that arrived while this node was
     /// frozen may grant a lock that has since gone to another.
     async fn await_certainty(&self, lease: LeaseId, patience: Patience) -> Result<()> {
-        let is_certain = |state: &State| state.lease != Some(lease) || Instant::now() < state.safe_until;
-        let certain = self.session.until(|state| is_certain(state).then_some(Ok(())));
-        if patience == Patience::Wait { certain.await } else { self.session.in_time(certain).await? }
+        let certain = self.session.lease_stands(lease).map(drop);
+        if patience == Patience::Wait { certain.map(Ok).await } else { self.session.in_time(certain).await }
     }
 
     /// As on Linux, flock lets go before it upgrades, or two upgraders would wait for each other.

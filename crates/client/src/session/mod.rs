@@ -5,6 +5,7 @@
 
 mod append;
 mod buffer;
+mod certainty;
 mod changes;
 mod handle;
 mod holdings;
@@ -21,21 +22,23 @@ use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use buffer::Buffer;
 pub use buffer::Buffering;
+use certainty::Moment;
 pub(crate) use changes::Change;
 pub use handle::Handle;
 use holdings::Holdings;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 
-use crate::{Error, File, MetaLink, PerUser, Result};
+use crate::{Error, File, MetaLink, PerUser, Result, Servers};
 
 /// What a [`Client`](crate::Client), its handles and its background tasks share.
 pub(crate) struct Session {
     host: Host,
+    servers: Servers,
     /// Gives up at the deadline.
     meta: MetaLink,
     /// Never gives up.
@@ -44,6 +47,8 @@ pub(crate) struct Session {
     state: Mutex<State>,
     /// Wakes everyone when the lease is renewed, lost or replaced, and when a leaving lock makes progress.
     lease_news: Notify,
+    /// Raised by a call that cannot go on until the service has vouched for the lease.
+    confirmation_due: Notify,
     closes_due: Notify,
     /// Ends the delay with which closes are gathered.
     closes_urgent: Notify,
@@ -59,8 +64,8 @@ struct State {
     lease: Option<LeaseId>,
     /// The latest leader heard of. Grants by earlier ones are ignored.
     term: Term,
-    /// No leader lets the lease lapse before this.
-    safe_until: Instant,
+    /// The lease stood at some time after this: see [`certainty`].
+    vouched: Moment,
     /// The source of hold ids, descriptors, tickets and serials.
     counter: u64,
     files: BTreeMap<FileId, OpenFile>,
@@ -114,11 +119,11 @@ impl State {
 
 impl Session {
     /// Takes a lease. It lasts for as long as [`Session::keep`] runs.
-    pub async fn begin(host: &Host, meta: MetaLink, deadline: Duration) -> Result<Arc<Self>> {
+    pub async fn begin(servers: &Servers, meta: MetaLink) -> Result<Arc<Self>> {
         let state = State {
             lease: None,
             term: Term::default(),
-            safe_until: Instant::now(),
+            vouched: Moment::now(servers),
             counter: 0,
             files: BTreeMap::new(),
             closed: Vec::new(),
@@ -128,12 +133,14 @@ impl Session {
             permits: Permits::default(),
         };
         let session = Self {
-            host: host.clone(),
+            host: servers.host().clone(),
+            servers: servers.clone(),
             patient: meta.with_deadline(None),
             meta,
-            deadline,
+            deadline: servers.options().deadline,
             state: Mutex::new(state),
             lease_news: Notify::new(),
+            confirmation_due: Notify::new(),
             closes_due: Notify::new(),
             closes_urgent: Notify::new(),
             claims_due: Notify::new(),

@@ -152,6 +152,12 @@ impl Leases {
         Ok(admitted.await?.is_ok())
     }
 
+    /// The same, with proof that no later leader had begun to end the lease.
+    pub async fn confirm(&self, lease: LeaseId) -> Result<bool, Deposed> {
+        let stands = self.prolong(lease).await?;
+        self.leader.confirm().await.map(|_| stands)
+    }
+
     /// Gives up the locks of a lease whose end has been committed.
     pub fn forget(&self, lease: LeaseId) {
         let mut memory = self.memory.lock();

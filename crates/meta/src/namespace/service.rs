@@ -84,6 +84,7 @@ impl Service {
                 return Ok(wire::encode(&self.cluster.await_cut(call.id, call.generation).await?));
             }
             Request::RenewLease(call) => return Ok(wire::encode(&self.leases.renew(call).await?)),
+            Request::ConfirmLease(call) => return Ok(wire::encode(&self.leases.confirm(call.0).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::AwaitVerdict(call) => return Ok(wire::encode(&self.leases.await_verdict(call).await?)),
             Request::EndLease(call) => {

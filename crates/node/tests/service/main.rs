@@ -10,6 +10,7 @@ mod disks;
 mod failover;
 mod folders;
 mod format;
+mod lapses;
 mod locks;
 mod opens;
 mod permits;

@@ -66,6 +66,10 @@ pub struct RenewLease {
     pub reclaim: Option<Vec<Claim>>,
 }
 
+/// Asks whether a lease stands, and renews it if so. Unlike [`RenewLease`] it is answered at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmLease(pub LeaseId);
+
 /// What a client must put right before it can renew or lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setback {

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 pub use inode::{Attributes, Body, Contents, Inode, Kind, Permissions, Striping, Time};
 pub use lease::{
-    BeginLease, Close, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Retake, Setback, Term,
+    BeginLease, Close, ConfirmLease, EndLease, Hold, HoldId, LEASE_TIME, LeaseId, Open, RenewLease, Retake,
+    Setback, Term,
 };
 pub use lock::{
     AwaitVerdict, Claim, Declare, Fence, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict,
@@ -83,6 +84,7 @@ crate::calls! {
         Exchange => Answer<Grant>,
         AwaitRecall => (),
         AwaitNotices => Notices,
+        ConfirmLease => bool,
         AwaitVerdict => Result<Option<Verdict>, Setback>,
     }
 }

@@ -460,7 +460,7 @@ impl Session {
     /// The lease, if it is certain that it has not lapsed, and the client is not about to give it back.
     fn standing_lease(&self) -> Option<LeaseId> {
         let state = self.state.lock();
-        state.lease.filter(|_| Instant::now() < state.safe_until && !state.is_ending)
+        self.unexpired_lease(&state).filter(|_| !state.is_ending)
     }
 }
 
