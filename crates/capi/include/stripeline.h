@@ -54,7 +54,7 @@ ssize_t stripeline_pwrite(stripeline_file *file, const void *buffer, size_t leng
 ssize_t stripeline_read_ranges(stripeline_file *file, struct stripeline_range *ranges, size_t count);
 ssize_t stripeline_write_ranges(stripeline_file *file, struct stripeline_range *ranges, size_t count);
 
-/* On a mount this has nothing to wait for. */
+/* Writes through this API need no sync, even to a buffered file. It covers this node's other writes to the file. */
 int stripeline_fsync(stripeline_file *file);
 
 /* The size covers every write that has returned, on any node. */

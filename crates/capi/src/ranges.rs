@@ -38,6 +38,11 @@ pub(crate) unsafe fn transfer(file: &File, right: Right, ranges: &mut [Range]) -
             // SAFETY: the caller's promise.
             range.done = unsafe { through_kernel(file, right, range.extent) }?;
         }
+        if right == Right::Write {
+            // The mount may have buffered them, and so may any other file system. A device such as `/dev/null` has no sync.
+            rustix::fs::fdatasync(file)
+                .or_else(|errno| if errno == Errno::INVAL { Ok(()) } else { Err(errno) })?;
+        }
     }
     Ok(ranges.iter().map(|range| range.done as isize).sum())
 }

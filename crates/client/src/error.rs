@@ -36,6 +36,9 @@ pub enum Error {
     /// The calling process has died, so the rest of its change was not sent.
     #[error("the process that made the call has died")]
     CallerGone,
+    /// The call would have passed over buffered bytes that this client could not store.
+    #[error("buffered writes to file {0} were lost on this node; write it again, or delete it")]
+    Lost(protocol::FileId),
 }
 
 impl Error {
@@ -44,6 +47,7 @@ impl Error {
         match self {
             Self::Unavailable | Self::UnknownGroup(_) | Self::Meta(_) | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
+            Self::Lost(_) => libc::EIO,
             Self::Stale => libc::ESTALE,
             Self::Full => libc::ENOSPC,
             Self::OverLimit(_) => libc::EDQUOT,

@@ -21,6 +21,7 @@ impl Volume {
         let mut attributes = self.current(caller, node).await.map_err(Failure::of_inode)?;
         self.observe(&attributes);
         if let Some(handle) = handle {
+            self.files.get(handle)?.handle.check_size(attributes.size)?;
             attributes.size = self.settle_size(caller, &*self.files.get(handle)?, attributes.size).await?;
         } else {
             self.outlast_resizes(caller, node, attributes.size).await?;

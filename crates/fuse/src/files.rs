@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
 use client::{Handle, PerUser};
@@ -20,6 +21,10 @@ use crate::volume::{Failure, Result, Volume};
 /// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
 /// so the kernel's limits do not bound them.
 const MAX_OPEN_PER_USER: usize = 1 << 17;
+
+/// An exiting process stops waiting for a buffer that has stored nothing for this long. It counts from before the wait, so
+/// a process with many files does not wait this long for each.
+const EXIT_STALL_MAX: Duration = Duration::from_secs(5);
 
 /// One open file description.
 pub(crate) struct OpenFile {
@@ -158,21 +163,29 @@ impl Volume {
     pub(crate) async fn flush(&self, caller: &Caller, file: FileHandle, owner: LockOwner) -> Result<()> {
         let unlocked = self.unlock_on_close(file, owner).await;
         let handle = &self.files.get(file)?.handle;
-        if let Err(error) = handle.drain().await {
-            // The kernel drops the error of a process that is exiting, so the next descriptor must get it too.
-            let is_exiting = match caller.thread {
-                Some(thread) => isolation::run(caller.uid, JOB_TIMEOUT, move || thread.is_exiting()).await,
-                None => None,
-            };
-            return Ok(if is_exiting == Some(false) { handle.sync().await } else { Err(error) }?);
-        }
-        unlocked
+        let drained = tokio::select! {
+            biased;
+            drained = handle.drain() => drained.map_err(Failure::from),
+            () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
+        };
+        drained.and(unlocked)
     }
 
     /// Appends take turns in any case.
     fn wants_own_lane(&self, flags: OpenFlags) -> bool {
         flags.acc_mode() != OpenAccMode::O_RDONLY && !has(flags, libc::O_APPEND) && !self.options.shared_maps
     }
+}
+
+/// The kernel drops all signals to a process that is exiting, so its wait for the buffer must end by itself. The writes
+/// stay in the buffer, and whoever next opens, syncs or renames the file waits for them.
+async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
+    let Some(thread) = caller.thread else { return std::future::pending().await };
+    let is_exiting = || isolation::run(caller.uid, JOB_TIMEOUT, move || thread.is_exiting());
+    while handle.stalled_for() < EXIT_STALL_MAX || is_exiting().await != Some(true) {
+        tokio::time::sleep(EXIT_STALL_MAX / 20).await;
+    }
+    tracing::warn!(file = %handle.id(), "a process exits before its buffered writes are on disk");
 }
 
 pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {

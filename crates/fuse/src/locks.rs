@@ -45,7 +45,7 @@ impl Volume {
     /// Closing any descriptor of a file releases all of a process's `fcntl` locks on it.
     pub(crate) async fn unlock_on_close(&self, file: FileHandle, owner: fuser::LockOwner) -> Result<()> {
         let handle = &self.files.get(file)?.handle;
-        let unlock = handle.unlock(LockFamily::Range, LockOwner(owner.0), Lock::EVERYTHING);
+        let unlock = handle.unlock_on_close(LockFamily::Range, LockOwner(owner.0), Lock::EVERYTHING);
         let Ok(unlocked) = tokio::time::timeout(CLOSE_WAIT_MAX, unlock).await else {
             tracing::debug!(file = %handle.id(), "a close returns before its locks have been released");
             return Ok(());

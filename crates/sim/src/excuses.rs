@@ -40,6 +40,8 @@ pub(crate) struct FailedCall<'a> {
     /// Whether it takes up space. Reads, deletes and truncates must work on a full disk.
     pub(crate) needs_space: bool,
     pub(crate) machine: &'a Arc<str>,
+    /// Its number in the history.
+    pub(crate) client: u32,
     pub(crate) began: Duration,
     /// The file of its descriptor, and when the open of that began.
     pub(crate) open: Option<(u64, Duration)>,
@@ -103,6 +105,9 @@ impl Excuses {
             Error::Stale | Error::Refused(Refusal::NotFound) => {
                 may_have_lapsed() && history.events().iter().any(may_remove_a_name)
             }
+            Error::Lost(file) => first_write(history, call.client, file.0).is_some_and(|since| {
+                plan.buffered && self.may_have_failed_a_write(call.machine, since, plan)
+            }),
             _ => false,
         }
     }
@@ -151,6 +156,14 @@ impl Excuses {
             _ => false,
         })
     }
+}
+
+/// When a client first wrote to a file.
+pub(crate) fn first_write(history: &History, client: u32, file: u64) -> Option<Duration> {
+    let mut own = history.events().iter().filter(|event| event.client == client);
+    let first =
+        own.find(|event| matches!(event.call, Call::Write { file: written, .. } if written == file))?;
+    Some(Duration::from_nanos(first.start))
 }
 
 fn may_remove_a_name(event: &Event) -> bool {

@@ -484,7 +484,7 @@ impl Worker {
     fn judge(&self, ledger: &mut Ledger, what: &str, needs_space: bool, began: Duration, error: &Error) {
         let machine = &ledger.clients[self.number as usize];
         let open = self.file().map(|(_, file)| (file, self.opened.min(began)));
-        let call = FailedCall { error, needs_space, machine, began, open };
+        let call = FailedCall { error, needs_space, machine, client: self.number, began, open };
         if !self.workload.0.excuses.cover(&call, &self.workload.0.plan, &ledger.history) {
             ledger.complain(format!("{what} failed on {machine} without excuse: {error}"));
         }

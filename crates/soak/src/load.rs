@@ -46,7 +46,14 @@ impl Load {
         let run_client = |number| {
             let recorder = Recorder::new(&self.dir, &self.journals, number, self.clock)?;
             let random = SmallRng::seed_from_u64(number.into());
-            let mut client = Client { number, recorder, random, rest: self.rest, buffered: self.buffered };
+            let mut client = Client {
+                number,
+                recorder,
+                random,
+                rest: self.rest,
+                buffered: self.buffered,
+                spoilt: Vec::new(),
+            };
             while !stop.load(Ordering::Relaxed) {
                 client.visit()?;
             }
@@ -66,6 +73,8 @@ struct Client {
     random: SmallRng,
     rest: Duration,
     buffered: bool,
+    /// Names of files that may have lost buffered writes. The mount refuses to rename such a file, so they are unlinked.
+    spoilt: Vec<String>,
 }
 
 impl Client {
@@ -137,10 +146,13 @@ impl Client {
     /// Only a client's own names are renamed away: the kernel makes a rename of two calls or more, and
     /// reports success unasked if a racing rename lets it see one file under both names.
     fn change_names(&mut self) -> Result<()> {
+        if let Some(name) = self.spoilt.pop() {
+            return self.spoiling(&name, |client| client.recorder.unlink(&name).map(drop));
+        }
         let (own, other) = (self.own_name(), self.own_name());
         let (slot, hot) = (self.shared_name("slot"), self.shared_name("hot"));
         match self.random.random_range(0..32) {
-            0..10 => self.create_small(&own),
+            0..10 => self.spoiling(&own, |client| client.create_small(&own)),
             10..14 => self.create_small(&slot),
             14..19 => self.recorder.read_whole(&slot).map(drop),
             19..22 => self.recorder.unlink(&slot).map(drop),
@@ -149,6 +161,14 @@ impl Client {
             27..31 => self.recorder.rename(&own, &slot).map(drop),
             _ => self.recorder.rename(&own, &hot).map(drop),
         }
+    }
+
+    /// Notes `name` as spoilt if any call in `work` fails.
+    fn spoiling(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let failures = self.recorder.failures();
+        work(self)?;
+        self.spoilt.extend((self.buffered && self.recorder.failures() > failures).then(|| name.into()));
+        Ok(())
     }
 
     fn create_small(&mut self, name: &str) -> Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! A regular file's size and latest write are measured on the storage servers. All else is the inode's.
 
+use futures::TryFutureExt;
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
@@ -71,6 +72,9 @@ impl Client {
     ) -> Result<Attributes> {
         let change = self.set_now(under_lock, id, changes, open_for_writing);
         let needs_writes_first = changes.size.is_some() || changes.mtime.is_some() || changes.atime.is_some();
+        let change = change.inspect_ok(|_| {
+            changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
+        });
         if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }
     }
 

@@ -6,6 +6,7 @@
 mod attributes;
 mod open;
 mod paths;
+mod publishing;
 mod tree;
 
 use std::sync::Arc;

@@ -68,7 +68,9 @@ impl Client {
         let truncate = async {
             let (committed, _recall) =
                 self.despite_buffers(|| self.with_hold(self.intent(access), open)).await?;
-            self.await_cut(&committed.reply.inode).await.map(|()| committed)
+            self.await_cut(&committed.reply.inode).await?;
+            self.session().note_truncated(id, 0);
+            Ok(committed)
         };
         let committed = self.session().around_buffer(id, truncate).await?;
         self.adopt_or_open(committed, access).await
@@ -93,6 +95,7 @@ impl Client {
         let Opened { inode, existed, .. } = committed.reply.clone();
         if existed && options.truncate {
             self.await_cut(&inode).await?;
+            self.session().note_truncated(inode.attributes.id, 0);
         }
         let handle = self.adopt_or_open(committed, options.access).await?;
         let attributes =

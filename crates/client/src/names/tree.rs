@@ -3,8 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
 use protocol::namespace::{
-    Attributes, Blueprint, Cookie, Entry, Find, Kind, Link, List, ListInodes, Make, Permissions, Place,
-    ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
+    Attributes, Blueprint, Cookie, Describe, Entry, Find, Kind, Link, List, ListInodes, Make, Permissions,
+    Place, ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
 };
 
 use super::Client;
@@ -102,12 +102,22 @@ impl Client {
     /// Gives an inode one more name.
     pub async fn link(&self, id: FileId, parent: FileId, name: &[u8]) -> Result<Attributes> {
         self.session().drain(id).await;
+        if self.session().spoilt_files().contains(&id) {
+            self.check_unspoilt(&self.ask(Describe(id)).await?)?;
+        }
         self.measured(self.ask(Link { id, place: Place::new(parent, name) }).await?).await
     }
 
     /// Removes a name. A file with no other is deleted once no client has it open.
     pub async fn unlink(&self, parent: FileId, name: &[u8]) -> Result<()> {
-        self.ask(Unlink(Place::new(parent, name))).await
+        let is_wanted = !self.session().spoilt_files().is_empty();
+        let found = if is_wanted { self.find(parent, name).await.ok() } else { None };
+        self.ask(Unlink(Place::new(parent, name))).await?;
+        // Another node may have given the name to another file in between.
+        if let Some(found) = found {
+            self.forget_loss_if_deleted(found.id).await;
+        }
+        Ok(())
     }
 
     /// Removes an empty directory.
@@ -115,7 +125,7 @@ impl Client {
         self.ask(RemoveDirectory(Place::new(parent, name))).await
     }
 
-    /// Moves a name, atomically.
+    /// Moves a name, atomically. It refuses to move a file that lacks buffered writes, or a directory above one.
     pub async fn rename(
         &self,
         parent: FileId,
@@ -124,9 +134,9 @@ impl Client {
         new_name: &[u8],
         mode: RenameMode,
     ) -> Result<()> {
-        self.drain_by_name(parent, name).await?;
+        self.prepare_move(parent, name).await?;
         if mode == RenameMode::Exchange {
-            self.drain_by_name(new_parent, new_name).await?;
+            self.prepare_move(new_parent, new_name).await?;
         }
         self.ask(Rename { from: Place::new(parent, name), to: Place::new(new_parent, new_name), mode }).await
     }

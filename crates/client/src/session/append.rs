@@ -10,7 +10,7 @@ use crate::file::Guard;
 impl Handle {
     /// Like [`Self::append`], but never buffered.
     pub async fn append_through(&self, bytes: &[u8]) -> Result<u64> {
-        self.sync().await?;
+        self.drain().await?;
         // An append reads the size, so other clients must stop buffering.
         self.declare_access(Access::READ).await?;
         // This is not kept while the append waits for its turn, because the append before it would wait for it.

@@ -9,7 +9,7 @@ use protocol::namespace::{Attributes, Changes, Credentials, LeaseId, Refusal};
 use protocol::{FileId, Timestamp, wire};
 use transport::Credential;
 
-use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Session};
+use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Sample, Session, State};
 use crate::file::Guard;
 use crate::{Client, File, Result};
 
@@ -34,8 +34,8 @@ pub(super) struct Watch {
     /// Who opened it.
     pub user: u32,
     pub buffer: Arc<Buffer>,
-    /// How many of the buffer's failures are not this descriptor's to report.
-    pub failures_known: u64,
+    /// The buffer's losses when it was opened.
+    pub opened: Sample,
 }
 
 impl Handle {
@@ -101,8 +101,8 @@ impl Handle {
             return None;
         }
         // If another open came first, the reservation stays in doubt, and so its hold is closed.
-        let unreported = state.unreported.remove(&id);
-        state.files.entry(id).or_insert_with(|| {
+        let State { files, spoilt, .. } = &mut *state;
+        files.entry(id).or_insert_with(|| {
             reservation.in_doubt = false;
             OpenFile {
                 declared: Default::default(),
@@ -110,7 +110,10 @@ impl Handle {
                 file,
                 descriptors: Default::default(),
                 holdings: Default::default(),
-                buffer: Buffer::new(unreported),
+                buffer: spoilt.get_mut(&id).map_or_else(Arc::default, |file| {
+                    file.buffer = file.buffer.reopen();
+                    file.buffer.clone()
+                }),
                 permit: None,
             }
         });
@@ -122,8 +125,8 @@ impl Handle {
 
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
-        let (session, failures_known) = (client.session().clone(), buffer.failures_reported());
-        let watch = Arc::new(Watch { session, id, descriptor, user, buffer, failures_known });
+        let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
+        let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened });
         let file = file.guarded(watch.clone()).for_user(user);
         Self(Arc::new(Opened { client: client.clone(), file, watch }))
     }

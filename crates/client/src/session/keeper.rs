@@ -123,7 +123,8 @@ impl Session {
 
     fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
         state.files.values_mut().for_each(|open| open.holdings.lose());
-        state.files.values().for_each(|open| open.buffer.lose_lease());
+        let spoilt = state.files.iter().filter(|(_, open)| open.buffer.lose_lease());
+        Vec::from_iter(spoilt.map(|(&id, _)| id)).into_iter().for_each(|id| state.note_spoilt(id));
         Self::lose_permits(state);
         self.lease_news.notify_waiters();
         state.lease.take()

@@ -43,7 +43,26 @@ impl Handle {
 
     /// Releases an owner's locks on a range, through whichever descriptor it took them. If it has none there,
     /// nothing is sent.
+    ///
+    /// An unlock says that the writes under the lock are on disk. So it fails if they or the lock have been lost, although
+    /// a lapse leaves nothing to release.
     pub async fn unlock(
+        &self,
+        family: LockFamily,
+        owner: LockOwner,
+        range: RangeInclusive<u64>,
+    ) -> Result<()> {
+        let watch = &self.0.watch;
+        if watch.release(family, owner, &range)? {
+            watch.declare().await?
+        } else {
+            self.drain().await?
+        }
+        watch.lease_of_locks().map(drop)
+    }
+
+    /// The same for a close, which waits for the buffer by itself.
+    pub async fn unlock_on_close(
         &self,
         family: LockFamily,
         owner: LockOwner,
@@ -179,7 +198,7 @@ impl Watch {
         self.session.await_departures(self.id).await;
         self.session.declare(&self.session.meta, self.id).await?;
         owed.0 = None;
-        self.buffer.check(self.failures_known)
+        self.buffer.check(self.opened)
     }
 }
 

@@ -12,6 +12,7 @@ mod holdings;
 mod keeper;
 mod locks;
 mod permits;
+mod spoilt;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,16 +25,17 @@ use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use buffer::Buffer;
 pub use buffer::Buffering;
+use buffer::{Buffer, Sample};
 use certainty::Moment;
 pub(crate) use changes::Change;
 pub use handle::Handle;
 use holdings::Holdings;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
+use spoilt::Spoilt;
 
-use crate::{Error, File, MetaLink, PerUser, Result, Servers};
+use crate::{File, MetaLink, PerUser, Result, Servers};
 
 /// What a [`Client`](crate::Client), its handles and its background tasks share.
 pub(crate) struct Session {
@@ -73,8 +75,8 @@ struct State {
     closed: Vec<HoldId>,
     /// Files whose claim has shrunk, with nobody waiting to tell the service.
     undeclared: BTreeSet<FileId>,
-    /// Closed files that lost buffered writes with no program there to be told. The next descriptor reports it.
-    unreported: BTreeMap<FileId, Error>,
+    /// Files that have lost buffered writes, open or closed. Some may have been written again since.
+    spoilt: BTreeMap<FileId, Spoilt>,
     /// Set when the client shuts down, after which nothing more is buffered.
     is_ending: bool,
     permits: Permits,
@@ -128,7 +130,7 @@ impl Session {
             files: BTreeMap::new(),
             closed: Vec::new(),
             undeclared: BTreeSet::new(),
-            unreported: BTreeMap::new(),
+            spoilt: BTreeMap::new(),
             is_ending: false,
             permits: Permits::default(),
         };
@@ -205,7 +207,6 @@ impl Session {
         let Some(open) = state.files.get(&file) else { return };
         if open.descriptors.is_empty() && open.holdings.next_to_leave().is_none() && open.buffer.is_empty() {
             let hold = open.hold;
-            state.unreported.extend(open.buffer.unreported_failure().map(|error| (file, error)));
             state.files.remove(&file);
             self.close_later(state, hold);
         }

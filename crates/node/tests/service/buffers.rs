@@ -240,7 +240,6 @@ fn writes_that_are_unsent_when_the_lease_lapses_are_reported_lost_and_never_land
         assert_eq!(site.world.count_rare("buffer lost with its lease"), 1);
         servers.iter().for_each(|server| site.world.mend(&machine, server));
 
-        // The mount calls `sync` both for `fsync` and for `close`.
         for descriptor in [&file, &file, &second] {
             assert!(descriptor.sync().await.is_err());
         }

@@ -87,6 +87,20 @@ fn a_woken_node_does_not_send_its_buffer() {
 }
 
 #[test]
+fn a_woken_node_answers_nothing_from_its_dead_buffer() {
+    scenario(async |site| {
+        let (a, b) = clients(site, true).await;
+        let file = open(&a, "f").await;
+        file.measure().await.unwrap();
+        file.write(0, b"stale and long").await.unwrap();
+        let late = futures::future::join3(file.read(0, 5), file.measure(), a.stat(file.id()));
+        let (read, measure, stat) = halt(site, Halt::Suspend, overwrite(&b, "f"), late).await;
+        assert!(read.is_err() && measure.is_err(), "{read:?} {measure:?}");
+        assert_eq!(stat.unwrap().size, 5);
+    });
+}
+
+#[test]
 fn a_suspended_node_buffers_no_more_writes_when_it_wakes() {
     scenario(async |site| {
         let (a, b) = clients(site, true).await;

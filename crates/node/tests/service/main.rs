@@ -12,6 +12,7 @@ mod folders;
 mod format;
 mod lapses;
 mod locks;
+mod losses;
 mod opens;
 mod permits;
 mod site;

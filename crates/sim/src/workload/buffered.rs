@@ -9,6 +9,7 @@ use client::namespace::Access;
 use simhost::Dice;
 
 use super::{Deed, Worker, Workload, done};
+use crate::excuses::first_write;
 
 /// A node may still be without a lease this long after it was cut off, because the service may be down too.
 const LEASELESS_MAX: Duration = Duration::from_secs(60);
@@ -89,13 +90,7 @@ impl Worker {
         let (Call::Write { file, .. } | Call::Sync { file } | Call::Allocate { file, .. }) = call else {
             return None;
         };
-        let mut own = history
-            .events()
-            .iter()
-            .filter(|event| self.workload.0.plan.buffered && event.client == self.number);
-        let first =
-            own.find(|event| matches!(&event.call, Call::Write { file: written, .. } if written == file))?;
-        Some(Duration::from_nanos(first.start))
+        first_write(history, self.number, *file).filter(|_| self.workload.0.plan.buffered)
     }
 
     /// Who this worker is, for a call that is beginning or has just ended.

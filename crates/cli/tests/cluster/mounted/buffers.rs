@@ -75,8 +75,53 @@ fn a_loss_that_only_an_exiting_process_was_told_of_is_reported_to_the_next() {
     assert!(writer.wait().unwrap().success());
     thaw(&cluster);
     cluster.wait_healthy().unwrap();
-    assert_eq!(errno(close(open(&path))), Some(libc::EIO));
+    for _ in 0..2 {
+        assert_eq!(errno(close(open(&path))), Some(libc::EIO));
+    }
+    assert_eq!(errno(open(&path).sync_all()), Some(libc::EIO));
     close(open(&path)).unwrap();
+}
+
+#[test]
+fn a_shell_that_ignores_a_loss_cannot_sync_read_or_rename_the_file() {
+    let cluster = launch(&["--buffered", "--deadline", "2s"]);
+    let [[new, _], [good, elsewhere]] = ["new", "good"].map(|name| on_both(&cluster, name));
+    fs::write(&good, "good").unwrap();
+    let script = r#"exec 3>&1; { echo >&3; read line || :; echo lost; } >"$1""#;
+    let mut writer = shell(script, &[&new]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    writer.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    freeze(&cluster);
+    writer.wait().unwrap();
+    thaw(&cluster);
+    cluster.wait_healthy().unwrap();
+    assert_eq!(errno(fs::read(&new)), Some(libc::EIO));
+    assert_eq!(errno(open(&new).seek(SeekFrom::End(0))), Some(libc::EIO));
+    assert_eq!(errno(open(&new).sync_all()), Some(libc::EIO));
+    assert_eq!(errno(fs::rename(&new, &good)), Some(libc::EIO));
+    assert_eq!(fs::read(&elsewhere).unwrap(), b"good");
+
+    fs::write(&new, "better").unwrap();
+    fs::rename(&new, &good).unwrap();
+    assert_eq!(fs::read(&elsewhere).unwrap(), b"better");
+}
+
+#[test]
+fn a_process_exits_while_the_servers_are_frozen_and_its_writes_are_stored_later() {
+    let cluster = launch(&["--buffered", "--deadline", "1h"]);
+    let [[first, first_elsewhere], [second, second_elsewhere]] =
+        ["first", "second"].map(|name| on_both(&cluster, name));
+    let script = r#"open($_, ">", shift) or die for A, B; syswrite(STDOUT, "\n"); <STDIN>; syswrite($_, "kept") for A, B; POSIX::_exit(0)"#;
+    let mut perl = Command::new("perl");
+    perl.args(["-MPOSIX", "-e", script]).args([first, second]);
+    let mut writer = perl.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    writer.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    freeze(&cluster);
+    drop(writer.stdin.take());
+    let exited = harness::wait_until("the writer to exit", || Ok(writer.try_wait().unwrap().is_some()));
+    thaw(&cluster);
+    assert!(writer.wait().unwrap().success());
+    exited.unwrap();
+    assert_eq!([first_elsewhere, second_elsewhere].map(|path| fs::read(path).unwrap()), [b"kept"; 2]);
 }
 
 #[test]

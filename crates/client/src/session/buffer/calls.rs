@@ -3,6 +3,7 @@
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -18,7 +19,7 @@ use super::{Buffer, Buffering, Bypass, CallKind, WHOLE_FILE};
 use crate::file::{Guard, concat};
 use crate::session::handle::Watch;
 use crate::session::{Change, Handle, Session};
-use crate::{File, Measure, Result};
+use crate::{Error, File, Measure, Result};
 
 /// A larger write is not buffered, because one write may overshoot the limit on memory by its own size.
 const BUFFERED_WRITE_MAX: usize = 16 << 20;
@@ -63,19 +64,21 @@ impl Handle {
         if self.buffer_in_turn(Some(offset), bytes).await?.is_some() {
             return Ok(());
         }
-        self.around_buffer(span(offset, bytes.len()), self.file().write_all(offset, bytes)).await
+        let bypass = self.buffer().bypass(span(offset, bytes.len()));
+        self.drain().await?;
+        bypass.conclude_write(self.file().write_all(offset, bytes).await)
     }
 
     /// A write that is on the servers when it returns, after all that were buffered before it.
     pub fn write_through(&self, offset: u64, bytes: &[u8]) -> BoxFuture<'static, Result<()>> {
-        let (buffer, known) = (self.buffer().clone(), self.0.watch.failures_known);
+        let (buffer, opened) = (self.buffer().clone(), self.0.watch.opened);
         let bypass = buffer.bypass(span(offset, bytes.len()));
         // This only encodes. The record gets its version, and is sent, when the future is first polled.
         let write = self.file().write(offset, bytes);
         Box::pin(async move {
             buffer.drain().await;
-            buffer.report(known)?;
-            bypass.conclude(write.await)
+            buffer.check(opened)?;
+            bypass.conclude_write(write.await)
         })
     }
 
@@ -93,26 +96,40 @@ impl Handle {
     }
 
     /// Returns once every write that has returned on this client is on the servers. If a buffered write has been
-    /// lost, this and every later write and sync through this descriptor fail.
+    /// lost, this and every later call through this descriptor fail.
     pub async fn sync(&self) -> Result<()> {
         self.buffer().drain().await;
-        self.buffer().report(self.0.watch.failures_known)
+        self.buffer().losses(|losses| losses.report(self.0.watch.opened))
     }
 
-    /// The same, for a caller that may be unable to pass the error on. The next descriptor will get it too.
+    /// The same, for a call whose error may be ignored, such as `close`. The next descriptor will get it too.
     pub async fn drain(&self) -> Result<()> {
         self.buffer().drain().await;
-        self.buffer().check(self.0.watch.failures_known)
+        self.buffer().check(self.0.watch.opened)
+    }
+
+    /// How long the buffer has held writes without storing any.
+    pub fn stalled_for(&self) -> Duration {
+        let state = self.buffer().state.lock();
+        state.last_progress.filter(|_| !state.runs.is_empty()).map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Fails if this descriptor must not be told that the file ends at `size`, because buffered writes were lost.
+    pub fn check_size(&self, size: u64) -> Result<()> {
+        self.check_read(size..u64::MAX)
     }
 
     /// The size, with the buffered bytes.
     pub async fn measure(&self) -> Result<Measure> {
-        self.0.watch.session.measure_with(self.buffer(), || self.file().measure()).await
+        let measure = self.0.watch.session.measure_with(self.buffer(), || self.file().measure()).await?;
+        self.check_size(measure.size).map(|()| measure)
     }
 
     /// The same, but see [`File::measure_by_proxy`].
     pub async fn measure_by_proxy(&self) -> Result<Measure> {
-        self.0.watch.session.measure_with(self.buffer(), || self.file().measure_by_proxy()).await
+        let measure =
+            self.0.watch.session.measure_with(self.buffer(), || self.file().measure_by_proxy()).await?;
+        self.check_size(measure.size).map(|()| measure)
     }
 
     /// Reads up to `len` bytes. Fewer come only at the end of the file.
@@ -123,7 +140,10 @@ impl Handle {
     /// The same, but see [`File::read_parts`].
     pub async fn read_parts(&self, offset: u64, len: usize) -> Result<Vec<Bytes>> {
         if self.is_unbuffered() {
-            return self.file().read_parts(offset, len).await;
+            let parts = self.file().read_parts(offset, len).await?;
+            return self
+                .check_read(observed(offset, len, parts.iter().map(Bytes::len).sum()))
+                .map(|()| parts);
         }
         let mut bytes = vec![0; len];
         let read = self.read_into(offset, &mut bytes).await?;
@@ -133,6 +153,17 @@ impl Handle {
 
     /// Fills `out`, unless the file ends first. Returns how much was read.
     pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
+        let read = self.read_despite_losses(offset, out).await?;
+        self.check_read(observed(offset, out.len(), read)).map(|()| read)
+    }
+
+    /// For the end of a read, because a write may be lost while it waits.
+    fn check_read(&self, range: Range<u64>) -> Result<()> {
+        let is_allowed = self.buffer().losses(|losses| losses.allows_read(self.0.watch.opened, &range));
+        if is_allowed { Ok(()) } else { Err(Error::Lost(self.id())) }
+    }
+
+    async fn read_despite_losses(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
         if self.is_unbuffered() {
             return self.file().read_into(offset, out).await;
         }
@@ -144,6 +175,9 @@ impl Handle {
         if let Some(window) = self.window_to_cache(&range, &snapshot) {
             self.cache(window).await?;
             snapshot = self.snapshot(range.clone());
+        }
+        if snapshot.is_doubtful {
+            return self.read_around_buffer(range, out).await;
         }
         let (stored, len) = self.read_under(&snapshot, offset, out).await?;
         let has_stale_size = stored < len && self.may_be_truncated_since(&snapshot);
@@ -209,7 +243,7 @@ impl Handle {
         self.read_under(&snapshot, window.start, &mut bytes).await?;
         let mut state = buffer.state.lock();
         let is_current = state.calls[&snapshot.number].kind == CallKind::Read && state.size.epoch == epoch;
-        if is_current && state.size.is_exact && state.has_sender {
+        if is_current && !snapshot.is_doubtful && state.size.is_exact && state.has_sender {
             state.size.cache.insert(window.start, bytes, charge);
         }
         Ok(())
@@ -222,7 +256,7 @@ impl Handle {
         change: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let bypass = self.buffer().bypass(range);
-        self.sync().await?;
+        self.drain().await?;
         bypass.conclude(change.await)
     }
 
@@ -270,8 +304,8 @@ impl Handle {
     }
 
     fn offer(&self, offset: Option<u64>, bytes: &[u8]) -> Result<Offer> {
-        let Watch { session, buffer, user, failures_known, .. } = &*self.0.watch;
-        buffer.report(*failures_known)?;
+        let Watch { session, buffer, user, opened, .. } = &*self.0.watch;
+        buffer.check(*opened)?;
         if buffer.buffering() == Buffering::None || !(1..=BUFFERED_WRITE_MAX).contains(&bytes.len()) {
             return Ok(Offer::NotAllowed);
         }
@@ -294,6 +328,9 @@ impl Handle {
         }
 
         let stamp = Stamp { number: state.accepted, time: Instant::now(), lease };
+        if state.runs.is_empty() {
+            state.last_progress = Some(stamp.time);
+        }
         let (origin, mut next, mut has_work) = (Origin { stamp, user: *user, memory }, offset, false);
         while next < range.end {
             let window = window(self.layout(), next);
@@ -344,6 +381,7 @@ impl Handle {
             len_min: len_below(known_size.unwrap_or(state.runs.end())),
             size_epoch: state.size.epoch,
             has_lease,
+            is_doubtful: state.has_doubtful_runs(has_lease),
             parts,
             number: state
                 .begin_call(range, if is_changing { CallKind::OutdatedRead } else { CallKind::Read }),
@@ -365,6 +403,8 @@ struct Snapshot<'a> {
     size_epoch: u64,
     /// Whether the lease was known to stand.
     has_lease: bool,
+    /// See [`super::State::has_doubtful_runs`].
+    is_doubtful: bool,
 }
 
 impl Snapshot<'_> {
@@ -430,6 +470,10 @@ impl Session {
     {
         loop {
             let has_lease = self.standing_lease().is_some();
+            if buffer.state.lock().has_doubtful_runs(has_lease) {
+                buffer.drain().await;
+                continue;
+            }
             let (buffered, epoch) = {
                 let state = buffer.state.lock();
                 // With nothing buffered the servers are asked in any case, because they have the final mtime.
@@ -466,6 +510,11 @@ impl Session {
 
 fn span(offset: u64, len: usize) -> Range<u64> {
     offset..offset.saturating_add(len as u64)
+}
+
+/// The bytes that a read tells of. One that comes back short says that there are none beyond it.
+fn observed(offset: u64, asked: usize, read: usize) -> Range<u64> {
+    if read < asked { offset..u64::MAX } else { span(offset, asked) }
 }
 
 /// Whether the parts leave no gap in `range`.

@@ -8,6 +8,7 @@
 //!
 //! - A write that was accepted stays in `runs` until it is on the servers, or a failure has been recorded.
 //! - No attempt to send it begins unless the lease under which it was accepted is known to stand.
+//! - Nothing is read from it either, unless that lease is known to stand.
 //! - A call that goes around the buffer (a [`Bypass`]) waits for all earlier writes, and no write to its range is
 //!   accepted until it ends.
 //!
@@ -16,6 +17,7 @@
 
 mod cache;
 mod calls;
+mod losses;
 mod memory;
 mod runs;
 mod sender;
@@ -32,6 +34,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use cache::Cache;
+use losses::Losses;
+pub(super) use losses::Sample;
 pub(super) use memory::Memory;
 use runs::{Runs, Waiting};
 
@@ -76,20 +80,15 @@ struct State {
     has_sender: bool,
     /// Runs that will never be sent. The sender drops them, because it can do so with no lock held.
     discarded: Vec<Waiting>,
-    failures: Failures,
+    losses: Losses,
+    /// The first so many writes were accepted under a lease that has lapsed.
+    lapsed: u64,
+    /// When a record last left the buffer, or the first write came into an empty one.
+    last_progress: Option<Instant>,
     size: StoredSize,
     /// The calls that are at the servers now, by a number of their own.
     calls: BTreeMap<u64, Call>,
     calls_begun: u64,
-}
-
-/// A descriptor fails if there are more failures than it was opened with, as with Linux's `errseq_t`.
-#[derive(Default)]
-struct Failures {
-    count: u64,
-    latest: Option<Error>,
-    /// Whether no program has been told of the latest.
-    is_unreported: bool,
 }
 
 /// What is known of the file's size on the servers.
@@ -164,24 +163,26 @@ impl State {
         self.size.is_exact.then(|| self.size.at_least.max(self.runs.end()))
     }
 
+    /// Whether it holds writes that may never be stored, so that no read or size may count them.
+    fn has_doubtful_runs(&self, has_lease: bool) -> bool {
+        !self.runs.is_empty() && (!has_lease || self.lapsed > 0 && self.runs.has_any_of_first(self.lapsed))
+    }
+
     /// Gives up the waiting runs too. Every descriptor has failed by now, and on a dead cluster each further
     /// batch would hold up `close` for another deadline.
-    fn fail(&mut self, error: Error) {
-        self.failures = Failures { count: self.failures.count + 1, latest: Some(error), is_unreported: true };
+    fn fail(&mut self, error: Error, record: Option<Range<u64>>) {
+        let waiting = self.runs.waiting.iter().map(|(&start, run)| start..start + run.bytes.len() as u64);
+        self.losses.add(error, waiting.chain(record));
         self.discarded.extend(mem::take(&mut self.runs.waiting).into_values());
         self.size.stop_tracking();
     }
 }
 
 impl Buffer {
-    /// `unreported` is a failure from when the file was last open here, of which no program was told.
-    pub(super) fn new(unreported: Option<Error>) -> Arc<Self> {
-        let failures = Failures {
-            count: unreported.is_some().into(),
-            is_unreported: unreported.is_some(),
-            latest: unreported,
-        };
-        Arc::new(Self { state: Mutex::new(State { failures, ..State::default() }), ..Self::default() })
+    /// The buffer for the next time that the file is open here. It keeps only the losses.
+    pub(super) fn reopen(&self) -> Arc<Self> {
+        let losses = self.state.lock().losses.clone();
+        Arc::new(Self { state: Mutex::new(State { losses, ..State::default() }), ..Self::default() })
     }
 
     pub fn buffering(&self) -> Buffering {
@@ -221,15 +222,19 @@ impl Buffer {
     }
 
     /// The lease has lapsed, so another node may have the file by now, and what has not been sent never can be.
-    pub(super) fn lose_lease(&self) {
+    /// Returns whether there was any.
+    pub(super) fn lose_lease(&self) -> bool {
         self.set_buffering(Buffering::None);
         let mut state = self.state.lock();
-        if !state.runs.waiting.is_empty() {
+        state.lapsed = state.accepted;
+        let has_unsent = !state.runs.waiting.is_empty();
+        if has_unsent {
             tracing::warn!(rare = "buffer lost with its lease", "buffered writes were lost with the lease");
-            state.fail(Refusal::Lapsed.into());
+            state.fail(Refusal::Lapsed.into(), None);
             self.work.notify_one();
             self.progress.notify_waiters();
         }
+        has_unsent
     }
 
     /// A process is about to write straight to the servers.
@@ -250,26 +255,13 @@ impl Buffer {
         Bypass { buffer: self.clone(), number: state.begin_call(range, CallKind::Bypass), is_in_doubt: true }
     }
 
-    /// The failures that a new descriptor need not report: all but one of which no program has been told.
-    pub(super) fn failures_reported(&self) -> u64 {
-        let failures = &self.state.lock().failures;
-        failures.count - u64::from(failures.is_unreported)
+    pub(super) fn losses<T>(&self, work: impl FnOnce(&mut Losses) -> T) -> T {
+        work(&mut self.state.lock().losses)
     }
 
-    pub(super) fn unreported_failure(&self) -> Option<Error> {
-        let failures = &self.state.lock().failures;
-        failures.latest.clone().filter(|_| failures.is_unreported)
-    }
-
-    /// Fails if there have been more than `known` failures.
-    pub(super) fn check(&self, known: u64) -> Result<()> {
-        let failures = &self.state.lock().failures;
-        failures.latest.as_ref().filter(|_| failures.count > known).cloned().map_or(Ok(()), Err)
-    }
-
-    /// The same, for a caller that passes the error on to a program.
-    fn report(&self, known: u64) -> Result<()> {
-        self.check(known).inspect_err(|_| self.state.lock().failures.is_unreported = false)
+    /// Fails if a descriptor that was `opened` then has a loss to tell of.
+    pub(super) fn check(&self, opened: Sample) -> Result<()> {
+        self.state.lock().losses.check(opened)
     }
 }
 
@@ -285,6 +277,15 @@ impl Bypass {
     pub fn conclude<T>(mut self, outcome: Result<T>) -> Result<T> {
         self.is_in_doubt = outcome.is_err();
         outcome
+    }
+
+    /// The same for a write of its whole range.
+    fn conclude_write(self, outcome: Result<()>) -> Result<()> {
+        if outcome.is_ok() {
+            let State { losses, calls, .. } = &mut *self.buffer.state.lock();
+            losses.replace(&calls[&self.number].range);
+        }
+        self.conclude(outcome)
     }
 }
 

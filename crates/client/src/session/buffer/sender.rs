@@ -93,7 +93,7 @@ impl Sender {
         // Without a deadline here, on a dead cluster a file would wait one for each batch of other files' records.
         let permits = timeout(self.session.deadline, admission).await;
         let file = self.file.guarded(Arc::new(Begun(Mutex::new(Some(change))))).for_user(user);
-        let buffer = self.buffer.clone();
+        let (session, buffer) = (self.session.clone(), self.buffer.clone());
         self.session.host.detach(async move {
             let outcome = match permits {
                 Ok(_permits) => file.write(offset, &bytes).await,
@@ -102,7 +102,9 @@ impl Sender {
             if let Err(error) = &outcome {
                 tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
             }
+            let mut session = outcome.is_err().then(|| session.state.lock());
             buffer.state.lock().land(offset, outcome);
+            session.take().into_iter().for_each(|mut session| session.note_spoilt(file.id()));
             buffer.work.notify_one();
             buffer.progress.notify_waiters();
         });
@@ -135,9 +137,14 @@ impl State {
         let InFlight { bytes, charge, .. } =
             self.runs.in_flight.remove(&offset).expect("a record lands once");
         drop(charge);
+        self.last_progress = Some(Instant::now());
+        let range = offset..offset + bytes.len() as u64;
         match outcome {
-            Ok(()) => self.size.at_least = self.size.at_least.max(offset + bytes.len() as u64),
-            Err(error) => self.fail(error),
+            Ok(()) => {
+                self.size.at_least = self.size.at_least.max(range.end);
+                self.losses.replace(&range);
+            }
+            Err(error) => self.fail(error, Some(range)),
         }
     }
 }

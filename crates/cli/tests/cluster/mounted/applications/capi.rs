@@ -39,6 +39,24 @@ fn the_example_runs() {
     assert!(said.contains("4700800 bytes in 100 ranges"), "{said}");
 }
 
+#[test]
+fn a_write_to_a_buffered_file_survives_the_mount_once_it_has_returned() {
+    let site = Site::with_mount_flags(&["--buffered"]);
+    let source = r#"
+        #include <fcntl.h>
+        #include <signal.h>
+        #include <stdlib.h>
+        #include <stripeline.h>
+        int main(int count, char **arguments) {
+            stripeline_file *file = stripeline_open(arguments[1], O_RDWR | O_CREAT, 0644);
+            return !file || stripeline_pwrite(file, "saved", 5, 0) != 5 || kill(atoi(arguments[2]), SIGKILL);
+        }"#;
+    std::fs::write(site.workshop.path().join("kill.c"), source).unwrap();
+    let mount = site.cluster.pid(harness::Node::Mount(0)).unwrap();
+    succeed(install_and_build(&site, "kill.c")().arg(site.mount(0).join("file")).arg(mount.to_string()));
+    assert_eq!(std::fs::read(site.mount(1).join("file")).unwrap(), b"saved");
+}
+
 /// `api.c` checks every function's result. Around the mount, it sends less than 100,000 bytes through it.
 fn assert_works_through_the_kernel(plan: Plan) {
     let site = Site { cluster: launch(plan), workshop: tempfile::TempDir::new().unwrap() };

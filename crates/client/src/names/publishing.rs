@@ -1,0 +1,80 @@
+//! Keeps a file that lacks buffered writes from being published under another name.
+//!
+//! A program writes `checkpoint.tmp` and renames it over `checkpoint`. If the writes were lost and the program did not
+//! notice, that rename would destroy the last good copy.
+
+use protocol::FileId;
+use protocol::namespace::{Body, Cookie, Describe, Find, Inode, Kind, MAX_PAGE, Place, Refusal};
+
+use super::Client;
+use crate::{Error, Result};
+
+impl Client {
+    /// Waits for every buffered write, as `syncfs` does. It fails while any file has a loss that no `fsync` has reported.
+    pub async fn sync_all(&self) -> Result<()> {
+        for id in self.session().drain_all().await {
+            if !self.forget_loss_if_deleted(id).await {
+                return Err(Error::Lost(id));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for the buffered writes of what has this name, and fails if any were lost. It costs a request only while
+    /// some file has either.
+    pub(super) async fn prepare_move(&self, parent: FileId, name: &[u8]) -> Result<()> {
+        if !self.session().has_buffered_writes() && self.session().spoilt_files().is_empty() {
+            return Ok(());
+        }
+        let inode = match self.ask(Find(Place::new(parent, name))).await {
+            // The rename will be refused for the same reason.
+            Err(Error::Refused(_)) => return Ok(()),
+            found => found?,
+        };
+        if inode.attributes.kind == Kind::Directory {
+            self.session().drain_closed_files().await;
+            return self.check_tree_unspoilt(inode.attributes.id).await;
+        }
+        self.session().drain(inode.attributes.id).await;
+        self.check_unspoilt(&inode)
+    }
+
+    pub(super) fn check_unspoilt(&self, inode: &Inode) -> Result<()> {
+        let Body::File(contents) = &inode.body else { return Ok(()) };
+        self.session().check_unspoilt(inode.attributes.id, contents.generation)
+    }
+
+    /// Returns whether the file is known to have no name left.
+    pub(super) async fn forget_loss_if_deleted(&self, id: FileId) -> bool {
+        let links = self.describe(id).await.map(|attributes| attributes.links);
+        let is_deleted = matches!(links, Ok(0) | Err(Error::Refused(Refusal::NotFound)));
+        if is_deleted {
+            self.session().forget_spoilt(id);
+        }
+        is_deleted
+    }
+
+    /// A file does not know its directories, so the tree is searched. That is slow, but losses are rare.
+    async fn check_tree_unspoilt(&self, top: FileId) -> Result<()> {
+        for id in self.session().spoilt_files() {
+            self.forget_loss_if_deleted(id).await;
+        }
+        let spoilt = self.session().spoilt_files();
+        let mut pages = Vec::from_iter((!spoilt.is_empty()).then_some((top, Cookie::DOT_DOT)));
+        while let Some((directory, after)) = pages.pop() {
+            let entries = match self.readdir(directory, after, MAX_PAGE).await {
+                Err(Error::Refused(Refusal::NotFound)) => continue,
+                entries => entries?,
+            };
+            pages.extend(entries.last().map(|last| (directory, last.cookie)));
+            for entry in entries {
+                if entry.kind == Kind::Directory {
+                    pages.push((entry.id, Cookie::DOT_DOT));
+                } else if spoilt.contains(&entry.id) {
+                    self.check_unspoilt(&self.ask(Describe(entry.id)).await?)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

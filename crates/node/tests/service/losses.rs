@@ -1,0 +1,145 @@
+//! What a client answers after it has lost buffered writes.
+
+use client::namespace::{
+    LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, Permissions, ROOT, RenameMode,
+};
+use client::{Client, Handle, Options};
+use tokio::time::sleep;
+
+use crate::site::{Site, await_leader, scenario, seconds};
+
+/// A buffering client, and its descriptor on `directory/new`, which holds "saved".
+async fn writer(site: &mut Site) -> (Client, Handle) {
+    await_leader(&site.cluster(5).await, "m0").await;
+    let client = site.client_with("a", Options { buffered: true, ..Options::default() }).await;
+    client.mkdir(ROOT, b"top", Permissions::default()).await.unwrap();
+    let top = client.find(ROOT, b"top").await.unwrap().id;
+    client.mkdir(top, b"directory", Permissions::default()).await.unwrap();
+    let file = client.create_path("top/directory/new", OpenOptions::default()).await.unwrap();
+    file.write(0, b"saved").await.unwrap();
+    file.sync().await.unwrap();
+    (client, file)
+}
+
+/// Loses the four bytes after "saved", by a cut that outlasts the lease.
+async fn lose_a_write(site: &Site, file: &Handle) {
+    let (machine, daemons) = (site.world.node("a"), ["m0", "s0", "s1", "s2", "s3", "s4"]);
+    daemons.iter().for_each(|daemon| site.world.cut(&machine, &site.world.node(daemon)));
+    file.write(5, b"lost").await.unwrap();
+    sleep(LEASE_TIME * 2).await;
+    daemons.iter().for_each(|daemon| site.world.mend(&machine, &site.world.node(daemon)));
+    sleep(seconds(30)).await;
+}
+
+async fn reopen(client: &Client) -> Handle {
+    client.open_path("top/directory/new").await.unwrap()
+}
+
+/// Whether the file, and the directory two levels above it, can be given other names. It takes them back.
+async fn can_publish(client: &Client) -> bool {
+    let top = client.find(ROOT, b"top").await.unwrap().id;
+    let directory = client.find(top, b"directory").await.unwrap().id;
+    let rename = async |parent, from: &[u8], to: &[u8]| {
+        client.rename(parent, from, parent, to, RenameMode::Replace).await.is_ok()
+            && client.rename(parent, to, parent, from, RenameMode::Replace).await.is_ok()
+    };
+    let file = client.find(directory, b"new").await.unwrap().id;
+    let linked = client.link(file, ROOT, b"link").await.is_ok() && client.unlink(ROOT, b"link").await.is_ok();
+    let outcomes = [rename(directory, b"new", b"good").await, rename(ROOT, b"top", b"moved").await];
+    assert_eq!(outcomes, [linked; 2]);
+    linked
+}
+
+#[test]
+fn errors_that_may_be_ignored_do_not_use_up_the_report_of_a_loss() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        lose_a_write(site, &file).await;
+        assert!(file.write(9, b"more").await.is_err() && file.write_through(9, b"more").await.is_err());
+        assert!(file.append(b"more").await.is_err() && file.extend(99).await.is_err());
+        assert!(file.drain().await.is_err());
+        drop(file);
+        assert!(reopen(&client).await.drain().await.is_err() && client.sync_all().await.is_err());
+        assert!(reopen(&client).await.sync().await.is_err());
+        reopen(&client).await.sync().await.expect("a sync has reported it");
+        client.sync_all().await.expect("a sync has reported it");
+    });
+}
+
+#[test]
+fn a_file_that_lacks_writes_gets_no_new_name_until_they_are_written_again() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        assert!(can_publish(&client).await);
+        lose_a_write(site, &file).await;
+        assert!(!can_publish(&client).await);
+        assert!(file.sync().await.is_err());
+        drop(file);
+        assert!(!can_publish(&client).await, "the error of the sync may have been ignored");
+        reopen(&client).await.write(0, b"savedlo").await.unwrap();
+        assert!(!can_publish(&client).await);
+        reopen(&client).await.write(7, b"st").await.unwrap();
+        assert!(can_publish(&client).await);
+    });
+}
+
+#[test]
+fn a_second_attempt_that_empties_or_deletes_the_file_starts_afresh() {
+    for how in ["open", "truncate", "unlink"] {
+        scenario(async |site| {
+            let (client, file) = writer(site).await;
+            lose_a_write(site, &file).await;
+            let id = file.id();
+            drop(file);
+            let again = match how {
+                "open" => client.open_truncated(id).await.unwrap(),
+                "truncate" => {
+                    let again = reopen(&client).await;
+                    client.truncate(id, 0).await.unwrap();
+                    again
+                }
+                _ => {
+                    let directory = client.resolve("top/directory").await.unwrap();
+                    client.unlink(directory, b"new").await.unwrap();
+                    client.create_path("top/directory/new", OpenOptions::default()).await.unwrap()
+                }
+            };
+            again.write(0, b"new").await.unwrap();
+            client.sync_all().await.unwrap();
+            again.sync().await.unwrap();
+            assert!(can_publish(&client).await, "{how}");
+        });
+    }
+}
+
+#[test]
+fn no_read_passes_over_lost_bytes_but_the_rest_can_be_read() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        lose_a_write(site, &file).await;
+        assert!(file.read(0, 100).await.is_err() && file.read_into(5, &mut [0; 4]).await.is_err());
+        assert!(file.measure().await.is_err());
+        let later = reopen(&client).await;
+        assert_eq!(later.read(0, 5).await.unwrap(), "saved");
+        assert!(later.read(0, 100).await.is_err());
+        assert!(later.sync().await.is_err(), "a read does not use up the report");
+        assert_eq!(reopen(&client).await.read(0, 100).await.unwrap(), "saved");
+    });
+}
+
+#[test]
+fn an_unlock_fails_if_the_writes_under_the_lock_were_lost() {
+    for family in [LockFamily::Whole, LockFamily::Range] {
+        scenario(async |site| {
+            let ((client, file), owner) = (writer(site).await, LockOwner(1));
+            let lock =
+                Lock { family, owner, mode: LockMode::Exclusive, range: Lock::EVERYTHING, pid: 0, uid: 0 };
+            file.lock(lock).await.unwrap();
+            let other = reopen(&client).await;
+            lose_a_write(site, &file).await;
+            for descriptor in [file, other] {
+                assert!(descriptor.unlock(family, owner, Lock::EVERYTHING).await.is_err());
+            }
+        });
+    }
+}
