@@ -30,6 +30,8 @@ pub(crate) enum Target {
     Space,
     /// The machine of one client, or its paths to the daemons.
     Client(Arc<str>),
+    /// No fault, but a worker on this machine that has locked a file and has not yet closed it.
+    LockHolder(Arc<str>),
     /// A staged scenario does its own harm, and judges its own errors. That excuses no lack of space.
     Everything,
 }
@@ -105,6 +107,7 @@ impl Excuses {
             Error::Stale | Error::Refused(Refusal::NotFound) => {
                 may_have_lapsed() && history.events().iter().any(may_remove_a_name)
             }
+            Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
             Error::Lost(file) => first_write(history, call.client, file.0).is_some_and(|since| {
                 plan.buffered && self.may_have_failed_a_write(call.machine, since, plan)
             }),
@@ -128,6 +131,15 @@ impl Excuses {
     /// Whether a client may have lost its lease after `since`.
     pub(crate) fn may_have_lapsed(&self, machine: &Arc<str>, since: Duration) -> bool {
         self.disturbed_for(&Target::Client(machine.clone()), since).is_some_and(|time| time >= SHORTEST_LAPSE)
+    }
+
+    /// Whether a descriptor that was open after `since` may have lost its lock.
+    fn may_have_lost_a_lock(&self, machine: &Arc<str>, since: Duration) -> bool {
+        let targets = [Target::LockHolder(machine.clone()), Target::Everything];
+        let is_open =
+            |it: &&Episode| targets.contains(&it.target) && it.ended.is_none_or(|ended| ended >= since);
+        let locked = self.episodes.lock().iter().filter(is_open).map(|episode| episode.began).min();
+        locked.is_some_and(|locked| self.may_have_lapsed(machine, locked))
     }
 
     /// For how long in all the faults that were felt after `since` have lasted. `None` if there was none.

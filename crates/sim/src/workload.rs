@@ -388,6 +388,7 @@ impl Worker {
         let (family, owner) = (LockFamily::Range, LockOwner(self.workload.0.dice.word()));
         let ledger = &self.workload.0.ledger;
         let lock = Lock { family, owner, mode: LockMode::Exclusive, range: Lock::EVERYTHING, pid: 0, uid: 0 };
+        let _holding = self.note_lock_holder();
         if self.judged("a lock", handle.lock(lock)).await.is_some() {
             tracing::debug!("has the lock on file {file}");
             ledger.lock().lock_holders.insert(file, owner);

@@ -104,6 +104,7 @@ impl Client {
     }
 
     async fn ask<T>(&self, call: impl Call<Request = Request, Reply = Answer<T>>) -> Result<T> {
-        Ok(self.0.meta.call_as(self.credentials(), call).await??)
+        let locks_under = self.0.session.locks_under(self.1.uid);
+        Ok(self.0.meta.call_as(&Credentials { locks_under, ..self.credentials().clone() }, call).await??)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Locks are advisory, so any lock may protect any byte, and the process that writes need not be the one that
 //! locked: think of `flock f dd of=f`. A write, an fallocate or a truncate therefore counts as *under a lock* if this
-//! client holds any lock on the file when the call begins. Other calls are not tracked at all.
+//! client holds any lock on the file when the call begins. For locks on other files, see [`super::eviction`].
 //!
 //! A lock that is released while such a change has no outcome stays in the client's claim as a *leaving* lock, so
 //! the service grants it to nobody, on this node or another. It leaves once every change that began before the
@@ -80,7 +80,8 @@ pub(crate) struct Change {
 }
 
 impl Change {
-    /// A change that no lock waits for, but that must stop when the lease lapses: a buffered write.
+    /// A change that no lock waits for, but that must stop when the lease lapses: a buffered write, or one that a lock
+    /// on another file may guard.
     pub(super) fn under_lease(session: &Arc<Session>, file: FileId, lease: LeaseId) -> Self {
         Self { session: session.clone(), file, lease, number: u64::MAX, sent: Mutex::default() }
     }
@@ -142,17 +143,20 @@ impl State {
 }
 
 impl Session {
-    /// Begins a call that changes a file, through a descriptor or by name. `None` if it is under no lock. It fails
+    /// Begins a call that changes a file, through a descriptor that some user opened or by name. `None` if it is under no lock. It fails
     /// if the caller may believe in a lock that has been lost.
     pub(super) fn begin_change_through(
         self: &Arc<Self>,
         file: FileId,
-        descriptor: Option<Descriptor>,
+        descriptor: Option<(Descriptor, u32)>,
     ) -> Result<Option<Change>> {
         let state = &mut *self.state.lock();
+        let guarding = descriptor.map_or(Ok(None), |(_, user)| state.lease_guarding(user, file))?;
         let Some(open) = state.files.get_mut(&file) else { return Ok(None) };
-        let is_under_lock = open.holdings.covers_change(descriptor)?;
-        let Some(lease) = state.lease.filter(|_| is_under_lock) else { return Ok(None) };
+        let is_under_lock = open.holdings.covers_change(descriptor.map(|(descriptor, _)| descriptor))?;
+        let Some(lease) = state.lease.filter(|_| is_under_lock) else {
+            return Ok(guarding.map(|lease| Change::under_lease(self, file, lease)));
+        };
         let changes = &mut open.holdings.changes;
         let number = changes.begun;
         changes.begun += 1;

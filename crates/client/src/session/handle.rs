@@ -62,7 +62,8 @@ impl Handle {
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.
     ///
     /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
-    /// to write while this client holds any lock on the file. Nor is there any while this client may buffer the file.
+    /// to write while this client holds any lock on the file, or the user an exclusive one on any file.
+    /// Nor is there any while this client may buffer the file.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
         let Opened { client, watch, file } = &*self.0;
         let (key, patron) =
@@ -142,7 +143,7 @@ impl Deref for Handle {
 
 impl Drop for Opened {
     fn drop(&mut self) {
-        let Watch { session, id, descriptor, .. } = &*self.watch;
+        let Watch { session, id, descriptor, user, .. } = &*self.watch;
         let state = &mut *session.state.lock();
         let Some(open) = state.files.get_mut(id) else { return };
         open.descriptors.remove(descriptor);
@@ -151,6 +152,7 @@ impl Drop for Opened {
             session.see_off(state, *id);
             session.declare_later(state, *id);
         }
+        state.forget_evictions(*user, *id, *descriptor);
         session.close_if_unused(state, *id);
         session.review_permit(state, *id);
     }
@@ -160,6 +162,9 @@ impl Watch {
     /// Whether a process may go straight to the servers, where nothing would stop it once a lock has passed on.
     fn allows_guests(&self, right: Right) -> bool {
         let mut state = self.session.state.lock();
+        if right == Right::Write && state.lease_guarding(self.user, self.id) != Ok(None) {
+            return false;
+        }
         let Some(OpenFile { holdings, permit, .. }) = state.files.get_mut(&self.id) else { return true };
         let locks_allow = match right {
             Right::Read => !holdings.is_lost(self.descriptor) && !holdings.is_locked_through(self.descriptor),
@@ -181,7 +186,7 @@ impl Watch {
 
 impl Guard for Watch {
     fn begin_change(&self) -> Result<Option<Change>> {
-        self.session.begin_change_through(self.id, Some(self.descriptor))
+        self.session.begin_change_through(self.id, Some((self.descriptor, self.user)))
     }
 
     fn admit_read(&self) -> BoxFuture<'_, Result<()>> {

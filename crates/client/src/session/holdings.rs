@@ -52,6 +52,11 @@ impl Holdings {
         self.held.iter().any(|&(_, through)| through == descriptor)
     }
 
+    /// The user and the descriptor of each lock that may guard other files.
+    pub fn guarding_locks(&self) -> impl Iterator<Item = (u32, Descriptor)> {
+        self.held.iter().filter(|(lock, _)| lock.guards_others()).map(|(lock, through)| (lock.uid, *through))
+    }
+
     pub fn is_lost(&self, descriptor: Descriptor) -> bool {
         self.lost.contains_key(&descriptor)
     }
@@ -187,8 +192,7 @@ impl Holdings {
     /// The lease has lapsed, so others may have been given these locks. The service sees to their changes first.
     pub fn lose(&mut self) {
         for (lock, descriptor) in mem::take(&mut self.held) {
-            *self.lost.entry(descriptor).or_default() |=
-                lock.mode == LockMode::Exclusive && lock.family != LockFamily::Append;
+            *self.lost.entry(descriptor).or_default() |= lock.guards_others();
         }
         (self.changes, self.leaving, self.is_leaving_attended) = Default::default();
     }

@@ -122,6 +122,7 @@ impl Session {
     }
 
     fn lose_lease(&self, state: &mut State) -> Option<LeaseId> {
+        state.evict_holders();
         state.files.values_mut().for_each(|open| open.holdings.lose());
         let spoilt = state.files.iter().filter(|(_, open)| open.buffer.lose_lease());
         Vec::from_iter(spoilt.map(|(&id, _)| id)).into_iter().for_each(|id| state.note_spoilt(id));

@@ -127,6 +127,9 @@ impl Watch {
                             continue;
                         }
                         let weakened = asking.conclude(self.holdings(state)?, &verdict)?;
+                        if asking.wish.lock.guards_others() {
+                            state.evictions.note_lock(self.user, self.id);
+                        }
                         self.session.see_off(state, self.id);
                         weakened
                     };

@@ -7,6 +7,7 @@ mod append;
 mod buffer;
 mod certainty;
 mod changes;
+mod eviction;
 mod handle;
 mod holdings;
 mod keeper;
@@ -29,6 +30,7 @@ pub use buffer::Buffering;
 use buffer::{Buffer, Sample};
 use certainty::Moment;
 pub(crate) use changes::Change;
+use eviction::Evictions;
 pub use handle::Handle;
 use holdings::Holdings;
 pub(crate) use permits::Granted;
@@ -80,6 +82,7 @@ struct State {
     /// Set when the client shuts down, after which nothing more is buffered.
     is_ending: bool,
     permits: Permits,
+    evictions: Evictions,
 }
 
 struct OpenFile {
@@ -133,6 +136,7 @@ impl Session {
             spoilt: BTreeMap::new(),
             is_ending: false,
             permits: Permits::default(),
+            evictions: Evictions::default(),
         };
         let session = Self {
             host: servers.host().clone(),

@@ -137,6 +137,12 @@ pub fn leases(tables: &Tables) -> Result<Vec<LeaseId>, vault::Error> {
     tables.range(LEASES, ..).map(|row| Ok(LeaseId(row?.0))).collect()
 }
 
+/// The files that a lease holds open.
+pub fn files_of(tables: &Tables, lease: LeaseId) -> Result<Vec<FileId>, vault::Error> {
+    let rows = tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX));
+    rows.filter_map(|row| row.map(|(_, file)| file).transpose()).collect()
+}
+
 /// Who has what open.
 pub fn all(tables: &Tables) -> Result<Vec<(FileId, LeaseId)>, vault::Error> {
     tables

@@ -7,6 +7,8 @@
 //! records settled, the lease's end is committed, and its locks go to others. A leader that dies between them has
 //! granted nothing, so its successor may take the client back, or start again.
 //!
+//! An exclusive lock may be a lock file's, so its holder has every file that it holds open fenced.
+//!
 //! A truncate under a lock is either committed before the lock passes on, or refused: it names a hold, which ends
 //! with the lease, and which a client that gives up on the truncate closes. A committed one cannot be stopped, so no
 //! grant is told to its client until the file's committed truncates are complete.
@@ -286,13 +288,17 @@ impl Memory {
         silent.map(|(&lease, _)| lease).filter(|lease| !self.lapsing.contains(lease)).collect()
     }
 
-    /// Grants a lease nothing more. Returns the groups of the files that it may have locked or buffered.
+    /// Grants a lease nothing more. Returns the groups of the files that it may have locked or buffered, or that
+    /// one of its locks may guard.
     fn begin_lapse(&mut self, tables: &Tables, lease: LeaseId) -> Result<ToFence, vault::Error> {
         self.lapsing.insert(lease);
         let mut files = BTreeSet::from_iter(permits::files_of(tables, lease)?);
         for (&file, locks) in &mut self.files {
             locks.stop_granting(lease);
             files.extend(locks.may_be_held_by(lease).then_some(file));
+        }
+        if self.files.values().any(|locks| locks.may_guard_others_for(lease)) {
+            files.extend(holds::files_of(tables, lease)?);
         }
         let mut groups = Vec::new();
         for file in files {

@@ -111,6 +111,12 @@ impl FileLocks {
         self.unheard.contains(&lease) || self.held().any(|held| held.lease == lease)
     }
 
+    /// Whether a client might believe in a lock that guards other files too.
+    pub fn may_guard_others_for(&self, lease: LeaseId) -> bool {
+        self.unheard.contains(&lease)
+            || self.held().any(|held| held.lease == lease && held.lock.guards_others())
+    }
+
     /// Withdraws a client's undecided wishes, and leaves it what it holds.
     pub fn stop_granting(&mut self, lease: LeaseId) {
         self.queue.retain(|queued| queued.lease != lease || !queued.is_undecided());

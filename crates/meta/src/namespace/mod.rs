@@ -30,7 +30,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use protocol::namespace::{
-    Answer, BeginLease, Close, Create, Credentials, EndLease, Exchange, Link, Make, Open, Refusal,
+    Access, Answer, BeginLease, Close, Create, Credentials, EndLease, Exchange, Link, Make, Open, Refusal,
     RemoveDirectory, RemoveXattr, Rename, Retake, SetAttributes, SetStriping, SetUnderLock, SetXattr, Unlink,
 };
 use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
@@ -96,6 +96,10 @@ impl Change {
 }
 
 impl Change {
+    fn only_opens_to_read(&self) -> bool {
+        matches!(self, Self::Open(call) if !call.truncate && !call.access.includes(Access::WRITE))
+    }
+
     /// Whether it can add to the metadata without bound. Opens cannot, because a close takes back what they add.
     fn can_grow(&self) -> bool {
         match self {
@@ -125,6 +129,13 @@ pub fn count_files(tables: &Tables) -> Result<u64, vault::Error> {
 
 /// Applies a committed command.
 pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Error> {
+    // A lease's end is committed before its locks pass on, so this orders the change before the next holder's.
+    if let Some(lease) = command.caller.locks_under
+        && !command.change.only_opens_to_read()
+        && !holds::exists(tables, lease)?
+    {
+        return encode::<()>(Err(Refusal::LockLost.into()));
+    }
     let caller = if sabotaged(Sabotage::TrustCaller) { Credentials::ROOT } else { command.caller };
     let edit = &mut Edit { tables, now: command.now, caller, may_grow: command.may_grow };
     match command.change {

@@ -2,10 +2,16 @@
 //!
 //! It wakes with the servers in reach and the metadata service out of reach, so that it cannot hear of the lapse first.
 
-use client::namespace::{Lock, LockFamily, LockMode, LockOwner, OpenOptions};
+use std::pin::pin;
+
+use client::namespace::{
+    Access, Changes, Credentials, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT,
+    RenameMode,
+};
 use client::{Buffering, Client, Handle, Options};
 use futures::future::join;
-use tokio::time::sleep;
+use protocol::guest::Right;
+use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, await_leader, scenario, seconds};
 
@@ -121,5 +127,98 @@ fn a_new_epoch_delays_a_write_under_a_lock_by_less_than_a_renewal() {
         let began = site.world.elapsed();
         holder.write(0, b"again").await.unwrap();
         assert!(site.world.elapsed() - began < seconds(1));
+    });
+}
+
+/// Takes the lock file on `b`, and writes the data that it guards.
+async fn take_over(client: &Client) -> Handle {
+    let (data, lock) = (open(client, "data").await, overwrite(client, "lock").await);
+    data.write(0, b"fresh").await.unwrap();
+    lock
+}
+
+/// Whether each kind of change to the file `data` succeeds. They all begin at once.
+async fn changes(client: &Client, data: &Handle) -> [bool; 7] {
+    let outcomes = futures::join!(
+        data.write(0, b"stale"),
+        data.append(b"stale"),
+        data.extend(99),
+        client.truncate(data.id(), 1),
+        client.rename(ROOT, b"data.tmp", ROOT, b"data", RenameMode::Replace),
+        client.unlink(ROOT, b"data"),
+        client.create_path("new", OpenOptions::default()),
+    );
+    let (write, append, extend, truncate, rename, unlink, create) = outcomes;
+    [write, append.map(drop), extend, truncate, rename, unlink, create.map(drop)].map(|it| it.is_ok())
+}
+
+#[test]
+fn a_user_who_has_lost_a_lock_file_changes_nothing_until_it_is_closed() {
+    for how in [Halt::Suspend, Halt::Freeze] {
+        scenario(async |site| {
+            let (a, b) = clients(site, false).await;
+            open(&a, "data.tmp").await;
+            let (data, lock) = (open(&a, "data").await, overwrite(&a, "lock").await);
+            let late = async { changes(&a, &data).await };
+            assert_eq!(halt(site, how, take_over(&b), late).await, [false; 7], "before it knows");
+            assert_eq!(changes(&a, &data).await, [false; 7], "after it knows");
+            // HDF5 and SQLite lock the files that they write.
+            data.lock(exclusive()).await.unwrap();
+            assert!(data.write(0, b"stale").await.is_err());
+            let spare = a.find(ROOT, b"data.tmp").await.unwrap().id;
+            assert!(a.open(spare).await.is_err());
+            a.open_for(spare, Access::READ).await.unwrap();
+            assert_eq!(open(&b, "data").await.read(0, 100).await.unwrap(), "fresh");
+
+            drop(lock);
+            data.write(0, b"again").await.unwrap();
+            open(&a, "new").await;
+        });
+    }
+}
+
+#[test]
+fn a_write_that_was_on_its_way_when_a_lock_file_was_lost_never_lands() {
+    scenario(async |site| {
+        let (a, b) = clients(site, false).await;
+        let (data, _lock) = (open(&a, "data").await, overwrite(&a, "lock").await);
+        data.write(0, b"first").await.unwrap();
+        let (machine, daemons) = (site.world.node("a"), ["m0", "s0", "s1", "s2", "s3", "s4"]);
+        daemons.iter().for_each(|daemon| site.world.cut(&machine, &site.world.node(daemon)));
+        let mut late = pin!(data.write(0, b"stale"));
+        assert!(timeout(seconds(1), &mut late).await.is_err());
+        let _next = machine.freeze(take_over(&b)).await;
+        daemons.iter().for_each(|daemon| site.world.mend(&machine, &site.world.node(daemon)));
+        assert!(late.await.is_err());
+        sleep(seconds(30)).await;
+        assert_eq!(open(&b, "data").await.read(0, 100).await.unwrap(), "fresh");
+    });
+}
+
+#[test]
+fn a_lost_lock_stops_neither_other_users_nor_the_holder_of_a_shared_lock_or_an_appender() {
+    scenario(async |site| {
+        let (a, _) = clients(site, false).await;
+        let (data, lock) = (open(&a, "data").await, overwrite(&a, "lock").await);
+        a.set_attributes(data.id(), Changes { mode: Some(0o666), ..Changes::default() }).await.unwrap();
+        let user = a.as_user(Credentials::new(1000, 1000, []));
+        let (own, shared) =
+            (user.open(data.id()).await.unwrap(), user.open_for(lock.id(), Access::READ).await.unwrap());
+        shared.lock(Lock { family: LockFamily::Range, mode: LockMode::Shared, ..exclusive() }).await.unwrap();
+        assert!(own.pass(1000, Right::Write).is_some() && data.pass(0, Right::Write).is_none());
+
+        // This append has its lock and waits for the servers when the lease lapses.
+        let (machine, servers) =
+            (site.world.node("a"), ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name)));
+        servers.iter().for_each(|server| site.world.cut(&machine, server));
+        let mut append = pin!(own.append(b"late"));
+        assert!(timeout(seconds(1), &mut append).await.is_err());
+        machine.suspend(sleep(LEASE_TIME * 2)).await;
+        sleep(LEASE_TIME).await;
+        servers.iter().for_each(|server| site.world.mend(&machine, server));
+        assert!(append.await.is_err());
+        own.append(b"mine").await.unwrap();
+        user.truncate(data.id(), 0).await.unwrap();
+        assert!(data.write(0, b"stale").await.is_err() && data.pass(0, Right::Write).is_none());
     });
 }

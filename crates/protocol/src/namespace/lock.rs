@@ -61,6 +61,11 @@ impl Lock {
         self.range.start() <= range.end() && range.start() <= self.range.end()
     }
 
+    /// Whether a program may be using it to guard other files, as with `flock LOCKFILE command`.
+    pub fn guards_others(&self) -> bool {
+        self.mode == LockMode::Exclusive && self.family != LockFamily::Append
+    }
+
     /// Whether different owners could not hold both.
     pub fn excludes(&self, other: &Self) -> bool {
         let either_exclusive = self.mode == LockMode::Exclusive || other.mode == LockMode::Exclusive;

@@ -34,6 +34,8 @@ pub struct Credentials {
     pub gid: u32,
     /// The supplementary groups.
     pub groups: Vec<u32>,
+    /// The lease under which the user holds or has lost an exclusive lock. Once it has ended, the user's changes are refused.
+    pub locks_under: Option<super::LeaseId>,
 }
 
 /// A set of the rights to read, write and execute.
@@ -72,11 +74,11 @@ impl BitOr for Access {
 
 impl Credentials {
     /// Root, who is also the default.
-    pub const ROOT: Self = Self { uid: 0, gid: 0, groups: Vec::new() };
+    pub const ROOT: Self = Self { uid: 0, gid: 0, groups: Vec::new(), locks_under: None };
 
     /// Groups beyond [`MAX_GROUPS`] are left out.
     pub fn new(uid: u32, gid: u32, groups: impl IntoIterator<Item = u32>) -> Self {
-        Self { uid, gid, groups: groups.into_iter().take(MAX_GROUPS).collect() }
+        Self { uid, gid, groups: groups.into_iter().take(MAX_GROUPS).collect(), locks_under: None }
     }
 
     /// Whether every check passes.

@@ -55,6 +55,8 @@ pub enum Refusal {
     TooDeep,
     #[error("another client may have buffered writes to the file")]
     Buffered(crate::FileId),
+    #[error("this user has lost an exclusive lock on this node; end the program that held it")]
+    LockLost,
 }
 
 impl Refusal {
@@ -77,7 +79,7 @@ impl Refusal {
             Self::TooManyXattrs | Self::NoSpace => libc::ENOSPC,
             Self::WouldBlock | Self::Buffered(_) => libc::EAGAIN,
             Self::TooManyLocks => libc::ENOLCK,
-            Self::Lapsed => libc::EIO,
+            Self::Lapsed | Self::LockLost => libc::EIO,
         }
     }
 }

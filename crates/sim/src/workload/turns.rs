@@ -8,6 +8,7 @@ use simhost::Dice;
 use tokio::time::{sleep, timeout};
 
 use super::Worker;
+use crate::excuses::{Disturbance, Target};
 
 /// That file's name. No other call uses it.
 pub(crate) const LOCKED: &str = "locked";
@@ -26,6 +27,7 @@ impl Worker {
         self.create(LOCKED, false).await?;
         let mode = dice.weighted(&[(3, LockMode::Exclusive), (1, LockMode::Shared)]);
         let lock = self.new_lock(LockFamily::Range, mode, Lock::EVERYTHING);
+        let _holding = self.note_lock_holder();
         if let Some(turn) = self.begin_turn(&lock).await {
             self.use_turn(turn, mode, dice).await;
             match dice.range(0..3) {
@@ -53,6 +55,12 @@ impl Worker {
         }
         sleep(dice.millis(0..=1000)).await;
         self.read_in_turn(turn).await
+    }
+
+    /// Until the result is dropped, a lapse on this machine may evict all its workers, because they are one user.
+    pub(super) fn note_lock_holder(&self) -> Disturbance {
+        let machine = self.workload.0.ledger.lock().clients[self.number as usize].clone();
+        self.workload.excuses().disturb(Target::LockHolder(machine))
     }
 
     pub(crate) fn new_lock(&self, family: LockFamily, mode: LockMode, range: RangeInclusive<u64>) -> Lock {

@@ -105,8 +105,9 @@ fn a_client_that_is_cut_off_past_its_lease_harms_nothing_when_it_returns_as_root
         wait_until("the lease to lapse", || Ok(is_free()))?;
         trial.await_progress_on([1])?;
         trial.wiring().mend()?;
+        // The load is the same user's, and can change nothing until the holder of the lost lock has gone.
+        holder.wait()?;
         trial.await_recovery()
     })?;
-    holder.wait()?;
     trial.conclude().map(drop)
 }

@@ -1,0 +1,95 @@
+//! A user who loses an exclusive lock stops changing the file system through this client.
+//!
+//! The lock may be a lock file's, as in `flock LOCKFILE command`, and nothing says which files that guards. So while a
+//! user holds one, all that user's changes here depend on the lease:
+//!
+//! - A write needs the lease for each attempt, like a buffered one. If the lease lapses, the service fences every file
+//!   that the client has open before it passes the lock on.
+//! - A request to the service names the lease, and is refused once that has ended.
+//! - The user gets no capability to write, because nothing would stop its holder.
+//!
+//! After a lapse the user is *evicted*, until the descriptors that lost such locks are closed. The lock that an append takes
+//! is not one of them: it guards only that append.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::FileId;
+use protocol::namespace::{LeaseId, Refusal};
+
+use super::{Descriptor, Session, State};
+
+#[derive(Default)]
+pub(super) struct Evictions {
+    /// Who has taken such a lock, and on which file. An entry is removed when it is next found to be out of date.
+    holders: BTreeSet<(u32, FileId)>,
+    /// By user, the descriptors that have lost one, and the lease that it was lost with.
+    lost: BTreeMap<(u32, Descriptor), (FileId, LeaseId)>,
+}
+
+impl Evictions {
+    pub fn note_lock(&mut self, user: u32, file: FileId) {
+        self.holders.insert((user, file));
+    }
+
+    fn lost_by(&self, user: u32) -> impl Iterator<Item = (FileId, LeaseId)> {
+        self.lost.range((user, Descriptor(0))..=(user, Descriptor(u64::MAX))).map(|(_, &lost)| lost)
+    }
+}
+
+impl State {
+    /// The lease that a user's change to `file` depends on, if any. It fails if the user is evicted.
+    ///
+    /// A lock that was lost on `file` itself is left to [`super::Holdings::covers_change`], which lets a descriptor write
+    /// that has locked the file again.
+    pub(super) fn lease_guarding(&mut self, user: u32, file: FileId) -> Result<Option<LeaseId>, Refusal> {
+        if self.evictions.lost_by(user).any(|(locked, _)| locked != file) {
+            return Err(Refusal::LockLost);
+        }
+        Ok(self.lease.filter(|_| self.has_guarding_lock(user)))
+    }
+
+    /// Call it as the lease is lost, before the holdings forget their locks.
+    pub(super) fn evict_holders(&mut self) {
+        let Some(lease) = self.lease else { return };
+        for (&file, open) in &self.files {
+            for (user, descriptor) in open.holdings.guarding_locks() {
+                tracing::warn!(user, %file, "this user can change nothing here until the program that held this lock closes it");
+                self.evictions.lost.insert((user, descriptor), (file, lease));
+            }
+        }
+    }
+
+    /// Call it once the holdings have forgotten the descriptor.
+    pub(super) fn forget_evictions(&mut self, user: u32, file: FileId, descriptor: Descriptor) {
+        self.evictions.lost.remove(&(user, descriptor));
+        if self.evictions.holders.contains(&(user, file)) && !self.has_guarding_lock_on(user, file) {
+            self.evictions.holders.remove(&(user, file));
+        }
+    }
+
+    fn has_guarding_lock(&mut self, user: u32) -> bool {
+        let files = (user, FileId(0))..=(user, FileId(u64::MAX));
+        while let Some(&(_, file)) = self.evictions.holders.range(files.clone()).next() {
+            if self.has_guarding_lock_on(user, file) {
+                return true;
+            }
+            self.evictions.holders.remove(&(user, file));
+        }
+        false
+    }
+
+    fn has_guarding_lock_on(&self, user: u32, file: FileId) -> bool {
+        self.files
+            .get(&file)
+            .is_some_and(|open| open.holdings.guarding_locks().any(|(holder, _)| holder == user))
+    }
+}
+
+impl Session {
+    /// See [`protocol::namespace::Credentials::locks_under`].
+    pub fn locks_under(&self, user: u32) -> Option<LeaseId> {
+        let state = &mut *self.state.lock();
+        let lost = state.evictions.lost_by(user).next().map(|(_, lease)| lease);
+        lost.or_else(|| state.lease.filter(|_| state.has_guarding_lock(user)))
+    }
+}
