@@ -41,6 +41,6 @@ pub use peer::Miss;
 pub use per_user::PerUser;
 pub use protocol::namespace;
 pub use servers::{Options, Servers};
-pub use session::{Buffering, Handle};
+pub use session::{Buffering, Closing, Handle};
 pub use survey::Proxy;
 pub use wallet::Wallet;

@@ -14,6 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::{Place, file_of};
+use crate::locks::announce_close;
 use crate::names::Found;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
@@ -168,6 +169,7 @@ impl Volume {
             drained = handle.drain() => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
+        announce_close(caller, handle).await;
         drained.and(unlocked)
     }
 

@@ -23,6 +23,8 @@ pub struct Holdings {
     wishes: Vec<Wish>,
     /// Descriptors that had a lock when a lease lapsed, and whether an application held it exclusively.
     lost: BTreeMap<Descriptor, bool>,
+    /// See [`protocol::namespace::Claim::closing`].
+    pub(super) closing: BTreeMap<Descriptor, (LockOwner, u64)>,
     pub(super) changes: Outstanding,
     /// Locks that have been released, oldest first, each with how many changes had begun by then. They stay in the
     /// claim until those changes have an outcome: see [`super::changes`].
@@ -55,6 +57,12 @@ impl Holdings {
     /// The user and the descriptor of each lock that may guard other files.
     pub fn guarding_locks(&self) -> impl Iterator<Item = (u32, Descriptor)> {
         self.held.iter().filter(|(lock, _)| lock.guards_others()).map(|(lock, through)| (lock.uid, *through))
+    }
+
+    /// The owner of the `flock` that was taken through a descriptor.
+    pub fn flock_owner(&self, descriptor: Descriptor) -> Option<LockOwner> {
+        let mut own = self.held.iter().filter(|&&(_, through)| through == descriptor);
+        own.find(|(lock, _)| lock.family == LockFamily::Whole).map(|(lock, _)| lock.owner)
     }
 
     pub fn is_lost(&self, descriptor: Descriptor) -> bool {
@@ -184,6 +192,7 @@ impl Holdings {
     /// Forgets a descriptor. Returns whether it had any lock.
     pub fn close(&mut self, descriptor: Descriptor) -> bool {
         self.lost.remove(&descriptor);
+        self.closing.remove(&descriptor);
         let released = self.held.extract_if(.., |(_, through)| *through == descriptor);
         let released = released.map(|(lock, _)| lock).collect();
         self.give_up(released)

@@ -5,6 +5,7 @@
 //! that were made under it: see [`super::changes`].
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use protocol::namespace::{
@@ -70,6 +71,42 @@ impl Handle {
     ) -> Result<()> {
         let watch = &self.0.watch;
         if watch.release(family, owner, &range)? { watch.declare().await } else { Ok(()) }
+    }
+
+    /// For a close that may be the last. `None` if the descriptor holds no `flock`.
+    pub fn begin_close(&self) -> Option<Closing> {
+        let watch = &self.0.watch;
+        let state = &mut *watch.session.state.lock();
+        let number = state.next();
+        let holdings = watch.holdings(state).ok()?;
+        let mark = (holdings.flock_owner(watch.descriptor)?, number);
+        holdings.closing.insert(watch.descriptor, mark);
+        Some(Closing { watch: watch.clone(), mark })
+    }
+}
+
+/// Marks a `flock` as about to go. Once that is announced, a try for the lock waits until the handle or this is dropped.
+pub struct Closing {
+    watch: Arc<Watch>,
+    mark: (LockOwner, u64),
+}
+
+impl Closing {
+    /// Tells the service.
+    pub async fn announce(&self) -> Result<()> {
+        self.watch.session.declare(&self.watch.session.meta, self.watch.id).await
+    }
+}
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        let Watch { session, id, descriptor, .. } = &*self.watch;
+        let state = &mut *session.state.lock();
+        let Ok(holdings) = self.watch.holdings(state) else { return };
+        if holdings.closing.get(descriptor) == Some(&self.mark) {
+            holdings.closing.remove(descriptor);
+            session.declare_later(state, *id);
+        }
     }
 }
 

@@ -33,6 +33,7 @@ pub(crate) use changes::Change;
 use eviction::Evictions;
 pub use handle::Handle;
 use holdings::Holdings;
+pub use locks::Closing;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 use spoilt::Spoilt;
@@ -111,7 +112,8 @@ impl State {
     fn claim(&mut self, file: FileId) -> Claim {
         let serial = self.next();
         let (held, wishes) = self.files.get(&file).map(|open| open.holdings.lists()).unwrap_or_default();
-        Claim { file, serial, held, wishes }
+        let closing = self.files.get(&file).map(|open| open.holdings.closing.values().copied().collect());
+        Claim { file, serial, held, wishes, closing: closing.unwrap_or_default() }
     }
 
     fn add_descriptor(&mut self, id: FileId) -> Option<(Descriptor, File, Arc<Buffer>)> {

@@ -5,10 +5,12 @@
 //! - Waiters are served in order, so readers cannot starve a writer. But a queue can make a deadlock that
 //!   the locks alone would not, so a waiter stands back for earlier ones only for [`COURTESY`] ticks, and not
 //!   at all if its owner holds a lock that they might be waiting for.
+//! - A try is not refused because of a `flock` that was closing when the try arrived. It waits to see whether the lock goes.
+//!   A later close does not hold it up, because that shows that the file was still open.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::namespace::{Claim, LeaseId, Lock, Patience, Ticket, Verdict, Wish};
+use protocol::namespace::{Claim, LeaseId, Lock, LockFamily, LockOwner, Patience, Ticket, Verdict, Wish};
 use tokio::sync::watch;
 
 const COURTESY: u32 = 2;
@@ -24,17 +26,23 @@ pub struct FileLocks {
     queue: Vec<Queued>,
     /// Clients that may hold locks from an earlier leader.
     unheard: BTreeSet<LeaseId>,
+    /// How many claims have been declared, which dates closes and wishes.
+    declarations: u64,
 }
 
 struct Declared {
     serial: u64,
     held: Vec<Lock>,
+    /// For each of [`Claim::closing`], its number and the declaration that first listed it.
+    closing: BTreeMap<LockOwner, (u64, u64)>,
 }
 
 struct Queued {
     lease: LeaseId,
     wish: Wish,
     ticks: u32,
+    /// The declaration that first listed it.
+    arrival: u64,
     verdict: watch::Sender<Option<Verdict>>,
 }
 
@@ -85,17 +93,25 @@ impl FileLocks {
 
     /// Replaces a client's claim, unless it has made a later one.
     pub fn declare(&mut self, lease: LeaseId, claim: Claim) {
-        let Claim { serial, held, mut wishes, .. } = claim;
+        let Claim { serial, held, mut wishes, closing, .. } = claim;
         if self.claims.get(&lease).is_some_and(|declared| declared.serial >= serial) {
             return;
         }
-        self.unheard.remove(&lease);
-        self.claims.insert(lease, Declared { serial, held });
+        self.declarations += 1;
+        let arrival = self.declarations;
+        // What a new leader first hears may have been announced to the old one.
+        let now = if self.unheard.remove(&lease) { 0 } else { arrival };
+        let dated = |(owner, number)| {
+            let known = self.claims.get(&lease).and_then(|declared| declared.closing.get(&owner));
+            (owner, known.copied().filter(|&(other, _)| other == number).unwrap_or((number, now)))
+        };
+        let closing = closing.into_iter().map(dated).collect();
+        self.claims.insert(lease, Declared { serial, held, closing });
 
         let mut new: BTreeSet<Ticket> = wishes.iter().map(|wish| wish.ticket).collect();
         self.queue.retain(|queued| queued.lease != lease || new.remove(&queued.wish.ticket));
         wishes.retain(|wish| new.contains(&wish.ticket));
-        let queued = |wish| Queued { lease, wish, ticks: 0, verdict: watch::Sender::new(None) };
+        let queued = |wish| Queued { lease, wish, ticks: 0, arrival, verdict: watch::Sender::new(None) };
         self.queue.extend(wishes.into_iter().map(queued));
         self.decide();
     }
@@ -148,6 +164,11 @@ impl FileLocks {
         declared.chain(self.queue.iter().filter(|queued| queued.is_held()).map(Queued::owned))
     }
 
+    fn was_closing(&self, held: &Owned, arrival: u64) -> bool {
+        let close = self.claims.get(&held.lease).and_then(|declared| declared.closing.get(&held.lock.owner));
+        held.lock.family == LockFamily::Whole && close.is_some_and(|&(_, since)| since <= arrival)
+    }
+
     fn decide(&mut self) {
         if !self.unheard.is_empty() || !self.queue.iter().any(Queued::is_undecided) {
             return;
@@ -155,7 +176,7 @@ impl FileLocks {
         let mut held: Vec<Owned> = self.held().collect();
         let mut waiting = Vec::new();
         for queued in self.queue.iter().filter(|queued| queued.is_undecided()) {
-            match judge(queued, &held, &waiting) {
+            match judge(queued, &held, &waiting, |obstacle| self.was_closing(obstacle, queued.arrival)) {
                 None => waiting.push(queued.owned()),
                 verdict => drop(queued.verdict.send_replace(verdict)),
             }
@@ -165,11 +186,18 @@ impl FileLocks {
 }
 
 /// The verdict on a wish, or `None` if it must go on waiting.
-fn judge(queued: &Queued, held: &[Owned], ahead: &[Owned]) -> Option<Verdict> {
+fn judge(
+    queued: &Queued,
+    held: &[Owned],
+    ahead: &[Owned],
+    is_closing: impl Fn(&Owned) -> bool,
+) -> Option<Verdict> {
     let wanted = queued.owned();
     let waits = queued.wish.patience == Patience::Wait;
-    if let Some(obstacle) = held.iter().find(|held| held.conflicts(&wanted)) {
-        return (!waits).then(|| Verdict::Blocked(obstacle.lock.clone()));
+    let mut obstacles = held.iter().filter(|held| held.conflicts(&wanted)).peekable();
+    if obstacles.peek().is_some() {
+        let staying = if waits { None } else { obstacles.find(|obstacle| !is_closing(obstacle)) };
+        return staying.map(|obstacle| Verdict::Blocked(obstacle.lock.clone()));
     }
     let stands_back = waits
         && queued.ticks < COURTESY
@@ -184,7 +212,6 @@ mod tests {
 
     use protocol::FileId;
     use protocol::namespace::LockMode::{self, Exclusive, Shared};
-    use protocol::namespace::{LockFamily, LockOwner};
 
     use super::*;
 
@@ -197,7 +224,7 @@ mod tests {
     }
 
     fn holding(serial: u64, held: &[Lock]) -> Claim {
-        Claim { file: FileId(2), serial, held: held.to_vec(), wishes: Vec::new() }
+        Claim { file: FileId(2), serial, held: held.to_vec(), wishes: Vec::new(), closing: Vec::new() }
     }
 
     fn ask(
@@ -238,6 +265,28 @@ mod tests {
             let claim = holding(2, if lease == A { held } else { &[] });
             let expected = if admitted { Verdict::Granted } else { Verdict::Blocked(first.clone()) };
             assert_eq!(*ask(locks, lease, claim, second, Patience::Try).borrow(), Some(expected));
+        }
+    }
+
+    #[test]
+    fn a_try_waits_for_the_outcome_of_a_close_that_came_before_it() {
+        let flock = Lock { family: LockFamily::Whole, ..lock(Exclusive, Lock::EVERYTHING) };
+        let held = std::slice::from_ref(&flock);
+        let closing = |serial, close| Claim { closing: vec![(flock.owner, close)], ..holding(serial, held) };
+        let blocked = Some(Verdict::Blocked(flock.clone()));
+        let outcomes = [
+            (holding(2, &[]), Some(Verdict::Granted)),
+            (holding(2, held), blocked.clone()),
+            (closing(2, 2), blocked),
+            (closing(2, 1), None),
+        ];
+        for (next, verdict) in outcomes {
+            let locks = &mut FileLocks::default();
+            locks.declare(A, closing(1, 1));
+            let tried = ask(locks, B, holding(1, &[]), flock.clone(), Patience::Try);
+            assert_eq!(*tried.borrow(), None);
+            locks.declare(A, next);
+            assert_eq!(*tried.borrow(), verdict);
         }
     }
 

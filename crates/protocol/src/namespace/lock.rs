@@ -119,6 +119,9 @@ pub struct Claim {
     pub held: Vec<Lock>,
     /// What it is asking for, oldest first.
     pub wishes: Vec<Wish>,
+    /// The owners whose `flock` may be about to go, because a descriptor has just been closed, each with a number for that
+    /// close. The kernel says only later whether it was the last.
+    pub closing: Vec<(LockOwner, u64)>,
 }
 
 impl Claim {

@@ -62,6 +62,23 @@ fn closing_any_descriptor_releases_a_processs_range_locks() {
 }
 
 #[test]
+fn a_flock_is_free_on_another_node_once_its_last_close_has_returned_and_not_before() {
+    let [here, there] = on_both(&HEALTHY, "last-close");
+    open(&here);
+    // In a process of its own, because a child that another test starts would share this one's descriptors for a moment.
+    let script = r#"
+        open(THERE, "+<", $ARGV[1]) or die;
+        for $round (1..300) {
+            open(HERE, "+<", $ARGV[0]) && flock(HERE, 2) or die;
+            if ($round % 100 == 0) { POSIX::close(POSIX::dup(fileno HERE)); flock(THERE, 6) and die "it is free too soon" }
+            close(HERE);
+            flock(THERE, 6) or die "it outlived close $round";
+            flock(THERE, 8);
+        }"#;
+    succeed(Command::new("perl").args(["-MPOSIX", "-e", script]).args([here, there]));
+}
+
+#[test]
 fn a_counter_that_is_updated_under_a_lock_loses_nothing() {
     let paths = on_both(&HEALTHY, "counter");
     open(&paths[0]).set_len(8).unwrap();
