@@ -165,8 +165,8 @@ impl Session {
     pub(super) async fn declare(&self, link: &MetaLink, file: FileId) -> Result<()> {
         let (called, declared) = {
             let state = self.state.lock();
-            let Some(open) = state.files.get(&file) else { return Ok(()) };
-            (state.counter, open.declared.clone())
+            // After the last close the claim is empty, and the service must hear that too.
+            (state.counter, state.files.get(&file).map(|open| open.declared.clone()).unwrap_or_default())
         };
         let declare = async {
             let mut declared = declared.lock().await;

@@ -74,6 +74,16 @@ fn a_lock_excludes_others_until_it_is_weakened_unlocked_or_closed() {
 }
 
 #[test]
+fn the_last_close_passes_a_lock_on_without_waiting_for_a_tick() {
+    scenario(async |site| {
+        let [holder, next, _] = shared_file(site).await;
+        holder.lock(everything()).await.unwrap();
+        drop(holder);
+        timeout(seconds(1) / 20, next.lock(everything())).await.expect("it is prompt").unwrap();
+    });
+}
+
+#[test]
 fn a_lock_and_its_waiter_are_kept_through_an_outage_longer_than_a_lease() {
     scenario(async |site| {
         let [holder, waiter, _] = shared_file(site).await;
@@ -141,7 +151,7 @@ fn a_truncate_that_was_held_up_while_its_lock_lapsed_fails_and_changes_nothing()
         successor.lock(everything()).await.unwrap();
         successor.write(0, b"fresh").await.unwrap();
         site.world.mend(&machine, &leader);
-        assert!(matches!(late.await, Err(Error::Refused(Refusal::Lapsed))));
+        assert!(matches!(late.await, Err(Error::Refused(Refusal::LockLost))));
         assert!(matches!(truncate(0).await, Err(Error::Refused(Refusal::Lapsed))));
         assert_eq!(successor.read(0, 5).await.unwrap(), "fresh");
     });
