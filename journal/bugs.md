@@ -629,8 +629,7 @@ The scenario failed in 6 of 60 seeds before, and in none after.
 *Seed 25211905 at `cc87a32`,* reported as a stale read of a buffered file. A worker's open for reading had failed, so it kept its write-only descriptor, but was already labelled a reader.
 The label now comes from the open that succeeded. The seed replays with the same calls, and passes.
 
-## Open: a voter that is taken in again can depose the leader
+## A voter that is taken in again could depose the leader
 
-*Seed 25040515 at `cc87a32`. Not fixed. No answer was wrong.* Two voters stood in the same term, and the loser's disk hung. It lost its seat, but kept its vote for itself. When it was
+*Seed 25040515 at `cc87a32`. Since fixed, as [M11](bugs/M11-returning-voter-deposes-the-leader.md). No answer was wrong.* Two voters stood in the same term, and the loser's disk hung. It lost its seat, but kept its vote for itself. When it was
 taken in again, that vote outranked the leader's, because openraft orders votes by term and then by id. The election that followed outlasted a truncate's deadline of 2 s.
-The leader could ask for the returning voter's vote first, and hand over if that is higher. That is untried.

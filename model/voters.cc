@@ -1,7 +1,11 @@
-// A model of the metadata service's voters: Raft, in which one disk may go back in time.
+// A model of the metadata service's voters: Raft, in which two disks may go back in time.
 //
-// The claim: if every set of voters is even, any two majorities share two voters. One of the two has forgotten
-// nothing, so Raft's proof holds as it stands. `Rules` lists what else the claim needs.
+// If every set of voters is even, any two majorities share two voters, which outvotes one old disk. For the second, a
+// voter that restarts is *unproven* until it has caught up with a leader. A set of voters is *sufficient* if every
+// majority has a member in it that has forgotten nothing, even if two of its unproven members have old disks.
+//
+//   - An election needs the votes of a sufficient set. If that is a bare majority, the candidate asks each again.
+//   - An unproven voter follows no leader until that leader has polled a sufficient set and found no later ballot.
 //
 //   V1  A committed entry is never replaced, and no two entries have the same ballot and index.
 //   V2  A read that the leader confirms with a majority sees every entry that was committed before the read began.
@@ -28,11 +32,15 @@ struct Rules {
   int neverResume = 1;   // A node that restarts is a follower, even if its disk says that it led.
   int joint = 1;         // A change of voters passes through a stage that needs majorities of both sets.
   int readMajority = 1;  // A read is confirmed by a majority. Otherwise half of the voters are enough.
-  int oldDisks = 1;      // How many disks go back. The same disk may go back any number of times.
+  int sufficient = 1;    // An election needs a sufficient set. Otherwise any majority will do.
+  int askAgain = 1;      // A bare majority counts only if each still holds the ballot after all have granted it.
+  int vouch = 1;         // An unproven voter follows only a leader that has polled a sufficient set since it restarted.
+  int catchUp = 1;       // It is proven only once it has that leader's log. Otherwise the poll is enough.
+  int oldDisks = 2;      // How many disks go back. The same disk may go back any number of times.
   int walks = 100'000;
 } rules;
 
-constexpr int SPARES = 2, MAX_NODES = 8, STEPS = 120;
+constexpr int SPARES = 2, MAX_NODES = 10, STEPS = 200;
 
 using Set = unsigned;  // One bit for each node.
 // term * MAX_NODES + candidate. As in openraft, ballots are totally ordered, and each belongs to one candidate.
@@ -48,6 +56,14 @@ struct Membership {
   bool isQuorum(Set nodes, bool halfIsEnough = false) const {
     auto carries = [&](Set voters) { return 2 * std::popcount(nodes & voters) + halfIsEnough > std::popcount(voters); };
     return carries(outgoing) && carries(incoming);
+  }
+
+  bool isSufficient(Set nodes, Set unproven) const {
+    auto suffices = [&](Set voters) {
+      int silent = std::popcount(voters & ~nodes), suspects = std::min(2, std::popcount(voters & nodes & unproven));
+      return silent == 0 || silent + suspects <= std::popcount(voters) / 2;
+    };
+    return isQuorum(nodes) && suffices(outgoing) && suffices(incoming);
   }
 };
 
@@ -76,13 +92,21 @@ struct Memory {
   size_t committed = 0;                          // Zero until an entry of this leader's own is committed.
   size_t readMustSee = 0;                        // Zero unless a read is under way.
   Set readConfirmers = 0;
+  Set asked = 0;                          // Whom a candidate is asking again, or a leader is polling for.
+  Set answered = 0, unproven = 0;         // Who has answered that, and which of them were unproven.
+  std::array<int, MAX_NODES> askedBoot{};  // In which boot each asked the leader for the poll.
 };
 
 struct Node {
   Disk disk, copy;
   Memory memory;
   int boot = 0;
+  bool proven = true;
+  Ballot follows = 0;                    // The least ballot that it may follow in this boot.
+  std::pair<Ballot, size_t> target = {};  // It is proven once its log ends here or later.
 };
+
+constexpr Ballot NONE = 1 << 30;
 
 // A request for a vote, or a leader's log. A reply reaches the sender only in the boot that sent the request.
 struct Message {
@@ -101,6 +125,7 @@ class Walk {
     Set founders = first(rules.founders ? rules.founders : rules.voters);
     history = {{0, 0, {founders, founders}}};
     for (Node& node : nodes) node.disk.log = node.copy.log = history;
+    while (std::popcount(forgetful) < rules.oldDisks) forgetful |= only(below(rules.voters));
     for (int step = 0; step < STEPS && !violation; step++) takeStep();
   }
 
@@ -108,7 +133,9 @@ class Walk {
   std::mt19937_64& random;
   std::vector<Node> nodes;
   std::vector<Message> network;
-  Set rolledBack = 0;
+  Set forgetful = 0;  // The nodes whose disks may go back.
+  int calm = 1 << below(3);  // The higher, the fewer restarts.
+  bool reshuffles = oneIn(2);  // Whether the voters change.
   Set reachable = ~0u;  // A partition: messages flow only within this set, or within the rest.
   int values = 0;
 
@@ -120,24 +147,38 @@ class Walk {
     // Leaders act more often than other nodes, or few walks would commit anything.
     for (int tries = 2; tries > 0 && nodes[id].memory.role != LEADER; tries--) id = below(nodes.size());
     Node& node = nodes[id];
-    switch (below(12)) {
-      case 0: node.copy = node.disk; break;
-      case 1: restart(id, oneIn(2)); break;
-      case 2: reachable = oneIn(3) ? ~0u : random(); break;
+    switch (below(14)) {
+      case 0: if (oneIn(calm)) copyDisks(); break;
+      case 1: if (oneIn(calm)) restartSome(id); break;
+      case 2: if (oneIn(2)) reachable = oneIn(3) ? ~0u : random(); break;
       case 3: if (!network.empty()) deliver(network[below(network.size())], below(nodes.size())); break;
       case 4: if (node.memory.role == LEADER) read(id); break;
+      case 5: case 6: node.memory.role == LEADER ? vouch(id) : askAgain(id); break;
       default: node.memory.role == LEADER ? lead(id) : campaign(id);
     }
   }
 
+  void copyDisks() {
+    for (Node& node : nodes) node.copy = oneIn(4) ? node.copy : node.disk;
+  }
+
+  // Old disks do the most harm together, and when the partition changes at the same moment.
+  void restartSome(int id) {
+    if (oneIn(3)) return restart(id, false);
+    for (size_t other = 0; other < nodes.size(); other++) {
+      if (forgetful & only(other) && !oneIn(4)) restart(other, !oneIn(8));
+    }
+    if (oneIn(2)) reachable = ~reachable | forgetful;
+  }
+
   void restart(int id, bool withOldDisk) {
     Node& node = nodes[id];
-    if (withOldDisk && std::popcount(rolledBack | only(id)) <= rules.oldDisks) {
-      rolledBack |= only(id);
-      node.disk = node.copy;
-    }
+    if (withOldDisk) node.disk = node.copy;
     node.boot++;
     node.memory = {};
+    node.proven = false;
+    node.follows = rules.vouch ? NONE : 0;
+    node.target = {NONE, 0};
     if (!rules.neverResume && node.disk.won == node.disk.promised) node.memory.role = LEADER;
   }
 
@@ -146,9 +187,52 @@ class Walk {
     Membership voters = node.disk.membership();
     if (!((voters.outgoing | voters.incoming) & only(id)) || oneIn(2)) return;
     node.disk.promised = (node.disk.promised / MAX_NODES + 1) * MAX_NODES + id;
-    node.memory = {.role = CANDIDATE, .votes = only(id)};
+    node.memory = {.role = CANDIDATE, .votes = only(id), .unproven = node.proven ? 0 : only(id)};
     broadcast(id);
     tally(id);
+  }
+
+  Set side(int id) const { return reachable & only(id) ? reachable : ~reachable; }
+
+  // Hears from some of `whom`, and counts those whose ballot passes the test. One call need not finish the poll.
+  void poll(int id, Set whom, auto counts) {
+    Memory& memory = nodes[id].memory;
+    for (size_t other = 0; other < nodes.size(); other++) {
+      if (!(whom & side(id) & only(other)) || oneIn(8) || !counts(nodes[other].disk.promised)) continue;
+      memory.answered |= only(other);
+      memory.unproven |= nodes[other].proven ? 0 : only(other);
+    }
+  }
+
+  // A candidate with a majority asks those who granted its ballot whether they still hold it.
+  void askAgain(int id) {
+    Node& node = nodes[id];
+    if (node.memory.role != CANDIDATE || !node.disk.membership().isQuorum(node.memory.votes)) return;
+    if (!node.memory.asked) node.memory.asked = node.memory.votes;
+    poll(id, node.memory.asked, [&](Ballot ballot) { return ballot == node.disk.promised; });
+    tally(id);
+  }
+
+  // A leader polls the voters on behalf of those that have restarted, and then lets them follow it.
+  void vouch(int id) {
+    auto& [disk, copy, memory, boot, proven, follows, target] = nodes[id];
+    if (!memory.asked) {
+      memory.answered = memory.unproven = 0;
+      for (size_t other = 0; other < nodes.size(); other++) {
+        if (!nodes[other].proven && side(id) & only(other)) memory.asked |= only(other);
+        memory.askedBoot[other] = nodes[other].boot;
+      }
+    }
+    poll(id, ~0u, [&](Ballot ballot) { return ballot <= disk.promised; });
+    if (!disk.membership().isSufficient(memory.answered, memory.unproven)) return;
+    for (size_t other = 0; other < nodes.size(); other++) {
+      Node& node = nodes[other];
+      if (!(memory.asked & only(other)) || node.boot != memory.askedBoot[other] || node.follows < disk.promised) continue;
+      node.follows = disk.promised;
+      node.target = disk.end();
+      node.proven |= !rules.catchUp;
+    }
+    memory.asked = 0;
   }
 
   void lead(int id) {
@@ -158,7 +242,7 @@ class Walk {
     if (mayChange && next.outgoing != next.incoming) {
       next.outgoing = next.incoming;
       changes++;
-    } else if (mayChange && oneIn(2)) {
+    } else if (mayChange && (reshuffles || rules.founders) && oneIn(2)) {
       next.incoming = 0;
       while (std::popcount(next.incoming) < rules.voters) next.incoming |= only(below(nodes.size()));
       if (!rules.joint) next.outgoing = next.incoming;
@@ -176,7 +260,8 @@ class Walk {
     if (!memory.committed) return;
     if (!memory.readMustSee) memory.readMustSee = history.size(), memory.readConfirmers = only(id);
     for (size_t other = 0; other < nodes.size(); other++) {
-      if (!oneIn(4) && nodes[other].disk.promised == nodes[id].disk.promised) memory.readConfirmers |= only(other);
+      Ballot ballot = nodes[other].disk.promised;
+      if (side(id) & only(other) && !oneIn(4) && ballot == nodes[id].disk.promised && ballot >= nodes[other].follows) memory.readConfirmers |= only(other);
     }
     if (nodes[id].disk.membership().isQuorum(memory.readConfirmers, !rules.readMajority)) {
       if (memory.committed < memory.readMustSee) violation = "V2 a read missed a committed entry";
@@ -186,9 +271,8 @@ class Walk {
 
   void broadcast(int id) {
     network.push_back({nodes[id].memory.role, id, nodes[id].boot, nodes[id].disk});
-    Set side = reachable & only(id) ? reachable : ~reachable;
     for (size_t other = 0; other < nodes.size(); other++) {
-      if (side & only(other) && !oneIn(6)) deliver(network.back(), other);
+      if (side(id) & only(other) && !oneIn(6)) deliver(network.back(), other);
     }
   }
 
@@ -200,9 +284,12 @@ class Walk {
     if (message.kind == CANDIDATE) {
       if (message.disk.end() < node.disk.end() || (rules.ballotOnce && ballot == node.disk.promised)) return;
       if (replyArrives) sender.memory.votes |= only(id);
+      if (replyArrives && !node.proven) sender.memory.unproven |= only(id);
     } else {
+      if (ballot < node.follows) return;
       size_t count = oneIn(4) ? 1 + below(message.disk.log.size()) : message.disk.log.size();
       copyEntries(message.disk.log, count, node.disk.log);
+      node.proven |= node.disk.end() >= node.target;
       // The leader keeps the highest acknowledgement, though the follower may have forgotten it since.
       if (replyArrives) sender.memory.acknowledged[id] = std::max(sender.memory.acknowledged[id], count);
     }
@@ -222,11 +309,20 @@ class Walk {
     }
   }
 
+  static bool hasWon(Membership voters, const Memory& memory) {
+    if (!rules.sufficient) return voters.isQuorum(memory.votes);
+    // Any of them may have forgotten its vote since, so without asking again they all count as unproven.
+    return voters.isSufficient(memory.votes, rules.askAgain ? ~0u : memory.unproven) ||
+           voters.isSufficient(memory.answered, memory.unproven);
+  }
+
   // Counts a candidate's votes, or a leader's acknowledgements.
   void tally(int id) {
-    auto& [disk, copy, memory, boot] = nodes[id];
-    if (memory.role == CANDIDATE && disk.membership().isQuorum(memory.votes)) {
-      memory.role = LEADER;
+    auto& [disk, copy, memory, boot, proven, follows, target] = nodes[id];
+    if (memory.role == CANDIDATE && hasWon(disk.membership(), memory)) {
+      memory = {.role = LEADER};
+      proven = true;
+      follows = std::min(follows, disk.promised);
       disk.won = disk.promised;
       append(nodes[id], disk.membership());
     }
@@ -251,7 +347,9 @@ int main(int count, char** arguments) {
   std::map<std::string, int*> names = {
       {"voters", &rules.voters},     {"founders", &rules.founders}, {"ballotOnce", &rules.ballotOnce},
       {"joint", &rules.joint},       {"oldDisks", &rules.oldDisks}, {"neverResume", &rules.neverResume},
-      {"walks", &rules.walks},       {"readMajority", &rules.readMajority}};
+      {"walks", &rules.walks},       {"readMajority", &rules.readMajority},
+      {"vouch", &rules.vouch},       {"sufficient", &rules.sufficient},
+      {"catchUp", &rules.catchUp},   {"askAgain", &rules.askAgain}};
   for (std::string setting : std::vector<std::string>(arguments + 1, arguments + count)) {
     size_t equals = setting.find('=');
     *names.at(setting.substr(0, equals)) = std::stoi(setting.substr(equals + 1));

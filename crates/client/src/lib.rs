@@ -35,7 +35,7 @@ pub use error::{Error, Result};
 pub use file::{File, Measure};
 pub use layout_check::LayoutCheck;
 pub use liveness::Liveness;
-pub use meta_link::{Inspection, MetaError, MetaLink, Outage, VoterState};
+pub use meta_link::{GiveUpError, Inspection, MetaError, MetaLink, Outage, VoterState};
 pub use names::{Client, Created, Stripes};
 pub use peer::Miss;
 pub use per_user::PerUser;

@@ -6,7 +6,7 @@ use protocol::wire;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::network::{Body, Letter, Reply};
+use crate::network::{Attested, Body, Letter, Reply};
 use crate::summary::Summary;
 use crate::types::{Types, Vote, VoterId};
 
@@ -19,14 +19,20 @@ pub fn forge_letter<'de, D: Deserializer<'de>>(to: VoterId, source: D) -> Result
 pub fn forge_reply<'de, D: Deserializer<'de>>(letter: &[u8], source: D) -> Result<Bytes, D::Error> {
     match wire::decode::<Letter>(letter).map_err(D::Error::custom)?.body {
         Body::Summary => Summary::deserialize(source).map(reply),
-        Body::Append(_) => StreamAppendResult::<Types>::deserialize(source).map(reply),
-        Body::PreVote(_) | Body::Vote(_) => VoteResponse::<Types>::deserialize(source).map(reply),
+        Body::Append(_) => StreamAppendResult::<Types>::deserialize(source).map(attested),
+        Body::PreVote(_) | Body::Vote(_) => VoteResponse::<Types>::deserialize(source).map(attested),
         Body::TakeOver(_) => TransferLeaderResponse::<Types>::deserialize(source).map(reply),
         Body::Muster => Option::<Vote>::deserialize(source).map(reply),
         Body::Headroom => <(u64, u64)>::deserialize(source).map(reply),
-        Body::Page(_) => Ok(reply(())),
+        Body::Poll => Attested::<Option<Vote>>::deserialize(source).map(reply),
+        Body::Page(_) | Body::Clear(_) => Ok(reply(())),
         Body::Install { .. } => SnapshotResponse::<Types>::deserialize(source).map(reply),
     }
+}
+
+/// A random anchor would keep nearly every reply from reaching Raft.
+fn attested(value: impl Serialize) -> Bytes {
+    reply(Attested { doubt: None, anchor: None, reply: value })
 }
 
 fn reply(value: impl Serialize) -> Bytes {

@@ -8,7 +8,7 @@
 //! with its vault, so one that was wiped returns as a stranger (`replica`). And voters find one another by id, wherever
 //! they have moved (`addresses`).
 //!
-//! # One old disk loses nothing
+//! # Two old disks lose nothing
 //!
 //! A voter whose disk has gone back in time has forgotten votes and entries, and cannot tell. But two majorities of
 //! an **even** number of voters share at least two voters: four of six and another four of six, say. One of those two
@@ -17,8 +17,10 @@
 //! - Every set of voters is even, from the first entry of the log on, and changes by joint consensus (`roster`).
 //! - A voter never grants the same ballot twice, and a leader that restarts is a follower (`seat`). Otherwise a
 //!   leader with an old disk could write two different entries under one term and index.
+//! - A second old disk is outvoted because a voter that restarts must catch up before it counts in full (`proof`).
 //!
-//! `model/voters.cc` checks these rules, and fails without any one of them.
+//! `model/voters.cc` checks these rules, and fails without any one of them. If most disks go back, the log forks, and
+//! `ancestry` keeps the two branches apart.
 //!
 //! ```text
 //!  replica --> seat (one run of a voter) --> openraft --> log, machine, snapshot --> the vault
@@ -27,12 +29,14 @@
 
 mod abdication;
 mod addresses;
+mod ancestry;
 mod answers;
 mod forgery;
 mod log;
 mod machine;
 mod muster;
 mod network;
+mod proof;
 mod pulse;
 pub mod recovery;
 mod replica;

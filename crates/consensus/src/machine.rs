@@ -13,7 +13,7 @@ use vault::{Tables, Vault};
 use crate::snapshot::{self, Image, Snapshot};
 use crate::tables::{APPLIED, MEMBERSHIP, TENURE};
 use crate::types::{Entry, LogId, Membership, SnapshotMeta, Step, Types};
-use crate::{Apply, answers};
+use crate::{Apply, ancestry, answers};
 
 #[derive(Clone)]
 pub(crate) struct Machine {
@@ -31,6 +31,7 @@ impl Machine {
     pub fn apply_entry(&self, entry: Entry) -> Result<Option<Bytes>, vault::Error> {
         let tables = &mut self.vault.lock();
         let mut answer = None;
+        ancestry::record(tables, &entry)?;
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(voters) => {

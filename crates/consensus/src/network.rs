@@ -12,8 +12,8 @@ use host::Host;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, StreamAppendResult,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
@@ -23,14 +23,18 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use transport::{ClusterKey, Link, Message, Service};
+use vault::Vault;
 
 use crate::addresses::AddressBook;
+use crate::ancestry::{self, Anchor};
+use crate::proof::{self, Clearance, Doubt, Election, Proof};
 use crate::scrutiny::{fit_to, is_reachable};
 use crate::snapshot::{Image, Page, Snapshot};
+use crate::summary::Summary;
 use crate::types::{SnapshotMeta, Types, Vote, VoterId};
 
 /// How long a voter has to answer. This bounds no failover: it only starts a lost exchange again.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
 /// How long it has to install a snapshot.
 const INSTALL_PATIENCE: Duration = Duration::from_secs(600);
 /// When links to more addresses than this have been kept, most are to former voters.
@@ -53,9 +57,25 @@ pub(crate) enum Body {
     Vote(VoteRequest<Types>),
     TakeOver(TransferLeaderRequest<Types>),
     Page(Page),
-    Install { transfer: u64, pages: u64, vote: Vote, meta: SnapshotMeta },
+    Install {
+        transfer: u64,
+        pages: u64,
+        vote: Vote,
+        meta: SnapshotMeta,
+    },
     Muster,
     Headroom,
+    /// Asks for the voter's vote, whether or not it is proven.
+    Poll,
+    Clear(Clearance),
+}
+
+/// The reply to a ballot, an append or a poll, with what the caller needs to decide whether it counts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Attested<T> {
+    pub doubt: Option<Doubt>,
+    pub anchor: Option<Anchor>,
+    pub reply: T,
 }
 
 /// The encoded reply, or why there is none.
@@ -70,6 +90,10 @@ pub(crate) enum Silence {
     AlreadyGranted,
     #[error("{0}")]
     Failed(String),
+    #[error("it has restarted, and no leader has vouched for it yet")]
+    Unproven,
+    #[error("its log contradicts this one")]
+    Contradicts,
 }
 
 impl Silence {
@@ -81,17 +105,30 @@ impl Silence {
 /// One voter's links to the others.
 #[derive(Clone)]
 pub(crate) struct Network {
-    host: Host,
+    pub host: Host,
     key: ClusterKey,
-    id: VoterId,
+    pub id: VoterId,
     address: String,
     pub addresses: AddressBook,
     message_bytes: usize,
     links: Arc<Mutex<BTreeMap<String, Link>>>,
+    vault: Vault,
+    pub proof: Arc<Proof>,
+    /// This voter's latest.
+    election: Arc<Mutex<Option<Arc<Election>>>>,
+    /// The members that hold another history, each with the vote by which this voter led when it found that out.
+    diverged: Arc<Mutex<BTreeMap<VoterId, Vote>>>,
 }
 
 impl Network {
-    pub fn new(host: &Host, config: &crate::Config, addresses: &AddressBook, id: VoterId) -> Self {
+    pub fn new(
+        host: &Host,
+        config: &crate::Config,
+        addresses: &AddressBook,
+        id: VoterId,
+        vault: &Vault,
+        proof: Proof,
+    ) -> Self {
         Self {
             host: host.clone(),
             key: config.key.clone(),
@@ -100,6 +137,38 @@ impl Network {
             addresses: addresses.clone(),
             message_bytes: config.tuning.message_bytes,
             links: Arc::default(),
+            vault: vault.clone(),
+            proof: Arc::new(proof),
+            election: Arc::default(),
+            diverged: Arc::default(),
+        }
+    }
+
+    pub fn summary(&self) -> Result<Summary, Silence> {
+        Summary::of(&self.vault.lock()).map_err(Silence::failed)
+    }
+
+    /// `None` if this voter is proven.
+    pub fn doubt(&self) -> Result<Option<Doubt>, Silence> {
+        self.proof.doubt(|| Ok(Summary::of(&self.vault.lock())?.last)).map_err(Silence::failed)
+    }
+
+    /// Whether this voter's log holds all that the voter with this anchor has applied.
+    pub fn holds(&self, anchor: Option<Anchor>) -> Result<bool, Silence> {
+        anchor.map_or(Ok(true), |anchor| ancestry::holds(&self.vault.lock(), anchor)).map_err(Silence::failed)
+    }
+
+    /// Whether this voter has found, as the leader that won `vote`, that a member holds another history.
+    pub fn has_diverged(&self, member: VoterId, vote: Vote) -> bool {
+        self.diverged.lock().get(&member) == Some(&vote)
+    }
+
+    fn election(&self, ballot: Vote) -> Result<Arc<Election>, Silence> {
+        let mut latest = self.election.lock();
+        match &*latest {
+            Some(election) if election.ballot == ballot => Ok(election.clone()),
+            Some(election) if election.ballot > ballot => Err(Silence::failed("a later ballot has begun")),
+            _ => Ok(latest.insert(Arc::new(Election::new(self, ballot)?)).clone()),
         }
     }
 
@@ -134,7 +203,7 @@ impl RaftNetworkFactory<Types> for Network {
 /// Another voter.
 pub(crate) struct Peer {
     network: Network,
-    id: VoterId,
+    pub id: VoterId,
     recorded: String,
 }
 
@@ -161,7 +230,7 @@ impl Peer {
         body: Body,
         is_credible: impl FnOnce(&T) -> bool,
     ) -> Result<T, RPCError<Types>> {
-        self.ask(body, PATIENCE, is_credible).await.map_err(|silence| Unreachable::new(&silence).into())
+        self.ask(body, PATIENCE, is_credible).await.map_err(unreachable)
     }
 
     /// A peer may know a vote in this voter's own name, above the one `sent`, from before its disk went back.
@@ -173,10 +242,71 @@ impl Peer {
         vote
     }
 
-    async fn canvass(&self, body: Body, sent: Vote) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let mut reply = self.call(body, |reply: &VoteResponse<Types>| is_reachable(&reply.vote)).await?;
-        reply.vote = self.disown(reply.vote, sent);
-        Ok(reply)
+    async fn canvass(&self, body: Body, sent: Vote) -> Result<Attested<VoteResponse<Types>>, Silence> {
+        let is_credible = |it: &Attested<VoteResponse<Types>>| is_reachable(&it.reply.vote);
+        let mut answer = self.ask(body, PATIENCE, is_credible).await?;
+        answer.reply.vote = self.disown(answer.reply.vote, sent);
+        if answer.reply.vote_granted && !self.network.holds(answer.anchor)? {
+            return Err(Silence::Contradicts);
+        }
+        Ok(answer)
+    }
+
+    /// Asks for a vote. One that is granted is held back until the election is won.
+    async fn solicit(&self, request: VoteRequest<Types>) -> Result<VoteResponse<Types>, Silence> {
+        let (own_log, election) = (request.last_log_id, self.network.election(request.vote)?);
+        match self.canvass(Body::Vote(request), election.ballot).await {
+            Ok(Attested { doubt, reply, .. }) if reply.vote_granted => {
+                let is_won = election.count(&self.network, self.id, doubt).await;
+                is_won
+                    .then_some(reply)
+                    .ok_or_else(|| Silence::failed("too few voters that have caught up voted"))
+            }
+            refusal => {
+                election.miss(refusal.as_ref().is_ok_and(|it| it.reply.last_log_id > own_log));
+                refusal.map(|it| it.reply)
+            }
+        }
+    }
+
+    pub async fn poll(&self) -> Result<Attested<Option<Vote>>, Silence> {
+        self.ask(Body::Poll, PATIENCE, |it: &Attested<Option<Vote>>| it.reply.iter().all(is_reachable)).await
+    }
+
+    /// Sends entries, after vouching for the voter if it needs that. One that holds another history is only polled.
+    async fn append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<StreamAppendResult<Types>, Silence> {
+        let (network, sent) = (&self.network, request.vote);
+        if !network.has_diverged(self.id, sent) {
+            match self.offer(request.clone()).await {
+                Err(Silence::Unproven | Silence::Contradicts) => {}
+                result => return result,
+            }
+        }
+        let Attested { doubt, anchor, reply: vote } = self.poll().await?;
+        if let Some(higher) = vote.filter(|vote| vote.leader_id > sent.leader_id) {
+            return Ok(Err(StreamAppendError::HigherVote(higher)));
+        }
+        if !network.holds(anchor)? {
+            network.diverged.lock().insert(self.id, sent);
+            return Err(Silence::Contradicts);
+        }
+        network.diverged.lock().remove(&self.id);
+        if let Some(doubt) = doubt {
+            proof::vouch(network, self, sent, doubt).await?;
+        }
+        self.offer(request).await
+    }
+
+    async fn offer(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<StreamAppendResult<Types>, Silence> {
+        let fits = fit_to(&request);
+        let answer = self.ask(Body::Append(request), PATIENCE, |it: &Attested<_>| fits(&it.reply)).await?;
+        if self.network.holds(answer.anchor)? { Ok(answer.reply) } else { Err(Silence::Contradicts) }
     }
 
     async fn send_snapshot(
@@ -206,6 +336,10 @@ impl Peer {
     }
 }
 
+fn unreachable(silence: Silence) -> RPCError<Types> {
+    Unreachable::new(&silence).into()
+}
+
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Image;
 
@@ -214,8 +348,8 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let (sent, fits) = (request.vote, fit_to(&request));
-        let mut result = self.call(Body::Append(request), fits).await?;
+        let sent = request.vote;
+        let mut result = self.append(request).await.map_err(unreachable)?;
         if let Err(StreamAppendError::HigherVote(higher)) = &mut result {
             *higher = self.disown(*higher, sent);
         }
@@ -229,7 +363,7 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         // It asks about the term after its own.
         let own = Vote::new(request.vote.leader_id.term.saturating_sub(1), self.network.id);
-        self.canvass(Body::PreVote(request), own).await
+        self.canvass(Body::PreVote(request), own).await.map(|it| it.reply).map_err(unreachable)
     }
 
     async fn vote(
@@ -237,8 +371,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let own = request.vote;
-        self.canvass(Body::Vote(request), own).await
+        self.solicit(request).await.map_err(unreachable)
     }
 
     async fn transfer_leader(

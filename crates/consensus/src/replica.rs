@@ -27,6 +27,7 @@ use crate::pulse::Pulse;
 use crate::recovery::Stage;
 use crate::seat::{Failure, Seat};
 use crate::summary::Summary;
+use crate::tables::VOTE;
 use crate::{Config, Tenure, VoterId, may_be_seated, recovery};
 
 /// The least and the greatest pause before a failed vault is opened again.
@@ -66,6 +67,8 @@ enum Wish {
     /// Make one if there is none.
     Enlist,
     Dismiss,
+    /// Dismiss the voter, but keep its files.
+    SetAside,
     Stop,
 }
 
@@ -96,6 +99,34 @@ impl Replica {
     /// The id of this node's voter, which is made if there is none. It waits while the disk is failing.
     pub async fn enlist(&self) -> VoterId {
         self.shared.occupied().await.id
+    }
+
+    /// Whether this node's voter has ever voted or followed a leader.
+    pub fn has_a_past(&self) -> bool {
+        self.peek(|tables| tables.get(VOTE, &())).is_none_or(|vote| vote.is_some())
+    }
+
+    /// Gets rid of this node's voter if it is `unwanted`, and then enlists. With `keep`, the files are set aside.
+    pub async fn renew(&self, unwanted: VoterId, keep: bool) -> VoterId {
+        let mut seats = self.shared.seat.subscribe();
+        while seats.borrow_and_update().as_ref().is_some_and(|seat| seat.id == unwanted) {
+            self.shared.ask_for(if keep { Wish::SetAside } else { Wish::Dismiss });
+            // Another request may have changed the wish before it was seen.
+            drop(timeout(BACK_OFF.0, seats.changed()).await);
+        }
+        self.enlist().await
+    }
+
+    /// Whether a majority of the voters answers this one, but too many of them have restarted to go on without the rest.
+    pub fn awaits_voters(&self) -> bool {
+        self.shared.seat.borrow().as_ref().is_some_and(|seat| seat.proof().awaits_voters())
+    }
+
+    /// Takes an operator's word that these voters are lost, so that no election in the next minute waits for them.
+    pub fn give_up(&self, voters: impl IntoIterator<Item = VoterId>) {
+        if let Some(seat) = &*self.shared.seat.borrow() {
+            seat.proof().give_up(voters);
+        }
     }
 
     /// Begins the log of a new service with its first voters, which include this node's. It does nothing if the
@@ -303,6 +334,10 @@ impl Shared {
         match outcome? {
             Wish::Stop | Wish::Resume => {}
             Wish::Enlist => self.set_aside("superseded").await,
+            Wish::SetAside => {
+                self.set_aside("forgotten").await;
+                self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
+            }
             Wish::Dismiss => {
                 Vault::wipe(&self.host, &self.config.dir).await?;
                 self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
@@ -339,7 +374,7 @@ impl Shared {
         let outcome = tokio::select! {
             biased;
             error = vault.failed() => Err(error.into()),
-            wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::Stop)) => Ok(wish),
+            wish = self.wished(|wish| matches!(wish, Wish::Dismiss | Wish::SetAside | Wish::Stop)) => Ok(wish),
             () = self.superseded() => Ok(Wish::Resume),
             error = scrub(vault) => Err(error.into()),
             never = self.pulse.watch(vault, &self.tenure) => match never {},

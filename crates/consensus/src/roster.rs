@@ -36,6 +36,8 @@ pub struct Member {
     pub silence: Option<Duration>,
     /// How many entries it lacks, if it is known to have any.
     pub lag: Option<u64>,
+    /// Whether it holds a history that a restore has made the service forget. It can never catch up.
+    pub has_diverged: bool,
 }
 
 impl Tenure {
@@ -57,6 +59,7 @@ impl Tenure {
                 leads,
                 silence: if leads { Some(Duration::ZERO) } else { heard.map(|heard| heard.elapsed()) },
                 lag: matched.map(|matched| metrics.last_log_index.unwrap_or(0).saturating_sub(matched.index)),
+                has_diverged: self.network().has_diverged(id, metrics.vote),
             }
         };
         metrics.membership_config.nodes().map(describe).collect()

@@ -22,7 +22,9 @@ pub(crate) fn is_credible(letter: &Letter, tables: &Tables) -> Result<bool, vaul
 
 fn is_credible_beside(letter: &Letter, own: Option<Vote>, applied: Option<LogId>) -> bool {
     let (vote, is_coherent, positions) = match &letter.body {
-        Body::Summary | Body::Muster | Body::Headroom | Body::Page(_) => return true,
+        Body::Summary | Body::Muster | Body::Headroom | Body::Page(_) | Body::Poll | Body::Clear(_) => {
+            return true;
+        }
         Body::PreVote(request) | Body::Vote(request) => (request.vote, !request.vote.committed, vec![]),
         Body::TakeOver(request) => (*request.from_leader(), true, vec![]),
         Body::Append(request) => {

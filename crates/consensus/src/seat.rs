@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use host::Host;
 use openraft::SnapshotPolicy;
-use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, AppendResult, StreamAppendResult, VoteRequest};
 use parking_lot::Mutex;
 use protocol::wire;
 use serde::Serialize;
@@ -15,14 +16,15 @@ use vault::Vault;
 use crate::addresses::AddressBook;
 use crate::log::Log;
 use crate::machine::Machine;
-use crate::network::{Body, Letter, Network, Reply, Silence};
+use crate::network::{Attested, Body, Letter, Network, Reply, Silence};
+use crate::proof::Proof;
 use crate::scrutiny::{check_own, is_credible};
 use crate::snapshot::{self, Image, Snapshot, Stage};
 use crate::summary::Summary;
 use crate::tables::{ID, VOTE};
 use crate::tenure::{self, Tenure};
-use crate::types::{Raft, Types, VoterId};
-use crate::{Config, abdication};
+use crate::types::{Raft, Types, Vote, VoterId};
+use crate::{Config, abdication, ancestry};
 
 /// A follower stands for election once it has heard nothing for the greater of these, and then for a random
 /// time between them: about two seconds, or six heartbeats.
@@ -64,7 +66,7 @@ impl Seat {
         snapshot::recover(vault).await?;
         let Some(id) = vault.lock().get(ID, &())? else { return Ok(None) };
         check_own(&vault.lock())?;
-        Self::start(host, config, addresses, vault, id).await.map(Some)
+        Self::start(host, config, addresses, vault, id, Proof::after_restart(host.random())).await.map(Some)
     }
 
     /// Makes a voter in a vault that has none. Its id is on disk before anyone hears of it, because the first
@@ -79,7 +81,7 @@ impl Seat {
         vault.lock().put(ID, &(), &id);
         let lsn = vault.lock().lsn();
         vault.durable(lsn).await?;
-        Self::start(host, config, addresses, vault, id).await
+        Self::start(host, config, addresses, vault, id, Proof::default()).await
     }
 
     async fn start(
@@ -88,8 +90,9 @@ impl Seat {
         addresses: &AddressBook,
         vault: &Vault,
         id: VoterId,
+        proof: Proof,
     ) -> Result<Self, Failure> {
-        let network = Network::new(host, config, addresses, id);
+        let network = Network::new(host, config, addresses, id, vault, proof);
         let log =
             Log { host: host.clone(), vault: vault.clone(), message_bytes: config.tuning.message_bytes };
         let machine = Machine::new(vault.clone(), config.apply);
@@ -108,6 +111,10 @@ impl Seat {
 
     pub fn last_contact(&self) -> Instant {
         *self.contact.lock()
+    }
+
+    pub fn proof(&self) -> &Proof {
+        &self.network.proof
     }
 
     pub fn summary(&self) -> Result<Summary, vault::Error> {
@@ -142,7 +149,7 @@ impl Seat {
         }
         if !is_credible(&letter, &self.vault.lock()).map_err(Silence::failed)? {
             tracing::warn!(from = %letter.from, "refused a message that breaks Raft's rules");
-            return Err(Silence::failed("that breaks Raft's rules"));
+            return Err(Silence::Contradicts);
         }
         match letter.body {
             Body::Summary => {
@@ -150,14 +157,22 @@ impl Seat {
                 self.raft.with_raft_state(|_| ()).await.map_err(Silence::failed)?;
                 reply(self.summary())
             }
-            Body::Muster => reply(self.vault.lock().get(VOTE, &())),
+            Body::Muster => {
+                Ok(wire::encode(&self.stored_vote()?.filter(|vote| self.proof().may_follow(*vote))))
+            }
+            Body::Poll => self.attest(async { self.stored_vote() }).await,
+            Body::Clear(clearance) => {
+                self.proof().clear(clearance);
+                Ok(wire::encode(&()))
+            }
             Body::Append(request) => self.append(request).await,
-            Body::PreVote(request) => reply(self.raft.pre_vote(request).await),
+            Body::PreVote(request) => self.attest(self.raft.pre_vote(request)).await,
             Body::Vote(request) => self.vote(request).await,
             Body::TakeOver(request) => reply(self.raft.handle_transfer_leader(request).await),
             Body::Headroom => Ok(wire::encode(&self.vault.headroom().for_rows())),
             Body::Page(page) => reply(self.stage.receive(page).await),
             Body::Install { transfer, pages, vote, meta } => {
+                self.check_leader(vote)?;
                 let snapshot = Image::Staged(self.stage.claim(transfer, pages).await?);
                 reply(self.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)
             }
@@ -168,20 +183,36 @@ impl Seat {
     /// asked: it would win the same ballot twice, and write other entries under the same term and index.
     async fn vote(&self, request: VoteRequest<Types>) -> Reply {
         let _turn = self.voting.lock().await;
-        let stored = self.vault.lock().get(VOTE, &()).map_err(Silence::failed)?;
-        if stored.is_some_and(|stored| stored.leader_id == request.vote.leader_id) {
+        if self.stored_vote()?.is_some_and(|stored| stored.leader_id == request.vote.leader_id) {
             tracing::debug!(rare = "ballot refused again", voter = %self.id, ballot = %request.vote);
             return Err(Silence::AlreadyGranted);
         }
-        reply(self.raft.vote(request).await)
+        self.attest(self.raft.vote(request)).await
     }
 
     async fn append(&self, mut request: AppendEntriesRequest<Types>) -> Reply {
         *self.contact.lock() = Instant::now();
+        self.check_leader(request.vote)?;
         // Only so much is shown to be in this log. `openraft` would remember the rest on trust.
         request.leader_commit = request.leader_commit.min(request.last_log_id());
-        let result = self.raft.append_entries(request).await;
-        reply(result.map(|result| -> StreamAppendResult<Types> { result.map_err(Into::into) }))
+        let narrow =
+            |result: AppendResult<Types>| -> StreamAppendResult<Types> { result.map_err(Into::into) };
+        self.attest(self.raft.append_entries(request).map_ok(narrow)).await
+    }
+
+    fn stored_vote(&self) -> Result<Option<Vote>, Silence> {
+        self.vault.lock().get(VOTE, &()).map_err(Silence::failed)
+    }
+
+    fn check_leader(&self, vote: Vote) -> Result<(), Silence> {
+        if self.proof().may_follow(vote) { Ok(()) } else { Err(Silence::Unproven) }
+    }
+
+    /// Adds to a reply what this voter was before it made it.
+    async fn attest<T: Serialize>(&self, answer: impl Future<Output = Result<T, impl ToString>>) -> Reply {
+        let doubt = self.network.doubt()?;
+        let anchor = ancestry::anchor(&self.vault.lock()).map_err(Silence::failed)?;
+        reply(answer.await.map(|reply| Attested { doubt, anchor, reply }))
     }
 }
 
@@ -214,7 +245,6 @@ mod tests {
 
     use super::*;
     use crate::Tuning;
-    use crate::types::Vote;
 
     #[test]
     fn no_ballot_is_granted_twice_even_to_requests_that_arrive_together() {

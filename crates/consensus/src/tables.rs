@@ -36,6 +36,8 @@ pub(crate) const REPLICATED: RangeInclusive<u8> = 8..=127;
 pub(crate) const TENURE: Table<(), u64> = Table::new(8);
 /// The last answer in each slot of each client.
 pub(crate) const ANSWERS: Table<(u64, u32), Answer> = Table::new(9);
+/// By index, the digest of the history up to each entry that changed it. See [`crate::ancestry`].
+pub(crate) const DIGESTS: Table<u64, u64> = Table::new(10);
 
 /// The tables from this one to 127 are the state machine's.
 pub const FIRST_FREE_TABLE: u8 = 12;

@@ -175,6 +175,9 @@ pub(crate) async fn lead(
 ) -> Failure {
     let (mut won, mut trimming) = (None, std::pin::pin!(crate::space::trim_log(raft, vault)));
     loop {
+        if won.is_some() {
+            network.proof.prove();
+        }
         let muster = won.map(|vote| Muster::new(network.clone(), vault.clone(), vote));
         let held: OptionFuture<_> = muster.map(|muster| hold(raft, vault, muster, published)).into();
         tokio::select! {
@@ -206,7 +209,7 @@ async fn next_change(raft: &Raft, won: Option<Vote>) -> Result<Option<Vote>, Fai
 }
 
 async fn hold(raft: &Raft, vault: &Vault, muster: Muster, published: &watch::Sender<Option<Tenure>>) {
-    let number = begin(raft).await;
+    let number = begin(raft, muster.network.host.random()).await;
     let spell =
         Spell { raft: raft.clone(), vault: vault.clone(), muster, number, over: watch::Sender::new(false) };
     let holder = Holder { tenure: Tenure(Arc::new(spell)), published };
@@ -218,10 +221,10 @@ async fn hold(raft: &Raft, vault: &Vault, muster: Muster, published: &watch::Sen
 }
 
 /// Raft refuses writes until a majority has answered: for a moment after an election, or for long when cut off.
-async fn begin(raft: &Raft) -> u64 {
+async fn begin(raft: &Raft, salt: u64) -> u64 {
     let mut pause = Duration::from_millis(2);
     loop {
-        if let Ok(begun) = raft.client_write(Step::Begin).await {
+        if let Ok(begun) = raft.client_write(Step::Begin { salt }).await {
             return begun.log_id.index;
         }
         sleep(pause).await;

@@ -23,8 +23,8 @@ impl fmt::Display for VoterId {
 /// What a leader writes in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Step {
-    /// Starts a tenure, whose number is this entry's index.
-    Begin,
+    /// Starts a tenure, whose number is this entry's index. The salt is random.
+    Begin { salt: u64 },
     /// A command, which is ignored unless its tenure is still the latest.
     Command { tenure: u64, request: Option<RequestId>, command: Bytes },
 }
@@ -32,7 +32,7 @@ pub(crate) enum Step {
 impl fmt::Display for Step {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Begin => write!(out, "begin"),
+            Self::Begin { .. } => write!(out, "begin"),
             Self::Command { command, .. } => write!(out, "a command of {} bytes", command.len()),
         }
     }

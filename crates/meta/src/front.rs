@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use consensus::Replica;
+use consensus::{Replica, VoterId};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use protocol::meta::{
@@ -20,9 +20,9 @@ use transport::{Caller, Handler, Message, Progress};
 
 use crate::backup::{self, Shelf};
 use crate::context::Context;
-use crate::format;
 use crate::lobby::Lobby;
 use crate::office::Office;
+use crate::{format, history};
 
 /// The largest request. With its envelope it must fit in one of Raft's messages.
 const MAX_REQUEST: usize = 2 << 20;
@@ -107,13 +107,19 @@ impl Front {
         let order = knows.zip(recovery).map_or(Ordering::Equal, |(theirs, own)| theirs.recovery.cmp(&own));
         let reply = match question {
             Question::Locate | Question::Call(..) if order.is_gt() => None,
-            Question::Enlist | Question::KeepBackup(_) if order.is_ne() => None,
+            Question::Enlist | Question::Renew { .. } | Question::KeepBackup(_) if order.is_ne() => None,
             Question::Locate => self.office().map(|_| (Verdict::Leading, Bytes::new())),
             Question::Greet(greeting) => self.greet(greeting),
             Question::Identify => Some((Verdict::Answered, wire::encode(&self.context.process))),
             Question::Enlist if own.is_some() => self.enlist().await,
             Question::Enlist if knows.is_none() => self.enlist_for_format().await,
             Question::Enlist => None,
+            Question::Renew { voter, has_diverged } => self.renew(VoterId(voter), has_diverged).await,
+            Question::GiveUp(voters) => {
+                tracing::warn!(?voters, "an operator has given up these voters");
+                self.replica.give_up(voters.into_iter().map(VoterId));
+                Some((Verdict::Answered, Bytes::new()))
+            }
             Question::Addresses(addresses) => {
                 self.replica.learn_addresses(addresses);
                 Some((Verdict::Answered, wire::encode(&self.replica.addresses())))
@@ -159,6 +165,7 @@ impl Front {
             voter,
             backup: self.shelf.latest().await,
             peers,
+            awaits_voters: self.replica.awaits_voters(),
         }
     }
 
@@ -173,7 +180,16 @@ impl Front {
 
     async fn enlist(&self) -> Option<Reply> {
         self.context.directory().inspect(|directory| self.replica.supersede(directory));
-        Some((Verdict::Answered, wire::encode(&(&self.context.node, self.replica.enlist().await))))
+        let id = self.replica.enlist().await;
+        Some((Verdict::Answered, wire::encode(&(&self.context.node, id, self.replica.has_a_past()))))
+    }
+
+    /// A voter from before a restore may have the only copy of what the restore undid, so its files are kept.
+    async fn renew(&self, unwanted: VoterId, has_diverged: bool) -> Option<Reply> {
+        let era = self.context.directory()?.era;
+        let is_older = self.replica.peek(history::era).is_none_or(|own| own < era);
+        self.replica.renew(unwanted, has_diverged || is_older).await;
+        self.enlist().await
     }
 
     /// A blank node can be one of the first voters of a new cluster, unless it has a log.
@@ -256,7 +272,9 @@ impl Front {
                 return Err(reason);
             }
             // A node that sends a directory has just turned out to belong to a cluster.
-            if let (None, Ok((server, id))) = (answer.directory, wire::decode(&answer.reply)) {
+            if let (None, Ok((server, id, _))) =
+                (answer.directory, wire::decode::<(_, _, bool)>(&answer.reply))
+            {
                 voters.insert(id, server);
             }
         }

@@ -48,7 +48,8 @@ pub enum Refusal {
     #[error("the metadata service has a quorum, and {0} leads it; there is nothing to recover")]
     Leads(String),
     #[error(
-        "a quorum lives: {alive} of the {all} voters still have their copies; start every one of them instead"
+        "a quorum lives: {alive} of the {all} voters still have their copies; start every one of them instead, \
+         and then see `stripeline status`"
     )]
     QuorumLives { alive: usize, all: usize },
     #[error(

@@ -112,7 +112,7 @@ pub enum Question {
     Greet(Greeting),
     /// Which node and process it is. The reply is a [`Process`].
     Identify,
-    /// To get ready to vote. The reply is its voter id, if it can.
+    /// To get ready to vote. The reply, if it can, is the node, its voter id, and whether that voter has a past.
     Enlist,
     /// To form a cluster, or to say how far that has got. The reply is a [`FormatProgress`].
     Format(Format),
@@ -128,6 +128,15 @@ pub enum Question {
     FetchBackup(u64),
     /// Where voters have lately been heard from. The reply is the same news from the node that was asked.
     Addresses(Vec<VoterAddress>),
+    /// To get rid of a voter that the leader cannot use, and make a new one. The reply is as for `Enlist`.
+    Renew {
+        /// The voter's id.
+        voter: u64,
+        /// Whether it holds a forgotten history, so that its files must be kept.
+        has_diverged: bool,
+    },
+    /// To stop waiting for the voters with these ids, which an operator says are lost. The reply is empty.
+    GiveUp(Vec<u64>),
 }
 
 /// Where a voter has lately been heard from. Nodes pass this on, so that voters which have moved find one another.
@@ -154,6 +163,8 @@ pub struct NodeReport {
     pub backup: Option<CopyInfo>,
     /// The addresses of the servers that it has shared a group with.
     pub peers: Vec<String>,
+    /// Whether its voter hears from a majority, but too many of those have restarted to go on without the rest.
+    pub awaits_voters: bool,
 }
 
 /// A request for the leader, by the module that serves it.

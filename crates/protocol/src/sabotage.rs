@@ -98,8 +98,10 @@ rules! {
     FenceNoBuffers,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
-    /// The metadata service seats an odd number of voters.
+    /// The metadata service seats an odd number of voters, and trusts those that have restarted.
     OddVoters,
+    /// A voter that has restarted counts in full before it has caught up.
+    TrustRestartedVoters,
     /// The metadata service applies every change as root, trusting the check that its client made.
     TrustCaller,
     /// The metadata service takes new names and attributes however full its voters' disks are.

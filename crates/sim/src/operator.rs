@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use client::VoterState;
 use protocol::cluster::{Retire, Retirement};
 use tokio::time::sleep;
 
@@ -17,6 +18,38 @@ use crate::inspection;
 const LOOK_EVERY: Duration = Duration::from_secs(20);
 
 pub(crate) async fn run(cluster: &Cluster) -> Infallible {
+    tokio::select! {
+        biased;
+        never = remove_servers(cluster) => never,
+        never = give_up_voters(cluster) => never,
+    }
+}
+
+/// Gives up the voters that `status` says the service waits for, if their machines are destroyed or their disks are.
+async fn give_up_voters(cluster: &Cluster) -> Infallible {
+    let mut named_before = BTreeSet::new();
+    loop {
+        sleep(LOOK_EVERY).await;
+        if !cluster.has_operator.get() {
+            continue;
+        }
+        let link = cluster.service();
+        let outage = link.inspect_voters().await.outage().filter(|outage| outage.is_awaiting);
+        let is_lost = |(address, state): &(String, VoterState)| {
+            *state == VoterState::Empty || cluster.scrapped.borrow().contains(address)
+        };
+        let named: BTreeSet<_> =
+            outage.into_iter().flat_map(|it| it.voters).filter(is_lost).map(|it| it.0).collect();
+        let lost: Vec<_> = named.intersection(&named_before).cloned().collect();
+        if !lost.is_empty() {
+            let answer = link.give_up_voters(&lost).await;
+            tracing::debug!(?lost, ?answer, "gives up voters");
+        }
+        named_before = named;
+    }
+}
+
+async fn remove_servers(cluster: &Cluster) -> Infallible {
     let mut named_before = BTreeSet::new();
     loop {
         sleep(LOOK_EVERY).await;

@@ -38,6 +38,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)
         }
         Sabotage::OddVoters => stage(seed, Tracing::Off, voters::plan, voters::forget_a_create),
+        Sabotage::TrustRestartedVoters => {
+            stage(seed, Tracing::Off, voters::plan, voters::forget_a_create_twice)
+        }
         Sabotage::UnlockEarly => stage(seed, Tracing::Off, late_calls::plan, late_calls::write_after_unlock),
         Sabotage::CancelNoTruncate => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_unlock)

@@ -13,6 +13,8 @@ use super::{Admin, status};
 use crate::{process, progress};
 
 const POLL: Duration = Duration::from_millis(500);
+/// How long `give-up` waits for a leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(45);
 
 #[derive(clap::Subcommand)]
 pub enum Server {
@@ -34,6 +36,18 @@ pub enum Server {
         #[command(flatten)]
         target: Target,
     },
+    /// Let the metadata service go on without lost voters, when `status` says that it waits for them
+    #[command(
+        after_help = "If a voter can be started again with its disk, do that instead. Giving it up can undo changes to \
+                      names if two of the other voters were put back to older copies. No file's data is given up."
+    )]
+    GiveUp {
+        /// The voters' addresses, as `stripeline status` shows them
+        #[arg(required = true, value_name = "ADDRESS")]
+        voters: Vec<String>,
+        #[command(flatten)]
+        admin: Admin,
+    },
 }
 
 #[derive(clap::Args)]
@@ -48,6 +62,7 @@ impl Server {
     pub fn run(self) -> Result<()> {
         process::block_on(async {
             match self {
+                Self::GiveUp { voters, admin } => give_up(&voters, &admin).await,
                 Self::Drain { target, cancel: false } => target.retire(Retirement::Drain).await,
                 Self::Drain { target, cancel: true } => target.retire(Retirement::Cancel).await,
                 Self::Remove { target } => target.retire(Retirement::Remove).await,
@@ -84,6 +99,17 @@ impl Target {
             _ => bail!("a server and its successor both have the address {}; give an id", self.id),
         }
     }
+}
+
+async fn give_up(voters: &[String], admin: &Admin) -> Result<()> {
+    let link = admin.link()?;
+    link.give_up_voters(voters).await?;
+    let status = link.with_deadline(Some(ELECTION_TIMEOUT)).call(GetStatus).await;
+    status.context("the voters were given up, but no leader has been elected; see `stripeline status`")?;
+    admin.print(
+        || json!({ "given_up": voters }),
+        || format!("The metadata service has gone on without {}.\n", voters.join(", ")),
+    )
 }
 
 async fn await_drained(link: &MetaLink, id: ServerId) -> Result<()> {

@@ -69,6 +69,7 @@ fn outage_json(outage: &Outage) -> serde_json::Value {
     "servers": [],
     "voters": Vec::from_iter(outage.voters.iter().map(|(address, _)| address)),
     "missing_voters": outage.missing(),
+    "awaits_voters": outage.is_awaiting,
     "quorum": outage.quorum(),
     "best_copy": outage.best_copy,
     })

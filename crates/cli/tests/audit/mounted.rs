@@ -61,7 +61,7 @@ fn the_default_code_outlives_its_metadata_node_and_a_voter_and_then_the_next_lea
     let hearing = Hearing::open(plan(12, "3s"), PLAIN)?;
     let (trial, cluster) = (&hearing.trial, &hearing.trial.cluster);
     hearing.hold(|| {
-        await_voters(cluster, 6)?;
+        await_voters(cluster, 8)?;
         let lost = [META, storage_voter(cluster)?];
         cluster.kill_all(lost)?;
         lost.into_iter().try_for_each(|node| trial.wipe(node))?;
@@ -120,7 +120,7 @@ fn growth_and_a_drain_meet_an_old_disk_and_a_dead_leader() -> Result<()> {
 fn a_leader_that_is_cut_off_during_a_drain_gives_no_stale_answer_as_root() -> Result<()> {
     let hearing = Hearing::open(plan(7, "3s"), Hardware { links: true, disks: None })?;
     let (cluster, wiring) = (&hearing.trial.cluster, hearing.trial.wiring());
-    await_voters(cluster, 6)?;
+    await_voters(cluster, 8)?;
     let draining = hearing.hold(|| {
         let draining = drain(cluster, Node::Store(6))?;
         for cut in [Cut::Both, Cut::Deaf] {
@@ -141,7 +141,7 @@ fn three_slow_servers_and_a_frozen_one_meet_the_loss_of_a_fifth_as_root() -> Res
     let (trial, cluster) = (&hearing.trial, &hearing.trial.cluster);
     let ([frozen, lost], slow) = ([3, 4].map(Node::Store), [0, 1, 2].map(Node::Store));
     let throttle = |megabits| slow.into_iter().try_for_each(|node| trial.wiring().throttle(node, megabits));
-    await_voters(cluster, 6)?;
+    await_voters(cluster, 8)?;
     hearing.hold(|| {
         throttle(10)?;
         (0..3).try_for_each(|_| hearing.await_progress())?;

@@ -72,11 +72,12 @@ fn await_status(cluster: &Cluster, what: &str, condition: impl Fn(&Value) -> boo
     status
 }
 
-/// Waits for six voters that have all caught up, and returns the storage servers that vote and those that do not.
+/// Waits until every voter has caught up, and returns the storage servers that vote and those that do not.
 fn await_voters(cluster: &Cluster) -> (Vec<Node>, Vec<Node>) {
-    let has_six = |status: &Value| status["voters"].as_array().is_some_and(|voters| voters.len() == 6);
+    let seats = if cluster.plan().servers < 7 { 6 } else { 8 };
+    let has_all = |status: &Value| status["voters"].as_array().is_some_and(|voters| voters.len() == seats);
     let status =
-        await_status(cluster, "six voters", |status| has_six(status) && status["voters_whole"] == true);
+        await_status(cluster, "every voter", |status| has_all(status) && status["voters_whole"] == true);
     let votes = |&node: &Node| status["voters"].as_array().unwrap().contains(&cluster.address(node).into());
     (0..cluster.plan().servers).map(Node::Store).partition(votes)
 }
@@ -164,7 +165,7 @@ fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
     let cluster = launch(plan(8, "4+2", "1h").mounts(1));
     let (voters, mount) = (await_voters(&cluster).0, cluster.home(Node::Mount(0)));
     // Clients are given the addresses of the first few servers, so those must not all be lost.
-    let (lost, laggard, survivor) = ([META, voters[4], voters[3]], voters[2], voters[1]);
+    let (lost, laggard, survivor) = ([META, voters[6], voters[5], voters[4]], voters[2], voters[1]);
     fs::write(mount.join("draft"), bytes(1, 9 * MIB)).unwrap();
     cluster.wait_healthy().unwrap();
     cluster.kill(laggard).unwrap();
@@ -249,7 +250,7 @@ fn files_of_codes_that_are_newer_than_the_backup_are_found_whole() {
 
 #[test]
 fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
-    let cluster = launch(plan(9, "2+2", "1h"));
+    let cluster = launch(plan(11, "2+2", "1h"));
     let voters = await_voters(&cluster).0;
     write(&cluster, "old", 0, &bytes(1, 9 * MIB));
     let backup = back_up(&cluster);
@@ -266,7 +267,8 @@ fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
     fs::write(&torn, fs::read(&backup).unwrap().split_last().unwrap().1).unwrap();
     assert_refused(&mut recover(&cluster, META, &format!("--yes --from {torn}")), 1, "cut short");
     succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
-    cluster.start(META).unwrap();
+    let (voters, early) = voters.split_at(5);
+    start_all(&cluster, early.iter().copied().chain([META]));
     with_client(&cluster, async |client| client.mkdir_path("after").await.unwrap());
 
     // With five servers stopped, the newer files may be incomplete, and a range out of reach is not lost.
@@ -286,7 +288,7 @@ fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
     wait_until("the old voters to stand down", || Ok(voters.iter().all(is_superseded))).unwrap();
     assert!(voters.iter().all(|&node| !cluster.log(node).contains("was restored; run")));
     cluster.start(META).unwrap();
-    await_groups(&cluster, 9);
+    await_groups(&cluster, 11);
     await_voters(&cluster);
 
     json(&cluster, "fsck");
@@ -366,7 +368,7 @@ fn a_write_through_an_old_descriptor_is_refused_or_shows_in_lost_and_found() {
 
 #[test]
 fn a_late_servers_tombstone_does_not_free_a_file_that_was_rewritten_after_the_restore() {
-    let cluster = launch(plan(7, "4+3", "1h"));
+    let cluster = launch(plan(6, "3+3", "1h"));
     let (voters, others) = await_voters(&cluster);
     let id = write(&cluster, "file", 0, &bytes(1, MIB));
     let backup = back_up(&cluster);
@@ -378,7 +380,7 @@ fn a_late_servers_tombstone_does_not_free_a_file_that_was_rewritten_after_the_re
     cluster.kill_all([META, late, wiped[0], wiped[1]]).unwrap();
     wiped.iter().for_each(|&node| cluster.wipe(node).unwrap());
     succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
-    start_all(&cluster, daemons(7).into_iter().filter(|&node| node != late));
+    start_all(&cluster, daemons(6).into_iter().filter(|&node| node != late));
     await_status(&cluster, "a leader", |it| it["leader"].is_string());
     write(&cluster, "file", 0, &bytes(2, MIB));
 
@@ -392,7 +394,7 @@ fn a_late_servers_tombstone_does_not_free_a_file_that_was_rewritten_after_the_re
 
 #[test]
 fn with_every_voter_gone_recover_finds_a_backup_that_nobody_asked_for() {
-    let cluster = launch(plan(8, "4+2", "1h"));
+    let cluster = launch(plan(10, "4+2", "1h"));
     let (voters, others) = await_voters(&cluster);
     write(&cluster, "kept", 0, &bytes(1, 9 * MIB));
     let has_it_all =
@@ -402,7 +404,7 @@ fn with_every_voter_gone_recover_finds_a_backup_that_nobody_asked_for() {
         others.iter().all(|&node| status["backup"]["holders"].to_string().contains(&cluster.address(node)))
     );
 
-    cluster.kill_all(daemons(8)).unwrap();
+    cluster.kill_all(daemons(10)).unwrap();
     cluster.wipe(META).unwrap();
     for &node in &voters {
         fs::remove_dir_all(cluster.home(node).join("voter")).unwrap();
@@ -420,7 +422,7 @@ fn with_every_voter_gone_recover_finds_a_backup_that_nobody_asked_for() {
     })
     .unwrap();
     cluster.start(META).unwrap();
-    await_groups(&cluster, 8);
+    await_groups(&cluster, 10);
     assert_holds(&cluster, "kept", &bytes(1, 9 * MIB));
 }
 

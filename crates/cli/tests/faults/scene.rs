@@ -136,16 +136,19 @@ pub fn votes(trial: &Trial, status: &Value, node: Node) -> bool {
     status["voters"].as_array().is_some_and(|voters| voters.contains(&trial.cluster.address(node).into()))
 }
 
-/// Once the metadata node leads and has five fellow voters: those, and the other storage servers.
+/// Once the metadata node leads and has all its fellow voters: five of those, and the other storage servers. The others
+/// begin with the servers that do not vote, and end with the voters beyond the fifth, which seven servers or more have.
 pub fn voters_and_others(trial: &Trial) -> Result<(Vec<Node>, Vec<Node>)> {
-    let mut parts = Default::default();
-    await_status(trial, "six voters, led by the metadata node", |status| {
+    let (mut parts, least) = (Default::default(), if trial.cluster.plan().servers < 7 { 5 } else { 7 });
+    await_status(trial, "every voter, led by the metadata node", |status| {
         parts =
             (0..trial.cluster.plan().servers).map(Node::Store).partition(|&node| votes(trial, status, node));
         let (voters, _): &(Vec<_>, Vec<_>) = &parts;
-        voters.len() == 5 && status["leader"] == trial.cluster.address(META)
+        voters.len() >= least && status["leader"] == trial.cluster.address(META)
     })?;
-    Ok(parts)
+    let (mut voters, mut others) = parts;
+    others.extend(voters.split_off(5));
+    Ok((voters, others))
 }
 
 /// Proves that healing was real: with as many servers gone as there are parities, all must be read.

@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::backup::CopyInfo;
 use protocol::meta::{Answer, Ask, ClusterId, Directory, NodeReport, Question, Verdict};
@@ -48,6 +49,22 @@ pub struct Outage {
     pub voters: Vec<(String, VoterState)>,
     /// The node that has the best copy of the metadata, of those that answer.
     pub best_copy: Option<String>,
+    /// Whether a majority runs, but has restarted and cannot rule out old disks without the missing voters.
+    pub is_awaiting: bool,
+}
+
+/// Why no voter was given up.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum GiveUpError {
+    #[error("the metadata service waits for no voter: {0} leads it")]
+    Leads(String),
+    #[error("no node of a file system answers; check --meta")]
+    Unheard,
+    #[error("{0} is not the address of a missing voter; `stripeline status` lists them")]
+    NotMissing(String),
+    #[error("{0}; giving voters up cannot make a quorum, so start them or use `stripeline recover`")]
+    NoQuorum(String),
 }
 
 impl MetaLink {
@@ -59,6 +76,28 @@ impl MetaLink {
     /// Asks every node that can be found, starting from those addresses and `more`.
     pub async fn inspect_all(&self, cluster: Option<ClusterId>, more: Vec<String>) -> Inspection {
         self.crawl(cluster, more, true).await
+    }
+
+    /// Tells the running voters that the missing ones at these addresses are lost for good, so that they stop waiting.
+    pub async fn give_up_voters(&self, addresses: &[String]) -> Result<(), GiveUpError> {
+        let found = self.inspect_all(None, Vec::new()).await;
+        if let Some(leader) = found.leader() {
+            return Err(GiveUpError::Leads(leader.into()));
+        }
+        let outage = found.outage().ok_or(GiveUpError::Unheard)?;
+        if let Some(address) = addresses.iter().find(|it| !outage.missing().contains(&it.as_str())) {
+            return Err(GiveUpError::NotMissing(address.clone()));
+        }
+        if outage.running() < outage.quorum() && !outage.is_awaiting {
+            return Err(GiveUpError::NoQuorum(outage.problem()));
+        }
+        let listed = found.reports.values().flat_map(|it| &it.voter).flat_map(|(_, copy)| &copy.voters);
+        let lost = listed.filter(|(id, voter)| addresses.contains(&voter.address) && !found.is_running(*id));
+        let lost = Vec::from_iter(BTreeSet::from_iter(lost.map(|(id, _)| *id)));
+        let running = found.reports.iter().filter(|(_, report)| report.voter.is_some());
+        let links: Vec<_> = running.map(|(address, _)| self.shared.link(address)).collect();
+        join_all(links.iter().map(|link| ask(link, Question::GiveUp(lost.clone())))).await;
+        Ok(())
     }
 
     /// Copies out the backup file that a node keeps. `None` if the node stops answering.
@@ -187,10 +226,13 @@ impl Inspection {
                 None => directory.voters.iter().map(|voter| state(&voter.address, false)).collect(),
             };
         voters.sort_by(|a, b| a.0.cmp(&b.0));
+        let is_awaiting = self.reports.values().any(|report| report.awaits_voters)
+            && voters.iter().any(|(_, state)| *state != VoterState::Running);
         let copies = self.backups().into_iter().take(1).chain(self.best_voter());
         Some(Outage {
             voters,
             best_copy: copies.max_by_key(|(_, it)| it.progress).map(|(address, _)| address.into()),
+            is_awaiting,
         })
     }
 }
@@ -206,11 +248,20 @@ impl Outage {
         self.voters.iter().filter(|(_, state)| *state != VoterState::Running).map(|(it, _)| &**it).collect()
     }
 
+    fn running(&self) -> usize {
+        self.voters.len() - self.missing().len()
+    }
+
     /// What is wrong, in a sentence.
     pub fn problem(&self) -> String {
         let (all, missing, quorum) = (self.voters.len(), self.missing(), self.quorum());
-        let running = all - missing.len();
+        let running = self.running();
         match running >= quorum {
+            _ if self.is_awaiting => format!(
+                "the metadata service waits for {}: its other {running} voters have restarted, and are too few to \
+                 show that none has an old disk",
+                missing.join(", ")
+            ),
             true => format!(
                 "the metadata service has no leader, though {running} of its {all} voters are running"
             ),
@@ -224,7 +275,17 @@ impl Outage {
 
     /// What to do, in order.
     pub fn advice(&self) -> Vec<String> {
-        if self.voters.len() - self.missing().len() >= self.quorum() {
+        if self.is_awaiting {
+            return vec![
+                "start the missing voters on their own directories, and the service goes on by itself".into(),
+                format!(
+                    "if they are lost for good, run `stripeline server give-up {}`; that loses nothing unless two of \
+                     the running voters have old disks",
+                    self.missing().join(" ")
+                ),
+            ];
+        }
+        if self.running() >= self.quorum() {
             return vec![
                 "wait for an election; if this lasts, check that the voters can reach one another".into(),
             ];

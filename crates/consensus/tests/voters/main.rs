@@ -1,6 +1,7 @@
 //! Voters that fail, on simulated machines. Times here are simulated, so they are exact.
 
 mod cluster;
+mod old_disks;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -93,13 +94,17 @@ fn everything_survives_a_loss_of_power_after_which_one_voter_stays_away() {
 }
 
 #[test]
-fn a_bare_majority_that_restarts_goes_on_at_once() {
+fn a_bare_majority_that_restarts_waits_until_a_missing_voter_is_given_up() {
     scenario(6, async |cluster| {
+        let lost = cluster.processes[0].replica.enlist().await;
         cluster.append_all(0..10).await;
         cluster.machines.iter().for_each(simhost::Node::power_off);
         for voter in 2..6 {
             cluster.restart(voter).await;
         }
+        assert!(timeout(seconds(300), cluster.leader()).await.is_err());
+        assert!(cluster.processes[2..].iter().any(|process| process.replica.awaits_voters()));
+        cluster.processes[2..].iter().for_each(|process| process.replica.give_up([lost]));
         assert_eq!(timeout(seconds(10), cluster.list()).await, Ok(numbers(10)));
     });
 }
@@ -107,7 +112,7 @@ fn a_bare_majority_that_restarts_goes_on_at_once() {
 #[test]
 fn an_old_disk_elects_nobody_who_lacks_what_it_had_acknowledged() {
     scenario(6, async |cluster| {
-        let old = cluster.machines[3].snapshot();
+        let (old, lost) = (cluster.machines[3].snapshot(), cluster.processes[0].replica.enlist().await);
         cluster.partition(&[4, 5], World::cut);
         cluster.append_all(0..10).await;
         // Only 0 to 3 have those. Then 0 and 1 die, 3 forgets, and for a long time 2 is out of reach.
@@ -120,6 +125,9 @@ fn an_old_disk_elects_nobody_who_lacks_what_it_had_acknowledged() {
         }
         assert!(timeout(seconds(300), cluster.leader()).await.is_err());
         cluster.machines[2].resume();
+        // Three of the four have restarted, so they could hide a second old disk.
+        assert!(timeout(seconds(300), cluster.leader()).await.is_err());
+        cluster.processes[2..].iter().for_each(|process| process.replica.give_up([lost]));
         assert_eq!(cluster.list().await, numbers(10));
     });
 }

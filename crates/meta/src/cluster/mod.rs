@@ -51,6 +51,7 @@ pub use graves::{bury, is_buried};
 pub use layouts::{choose_layout, groups_fit_layout};
 pub use restore::{addresses, begin_era, forgotten_era, in_use_again, learn};
 pub use service::Service;
+pub use tables::most_parity;
 
 /// Settings that take effect while this node leads.
 #[derive(Clone, Debug)]

@@ -104,6 +104,11 @@ pub fn group_ids(tables: &Tables) -> Result<BTreeMap<Code, Vec<GroupId>>, Error>
     Ok(tables.get(GROUP_IDS, &())?.unwrap_or_default())
 }
 
+/// The greatest m of any group's code.
+pub fn most_parity(tables: &Tables) -> Result<usize, Error> {
+    Ok(group_ids(tables)?.into_keys().map(Code::m).max().unwrap_or(0))
+}
+
 /// Adds groups to [`group_ids`].
 pub fn list_groups(tables: &mut Tables, new: &[Group]) -> Result<(), Error> {
     let mut by_code = group_ids(tables)?;

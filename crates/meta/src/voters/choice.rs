@@ -1,8 +1,12 @@
 //! Who should vote: a pure function of who is there.
 //!
-//! The voters are D metadata nodes and D + 4 storage servers in distinct domains. That is an even number, so one
-//! old disk loses nothing, and a majority is left when every metadata node and one storage server are lost. D is as
-//! large as the domains allow: with only four of them, four storage servers vote alone.
+//! The voters are D metadata nodes and at least D + 4 storage servers in distinct domains. Their number is even, so that
+//! two majorities share two voters, and a majority is left when every metadata node and one storage server are lost. D is
+//! as large as the domains allow: with only four of them, four storage servers vote alone.
+//!
+//! Where the domains allow, there are 2D + 6 voters, so that the service goes on unaided even if a power cut caused
+//! that loss: when every voter has restarted, it needs one more than a majority. And there are 2m + 2, so that a majority
+//! outlives the m servers that the widest code can lose.
 //!
 //! Sitting voters are kept where they can be, and one that is silent keeps its seat until there is somebody
 //! to take it.
@@ -64,6 +68,8 @@ pub(super) struct Field {
     pub candidates: Vec<Candidate>,
     /// Addresses at which a voter could not be started lately.
     pub shunned: BTreeSet<String>,
+    /// The greatest m of the cluster's codes.
+    pub parity: usize,
 }
 
 impl Field {
@@ -72,7 +78,9 @@ impl Field {
         let live_metadata_nodes = self.metadata_nodes();
         // A missing metadata node's seat is kept for it, or lent to a storage server.
         let metadata_seats = live_metadata_nodes.len().max(1).min(self.domains().saturating_sub(MIN_DOMAINS));
-        let seats = 2 * metadata_seats + MIN_DOMAINS;
+        let least = 2 * metadata_seats + MIN_DOMAINS;
+        let wanted = (least + 2).max(2 * self.parity + 2);
+        let seats = wanted.min((self.domains() + metadata_seats) / 2 * 2).max(least);
         let sitting = || self.answering.iter().chain(&self.silent).cloned();
         let is_metadata_node = |node: &Voter| node.server.is_none();
 
@@ -82,7 +90,10 @@ impl Field {
         if metadata_seats > 0 {
             fill(&mut chosen, seats, sitting().filter(is_metadata_node));
         }
-        // If seats are left empty, metadata nodes give up theirs first.
+        if !chosen.len().is_multiple_of(2) && chosen.len() > least {
+            chosen.pop();
+        }
+        // If even the least number of seats cannot be filled, metadata nodes give up theirs first.
         while !chosen.len().is_multiple_of(2) || !outlives_its_metadata_nodes(&chosen) {
             chosen.remove(chosen.iter().rposition(is_metadata_node).unwrap_or(chosen.len() - 1));
         }
@@ -192,9 +203,23 @@ mod tests {
     #[test]
     fn each_metadata_node_brings_one_more_storage_server() {
         let mut field = field(9, "m1", "");
-        assert_eq!(field.choose(), nodes("m1 s1 s2 s3 s4 s5"));
+        assert_eq!(field.choose(), nodes("m1 s1 s2 s3 s4 s5 s6 s7"));
         field.volunteers = nodes("m1 m2");
-        assert_eq!(field.choose(), nodes("m1 m2 s1 s2 s3 s4 s5 s6"));
+        assert_eq!(field.choose(), nodes("m1 m2 s1 s2 s3 s4 s5 s6 s7 s8"));
+    }
+
+    #[test]
+    fn a_majority_outlives_the_codes_parity_where_the_domains_allow() {
+        let count = |servers, parity| Field { parity, ..field(servers, "m1", "") }.choose().len();
+        assert_eq!([2, 3, 4].map(|parity| count(24, parity)), [8, 8, 10]);
+        assert_eq!([4, 5, 6, 7, 8, 9].map(|servers| count(servers, 4)), [4, 6, 6, 8, 8, 10]);
+    }
+
+    #[test]
+    fn a_seat_that_cannot_be_filled_costs_a_storage_server_its_own_and_not_the_metadata_node() {
+        let mut field = field(7, "m1 s1 s2 s3 s4 s5", "");
+        field.shunned.insert("s7".into());
+        assert_eq!(field.choose(), nodes("m1 s1 s2 s3 s4 s5"));
     }
 
     #[test]
@@ -214,7 +239,7 @@ mod tests {
 
     #[test]
     fn silent_voters_are_replaced_and_the_others_stay() {
-        assert_eq!(field(9, "s9 s8 s7 s6", "m1 s1").choose(), nodes("s9 s8 s7 s6 s2 s3"));
+        assert_eq!(field(9, "s9 s8 s7 s6", "m1 s1").choose(), nodes("s9 s8 s7 s6 s2 s3 s4 s5"));
     }
 
     #[test]
@@ -235,14 +260,14 @@ mod tests {
     fn a_server_that_has_registered_at_another_address_keeps_its_seat() {
         let mut field = field(9, "m1 s5 s6 s7 s8 s9", "");
         field.candidates[8].address = "elsewhere".into();
-        assert_eq!(field.choose().last(), Some(&field.candidates[8].node()));
+        assert_eq!(field.choose()[5], field.candidates[8].node());
     }
 
     #[test]
     fn a_metadata_node_gets_its_seat_back() {
-        let mut field = field(9, "s4 s5 s6 s7 s8 s9", "");
+        let mut field = field(9, "s2 s3 s4 s5 s6 s7 s8 s9", "");
         field.volunteers = nodes("m2");
-        assert_eq!(field.choose(), nodes("m2 s4 s5 s6 s7 s8"));
+        assert_eq!(field.choose(), nodes("m2 s2 s3 s4 s5 s6 s7 s8"));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use protocol::meta::{MIN_DOMAINS, Question, Verdict, Voter};
 use protocol::wire;
 use tokio::time::{Instant, sleep};
 
-use crate::{Deposed, Leader};
+use crate::{Deposed, Leader, cluster};
 use choice::Field;
 pub use choice::{Candidate, Standing};
 
@@ -77,7 +77,8 @@ impl Whip {
             self.met.entry(member.id).or_insert_with(Instant::now);
         }
         self.shunned.retain(|_, since| since.elapsed() < SHUN);
-        let field = self.field(&members, candidates);
+        let parity = self.leader.peek(cluster::most_parity)?;
+        let field = Field { parity, ..self.field(&members, candidates) };
         let wanted = field.choose();
         let holders: Vec<_> = wanted.iter().filter_map(|node| self.holder(&members, node)).collect();
         let is_up = |node: &&Voter| field.is_up(node);
@@ -126,6 +127,7 @@ impl Whip {
             volunteers: self.volunteers.current(),
             candidates,
             shunned: self.shunned.keys().cloned().collect(),
+            ..Field::default()
         }
     }
 
@@ -159,10 +161,31 @@ impl Whip {
         Ok(admitted)
     }
 
+    /// A voter that has left the members never returns. Its vote might outrank this leader's, and its log might be from
+    /// before a restore. So its node makes a new one, as it does for a member whose log has diverged.
     async fn enlist(&self, node: &Voter) -> Option<VoterId> {
-        let answer = self.leader.ask(&node.address, Question::Enlist).await?;
-        let (there, id): (Voter, VoterId) = wire::decode(&answer.reply).ok()?;
-        (answer.verdict == Verdict::Answered && there == *node).then_some(id)
+        let (id, has_a_past) = self.ask_for_voter(node, Question::Enlist).await?;
+        let has_diverged =
+            || self.leader.tenure.members().iter().find(|it| it.id == id).map(|it| it.has_diverged);
+        if !has_a_past || has_diverged() == Some(false) {
+            return Some(id);
+        }
+        // A leader that has been replaced would take its successor's voters for strangers.
+        self.leader.confirm().await.ok()?;
+        let has_diverged = match has_diverged() {
+            Some(false) => return Some(id),
+            member => member.is_some(),
+        };
+        tracing::info!(rare = "voter renewed", voter = %id, address = node.address, has_diverged, "replacing an outdated voter");
+        let (new, has_a_past) =
+            self.ask_for_voter(node, Question::Renew { voter: id.0, has_diverged }).await?;
+        (!has_a_past).then_some(new)
+    }
+
+    async fn ask_for_voter(&self, node: &Voter, question: Question) -> Option<(VoterId, bool)> {
+        let answer = self.leader.ask(&node.address, question).await?;
+        let (there, id, has_a_past): (Voter, VoterId, bool) = wire::decode(&answer.reply).ok()?;
+        (answer.verdict == Verdict::Answered && there == *node).then_some((id, has_a_past))
     }
 
     /// Makes `holders` the voters if that is safe, and says whether they were already.
@@ -240,6 +263,7 @@ mod tests {
             leads,
             silence: Some(Duration::ZERO),
             lag: Some(0),
+            has_diverged: false,
         };
         let (leader, heir) = (member(1, Some(ServerId(1)), true), member(2, None, false));
         let volunteers = [heir.node.clone()];

@@ -237,7 +237,7 @@ fn a_metadata_node_whose_disk_crawls_or_hangs_does_not_hold_up_the_service() {
 fn health_is_not_ok_while_a_removed_server_is_still_a_voter() {
     scenario(async |site| {
         let link = site.cluster(8).await;
-        await_voters(&link, |voters| voters.len() == 6).await;
+        await_voters(&link, |voters| voters.len() == 8).await;
         let lost = voters(&link).await.remove(1);
         let remove = Retire { server: site.nodes[&lost].id(), how: Retirement::Remove };
         site.power_off(&lost);

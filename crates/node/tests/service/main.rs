@@ -17,4 +17,5 @@ mod opens;
 mod permits;
 mod site;
 mod truncates;
+mod voters;
 mod waiters;

@@ -203,7 +203,11 @@ impl<'a> Faults<'a> {
             Fault::OldDisk if self.cluster.plan.gentle => self.restore_backup().await,
             Fault::OldDisk => match self.dice.range(0..3) {
                 0 => self.betray(&daemon).await,
-                1 => voters::roll_back(self.cluster, &self.dice, async || self.workload.burst()).await,
+                1 => {
+                    let old_disks = self.dice.range(1..=2);
+                    voters::roll_back(self.cluster, &self.dice, old_disks, async || self.workload.burst())
+                        .await;
+                }
                 _ => self.restore_backup().await,
             },
             Fault::Destruction => self.destroy(time).await,

@@ -70,7 +70,7 @@ fn creates_renames_and_truncates_happen_once_though_leaders_die() -> Result<()> 
 fn lose_every_metadata_node_and_a_voter(metas: usize) -> Result<()> {
     let mut trial = Trial::start(binary(), Plan { metas, ..plan(&[HASTY]) }, PLAIN)?;
     let count_voters = |status: &serde_json::Value| status["voters"].as_array().map_or(0, Vec::len);
-    await_status(&trial, "every voter", |status| count_voters(status) == 2 * metas + 4)?;
+    await_status(&trial, "every voter", |status| count_voters(status) == 8)?;
     let status = trial.cluster.status()?;
     let victim = (0..7).map(Node::Store).find(|&node| votes(&trial, &status, node)).context("no voter")?;
     Job::new(&mut trial, 32)?.checkpoint("checkpoint")?;
@@ -108,7 +108,7 @@ fn one_wiped_voter_does_not_make_the_others_wait_when_they_restart() -> Result<(
     let (voters, _) = voters_and_others(&trial)?;
     let mut recorder = trial.recorder(0)?;
     recorder.create("before", true)?;
-    let all: Vec<_> = voters.iter().copied().chain([META]).collect();
+    let all: Vec<_> = trial.cluster.plan().daemons().collect();
     trial.cluster.kill_all(all.iter().copied())?;
     trial.wipe(voters[0])?;
     all.into_iter().try_for_each(|node| trial.cluster.start(node))?;
@@ -118,14 +118,14 @@ fn one_wiped_voter_does_not_make_the_others_wait_when_they_restart() -> Result<(
     trial.conclude().map(drop)
 }
 
-/// A bare majority commits a rename. One of them forgets it, and the other three fall silent. If the
-/// forgetful one and the two that missed the rename could elect a leader, that leader would lack it.
+/// A bare majority commits a rename. One of them forgets it, and the other four fall silent. If the
+/// forgetful one and the three that missed the rename could elect a leader, that leader would lack it.
 fn forget_a_commit(forget: fn(&Trial, Node) -> Result<()>) -> Result<()> {
     const SEVERAL_ELECTIONS: Duration = Duration::from_secs(8);
     let mut trial = Trial::start(binary(), plan(&[PATIENT]), PLAIN)?;
-    let (voters, _) = voters_and_others(&trial)?;
+    let (voters, others) = voters_and_others(&trial)?;
     let (forgetful, knowing, left_out) =
-        (voters[0], [&[META], &voters[3..]].concat(), [voters[1], voters[2]]);
+        (voters[0], [&[META, others[1]], &voters[3..]].concat(), [voters[1], voters[2], others[0]]);
     let mut recorder = trial.recorder(0)?;
     recorder.create("before", true)?;
     trial.copy_disk(forgetful)?;
@@ -135,7 +135,7 @@ fn forget_a_commit(forget: fn(&Trial, Node) -> Result<()>) -> Result<()> {
     succeeded(recorder.rename("before", "after")?)?;
     trial.cluster.kill_all(knowing.iter().copied())?;
     forget(&trial, forgetful)?;
-    [forgetful, left_out[0], left_out[1]].into_iter().try_for_each(|node| trial.cluster.start(node))?;
+    [forgetful].into_iter().chain(left_out).try_for_each(|node| trial.cluster.start(node))?;
     // What must not happen gives no condition to wait for.
     thread::sleep(SEVERAL_ELECTIONS);
     knowing.into_iter().try_for_each(|node| trial.cluster.start(node))?;

@@ -12,13 +12,13 @@ use soak::Trial;
 use crate::scene::*;
 
 fn with_deadline(deadline: &str) -> Plan {
-    Plan { mount_flags: vec![format!("--deadline={deadline}")], ..plan(&[PATIENT]) }
+    Plan { mount_flags: vec![format!("--deadline={deadline}")], servers: 6, ..plan(&[PATIENT]) }
 }
 
-/// Four of the seven, so that every group lacks three members or more while the metadata service lives.
-fn too_many(trial: &Trial) -> Result<[Node; 4]> {
+/// Three of the six, so that every group lacks three members while the metadata service lives.
+fn too_many(trial: &Trial) -> Result<[Node; 3]> {
     let (voters, others) = voters_and_others(trial)?;
-    Ok([voters[0], others[0], others[1], voters[4]])
+    Ok([voters[0], others[0], voters[4]])
 }
 
 fn is_eio(outcome: &Outcome) -> bool {
@@ -105,7 +105,7 @@ fn a_process_that_waits_for_servers_can_be_killed() -> Result<()> {
 
 #[test]
 fn a_stat_that_waits_for_servers_does_not_keep_its_directory_locked() -> Result<()> {
-    let mut trial = Trial::start(binary(), Plan { code: Some("3+4".into()), ..with_deadline("1h") }, PLAIN)?;
+    let mut trial = Trial::start(binary(), Plan { code: Some("2+4".into()), ..with_deadline("1h") }, PLAIN)?;
     let (voters, others) = voters_and_others(&trial)?;
     // The three servers that are left keep the metadata service going, and are too few for a size.
     let down = [&voters[..2], &others].concat();

@@ -1,0 +1,92 @@
+//! Two old disks at once, and the wait that they make necessary.
+
+use simhost::{Node, World};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, scenario};
+use crate::{numbers, seconds};
+
+/// A bare majority commits ten entries. Two of it forget them, and the rest of it is down, so the two and the voters
+/// that were cut off are a majority. With `away_restart`, those elect a leader. Otherwise one of them still leads.
+async fn forget_beside_those_that_missed_it(cluster: &mut Cluster, away_restart: bool) {
+    let count = cluster.machines.len();
+    let away = Vec::from_iter(0..count / 2 - 1);
+    let (old, late) = (away.len()..away.len() + 2, away.len() + 2..count);
+    let images: Vec<_> = old.clone().map(|voter| cluster.machines[voter].snapshot()).collect();
+    let (_, first) = cluster.leader().await;
+    cluster.partition(&away, World::cut);
+    first.ended().await;
+    cluster.append_all(0..10).await;
+
+    late.clone().for_each(|voter| cluster.machines[voter].power_off());
+    old.clone().zip(images).for_each(|(voter, image)| cluster.machines[voter].restore(image));
+    cluster.partition(&away, World::mend);
+    for voter in old.chain(away.into_iter().filter(|_| away_restart)) {
+        cluster.machines[voter].power_off();
+        cluster.restart(voter).await;
+    }
+    assert_eq!(timeout(seconds(120), cluster.list()).await.ok(), None, "the forgetful majority serves");
+    for voter in late {
+        cluster.restart(voter).await;
+    }
+    assert_eq!(cluster.agreed_list().await, numbers(10));
+}
+
+#[test]
+fn two_old_disks_give_a_deposed_leader_no_majority() {
+    for voters in [4, 6, 8] {
+        scenario(voters, async |cluster| forget_beside_those_that_missed_it(cluster, false).await);
+    }
+}
+
+#[test]
+fn two_old_disks_elect_nobody_who_lacks_what_they_had_acknowledged() {
+    for voters in [4, 6, 8] {
+        scenario(voters, async |cluster| forget_beside_those_that_missed_it(cluster, true).await);
+    }
+}
+
+#[test]
+fn six_of_eight_voters_go_on_unaided_after_a_power_cut_though_two_have_old_disks() {
+    scenario(8, async |cluster| {
+        let images = [3, 4].map(|voter| (voter, cluster.machines[voter].snapshot()));
+        cluster.partition(&[5, 6, 7], World::cut);
+        cluster.append_all(0..10).await;
+        cluster.machines.iter().for_each(Node::power_off);
+        cluster.partition(&[5, 6, 7], World::mend);
+        images.into_iter().for_each(|(voter, image)| cluster.machines[voter].restore(image));
+        for voter in 2..8 {
+            cluster.restart(voter).await;
+        }
+        assert_eq!(timeout(seconds(10), cluster.list()).await, Ok(numbers(10)));
+    });
+}
+
+#[test]
+fn even_three_old_disks_lose_nothing_if_a_voter_that_remembers_answers() {
+    scenario(8, async |cluster| {
+        let images = [2, 3, 4].map(|voter| (voter, cluster.machines[voter].snapshot()));
+        cluster.partition(&[5, 6, 7], World::cut);
+        cluster.append_all(0..10).await;
+        cluster.machines.iter().for_each(Node::power_off);
+        cluster.partition(&[5, 6, 7], World::mend);
+        images.into_iter().for_each(|(voter, image)| cluster.machines[voter].restore(image));
+        for voter in 1..8 {
+            cluster.restart(voter).await;
+        }
+        assert_eq!(timeout(seconds(30), cluster.list()).await, Ok(numbers(10)));
+    });
+}
+
+#[test]
+fn voters_that_restart_one_by_one_need_no_more_than_a_majority() {
+    scenario(4, async |cluster| {
+        cluster.machines[3].power_off();
+        for voter in [0, 1, 2, 0, 2, 1] {
+            cluster.machines[voter].power_off();
+            cluster.restart(voter).await;
+            timeout(seconds(10), cluster.append_all(0..10)).await.expect("the other two have caught up");
+            sleep(seconds(1)).await;
+        }
+    });
+}

@@ -1,0 +1,198 @@
+//! Voters that come back from a power cut, or with a history that a restore has undone.
+
+use client::{GiveUpError, MetaLink};
+use protocol::cluster::GetStatus;
+use protocol::namespace::{Cookie, List, MAX_PAGE, ROOT};
+use protocol::status::Health;
+use simhost::Image;
+use tokio::time::{sleep, timeout};
+
+use crate::site::{Site, await_leader, await_voters, count, make, make_all, scenario, seconds, voters};
+
+fn everyone(site: &Site) -> Vec<String> {
+    site.nodes.keys().cloned().collect()
+}
+
+fn without(names: &[String], left_out: &[&str]) -> Vec<String> {
+    names.iter().filter(|name| !left_out.contains(&name.as_str())).cloned().collect()
+}
+
+/// Cuts the power of every node, and copies the disks of these.
+fn cold_copies(site: &Site, names: &[String]) -> Vec<(String, Image)> {
+    site.power_off(&everyone(site).join(" "));
+    names.iter().map(|name| (name.clone(), site.world.node(name).snapshot())).collect()
+}
+
+/// Cuts the power of every node, and starts these from the copies of their voters.
+async fn restore(site: &mut Site, copies: &[(String, Image)]) {
+    site.power_off(&everyone(site).join(" "));
+    for (name, image) in copies {
+        site.world.node(name).restore_directory(image, "/node/voter");
+        site.start(name).await;
+    }
+}
+
+/// Raises the term by several elections.
+async fn hold_elections(site: &mut Site, link: &MetaLink, names: &[String]) {
+    for _ in 0..4 {
+        site.power_off(&names.join(" "));
+        site.start(&names.join(" ")).await;
+        await_leader(link, "m0").await;
+    }
+}
+
+async fn names(link: &MetaLink) -> Vec<u32> {
+    let listed = link.call(List { directory: ROOT, after: Cookie::DOT_DOT, limit: MAX_PAGE }).await;
+    let listed = listed.unwrap().unwrap().into_iter();
+    let mut names: Vec<_> = listed.map(|it| str::from_utf8(&it.name).unwrap().parse().unwrap()).collect();
+    names.sort();
+    names
+}
+
+async fn await_health(link: &MetaLink) {
+    while !link.call(GetStatus).await.is_ok_and(|status| status.health == Health::Ok && status.voters_whole) {
+        sleep(seconds(1)).await;
+    }
+}
+
+#[test]
+fn twelve_servers_outlive_a_power_cut_that_destroys_the_metadata_node_and_a_voter() {
+    scenario(async |site| {
+        let link = site.cluster(12).await;
+        make_all(&link, 0..20).await;
+        let (all, lost) = (everyone(site), voters(&link).await.remove(1));
+        site.power_off(&all.join(" "));
+        site.start(&without(&all, &["m0", &lost]).join(" ")).await;
+        assert_eq!(timeout(seconds(15), count(&link)).await, Ok(20));
+    });
+}
+
+#[test]
+fn a_small_cluster_names_the_voters_that_it_awaits_and_goes_on_once_they_are_given_up() {
+    for (servers, lost) in [(5, &["m0", "s0"][..]), (4, &["s0"])] {
+        scenario(async |site| {
+            let link = site.cluster(servers).await;
+            make_all(&link, 0..20).await;
+            let addresses = Vec::from_iter(lost.iter().map(|name| format!("{name}:1")));
+            assert!(matches!(link.give_up_voters(&addresses).await, Err(GiveUpError::Leads(_))));
+            let all = everyone(site);
+            site.power_off(&all.join(" "));
+            site.start(&without(&all, lost).join(" ")).await;
+            sleep(seconds(120)).await;
+
+            let outage = link.inspect_voters().await.outage().expect("no leader is elected");
+            let command = format!("`stripeline server give-up {}`", addresses.join(" "));
+            assert!(outage.advice().iter().any(|step| step.contains(&command)), "{:?}", outage.advice());
+            assert!(matches!(link.give_up_voters(&["s1:1".into()]).await, Err(GiveUpError::NotMissing(_))));
+            link.give_up_voters(&addresses).await.unwrap();
+            assert_eq!(timeout(seconds(15), count(&link)).await, Ok(20));
+        });
+    }
+}
+
+#[test]
+fn the_service_outlives_as_many_voting_servers_as_the_code_does() {
+    for (code, servers, parity) in [("4+3", 10, 3), ("4+4", 13, 4)] {
+        scenario(async |site| {
+            site.start("m0").await;
+            site.start(&Vec::from_iter((0..servers).map(|number| format!("s{number}"))).join(" ")).await;
+            let link = site.link("m0");
+            link.format(servers, Some(code.parse().unwrap()), |_| {}).await.unwrap();
+            make_all(&link, 0..5).await;
+            site.power_off(&voters(&link).await[1..=parity].join(" "));
+            assert_eq!(timeout(seconds(10), count(&link)).await, Ok(5));
+        });
+    }
+}
+
+/// Five of six voters are restored while the sixth is down. Its term is above theirs, below it, or much the same.
+#[test]
+fn a_voter_that_missed_a_restore_is_made_anew_whatever_its_term() {
+    for (elections_before, elections_after) in [(true, false), (false, true), (false, false)] {
+        scenario(async |site| {
+            let link = site.cluster(5).await;
+            make(&link, 0).await;
+            let (all, rest) = (everyone(site), without(&everyone(site), &["s4"]));
+            let copies = cold_copies(site, &rest);
+            site.start(&all.join(" ")).await;
+            if elections_before {
+                hold_elections(site, &link, &all).await;
+            }
+            make_all(&link, 100..110).await;
+            sleep(seconds(2)).await;
+
+            restore(site, &copies).await;
+            make_all(&link, 1..5).await;
+            if elections_after {
+                hold_elections(site, &link, &rest).await;
+            }
+            // It returns to an election, which it would win if its log counted.
+            site.power_off("m0");
+            site.start("s4 m0").await;
+            timeout(seconds(120), await_health(&link)).await.expect("the voters are whole again");
+            assert!(site.world.node("s4").files().iter().any(|(path, _)| path.contains("voter/damaged")));
+            site.power_off("m0 s0");
+            assert_eq!(timeout(seconds(20), names(&link)).await, Ok(Vec::from_iter(0..5)));
+        });
+    }
+}
+
+/// Has a server that is no voter in the copies take a seat and see some names made, and then restores the copies.
+/// Returns that server, which is down, and the one whose seat it took.
+async fn leave_a_former_voter_behind(site: &mut Site, link: &MetaLink, raise_term: bool) -> (String, String) {
+    make(link, 0).await;
+    let (all, seated) = (everyone(site), voters(link).await);
+    let spare = all.iter().find(|name| !seated.contains(name)).unwrap().clone();
+    let (leaver, copies) = (seated[1].clone(), cold_copies(site, &seated));
+    let stayers = without(&all, &[&leaver]);
+    site.start(&stayers.join(" ")).await;
+    await_voters(link, |voters| voters.contains(&spare)).await;
+    if raise_term {
+        hold_elections(site, link, &stayers).await;
+    }
+    make_all(link, 100..105).await;
+    sleep(seconds(2)).await;
+    restore(site, &copies).await;
+    await_leader(link, "m0").await;
+    (spare, leaver)
+}
+
+#[test]
+fn a_former_voter_that_is_seated_again_does_not_depose_the_leader_with_its_old_vote() {
+    scenario(async |site| {
+        let link = site.cluster(6).await;
+        let (spare, leaver) = leave_a_former_voter_behind(site, &link, true).await;
+        site.start(&spare).await;
+        site.power_off(&leaver);
+        for name in 200..400 {
+            timeout(seconds(1) / 2, make(&link, name)).await.expect("there is no election");
+            sleep(seconds(1) / 10).await;
+        }
+        assert!(voters(&link).await.contains(&spare));
+    });
+}
+
+#[test]
+fn a_former_voter_that_is_seated_again_keeps_nothing_that_a_restore_undid() {
+    scenario(async |site| {
+        let link = site.cluster(6).await;
+        let (spare, leaver) = leave_a_former_voter_behind(site, &link, false).await;
+        make_all(&link, 1..8).await;
+        site.start(&spare).await;
+        site.power_off(&leaver);
+        timeout(seconds(25), await_voters(&link, |voters| voters.contains(&spare))).await.unwrap();
+        site.start(&leaver).await;
+        // Each leader is restarted in turn, until the former voter has led.
+        site.power_off("m0");
+        loop {
+            assert_eq!(names(&link).await, Vec::from_iter(0..8));
+            let leader = link.leader().unwrap().replace(":1", "");
+            if leader == spare {
+                return;
+            }
+            site.power_off(&leader);
+            site.start(&leader).await;
+            sleep(seconds(5)).await;
+        }
+    });
+}
