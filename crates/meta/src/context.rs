@@ -8,7 +8,7 @@ use host::Host;
 use parking_lot::Mutex;
 use protocol::meta::{Answer, Ask, Directory, Greeting, Process, Question, Voter};
 use protocol::wire;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use transport::{ClusterKey, Link, Message, Service};
 
 /// How long another node has to answer.
@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub requests: Mutex<BTreeMap<&'static str, u64>>,
     /// The namespace requests among them, by uid.
     pub requests_by_user: Mutex<BTreeMap<u32, u64>>,
+    pub started: Instant,
 }
 
 /// Why another node gave no answer.
@@ -54,6 +55,11 @@ impl Context {
             users.remove(&quietest);
         }
         *users.entry(uid).or_default() += 1;
+    }
+
+    /// The next whole second since the node started. Tasks that wait for it wake an idle node only once.
+    pub fn next_second(&self) -> Instant {
+        self.started + Duration::from_secs(self.started.elapsed().as_secs() + 1)
     }
 
     pub fn directory(&self) -> Option<Directory> {

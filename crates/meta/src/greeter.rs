@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::meta::{Answer, ClusterId, Verdict};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use transport::Link;
 
 use crate::context::NoAnswer;
@@ -42,9 +42,11 @@ pub(crate) async fn greet(front: &Front, seeds: &[String]) -> WrongCluster {
         if let Err(wrong) = greeter.round(seeds).await {
             return wrong;
         }
-        sleep_until(began + EAGERLY).await;
-        while began.elapsed() < greeter.interval() {
-            sleep(OFTEN.min(greeter.interval().saturating_sub(began.elapsed()))).await;
+        if greeter.interval() == EAGERLY {
+            sleep_until(began + EAGERLY).await;
+        }
+        while began.elapsed() + EAGERLY < greeter.interval() {
+            sleep_until(front.context.next_second()).await;
         }
     }
 }

@@ -7,22 +7,18 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::meta::Question;
 use protocol::wire;
-use tokio::time::sleep;
+use tokio::time::sleep_until;
 
 use crate::front::Front;
-
-/// The pause between exchanges.
-const INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run(front: &Front, seeds: &[String]) -> Infallible {
     let context = &front.context;
     loop {
-        sleep(INTERVAL).await;
+        sleep_until(context.next_second()).await;
         if context.link.leader().is_some() {
             continue;
         }

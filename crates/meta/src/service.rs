@@ -12,7 +12,7 @@ use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::meta::{Process, Volunteer, Voter};
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use transport::{ClusterKey, Handler};
 
 use crate::backup::Shelf;
@@ -91,6 +91,7 @@ impl MetaService {
                 link,
                 requests: Mutex::default(),
                 requests_by_user: Mutex::default(),
+                started: Instant::now(),
             }),
             office: Mutex::default(),
             chartered: Notify::new(),

@@ -182,17 +182,12 @@ fn a_former_voter_that_is_seated_again_keeps_nothing_that_a_restore_undid() {
         site.power_off(&leaver);
         timeout(seconds(25), await_voters(&link, |voters| voters.contains(&spare))).await.unwrap();
         site.start(&leaver).await;
-        // Each leader is restarted in turn, until the former voter has led.
+        await_health(&link).await;
+        // The others cannot reach one another, so only the former voter can win.
+        let others = Vec::from_iter(without(&everyone(site), &[&spare]).iter().map(|it| site.world.node(it)));
+        others.iter().for_each(|from| others.iter().for_each(|to| site.world.cut(from, to)));
         site.power_off("m0");
-        loop {
-            assert_eq!(names(&link).await, Vec::from_iter(0..8));
-            let leader = link.leader().unwrap().replace(":1", "");
-            if leader == spare {
-                return;
-            }
-            site.power_off(&leader);
-            site.start(&leader).await;
-            sleep(seconds(5)).await;
-        }
+        await_leader(&link, &spare).await;
+        assert_eq!(names(&link).await, Vec::from_iter(0..8));
     });
 }
