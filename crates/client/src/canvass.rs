@@ -12,11 +12,14 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use protocol::history::Stamp;
 use protocol::quorum::{Doubt, Standing, Tally, are_settled, read_quorum};
 use protocol::size::{self, Outline, Reach};
-use protocol::store::{Announce, Answer, CheckSettled, Extent, MAX_ITEMS, Measure, Request, Settlement};
+use protocol::store::{
+    Announce, Answer, CheckSettled, Deliver, Extent, FindCut, MAX_ITEMS, Measure, Request, Settlement,
+};
 use protocol::wire::Call;
-use protocol::{At, Epoch, Fact, FileId, Group, GroupId, Seat};
+use protocol::{At, Cut, Epoch, Fact, FileId, Former, Generation, Group, GroupId, Seat};
 use tokio::time::{Instant, timeout};
 
 use crate::peer::Miss;
@@ -117,6 +120,73 @@ impl Question for Remember<'_> {
     }
 }
 
+/// The same, from the metadata leader.
+struct Obey<'a>(Remember<'a>, Stamp);
+
+impl Question for Obey<'_> {
+    type Call = Deliver;
+    type Answer = Standing;
+
+    fn call(&self, items: &[(usize, At)]) -> Deliver {
+        Deliver { stamp: self.1, facts: self.0.call(items) }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Standing)]) -> Result<(), Doubt> {
+        self.0.judge(group, answers)
+    }
+}
+
+/// Whether a bar was used.
+struct WasCut {
+    stamp: Stamp,
+    file: FileId,
+    bar: Generation,
+    found: Mutex<Option<Cut>>,
+}
+
+impl Question for WasCut {
+    type Call = FindCut;
+    type Answer = Option<Cut>;
+
+    fn call(&self, items: &[(usize, At)]) -> FindCut {
+        FindCut { stamp: self.stamp, file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    /// A cut counts wherever it is seen, so no quorum can rule it out. Nor can a member whose former may yet hand it over.
+    fn judge(&self, group: &Group, answers: &[(Seat, &Option<Cut>)]) -> Result<(), Doubt> {
+        let mut found = self.found.lock();
+        let cuts = answers.iter().filter_map(|(_, cut)| **cut);
+        *found = cuts.chain(*found).max_by_key(|cut| cut.generation);
+        let was_used = found.is_some_and(|cut| cut.generation >= self.bar);
+        let has_spoken = |seat: Seat| {
+            let member = group.member(seat);
+            (member.address.is_empty() || answers.iter().any(|(other, _)| *other == seat))
+                && member.formers.iter().all(Former::is_lost)
+        };
+        if was_used || group.code.seats().all(has_spoken) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
+/// The generation of a file's newest cut, by members on which no bar stands.
+struct PastBars(FileId, Mutex<Generation>);
+
+impl Question for PastBars {
+    type Call = Measure;
+    type Answer = Extent;
+
+    fn call(&self, items: &[(usize, At)]) -> Measure {
+        Measure { file: self.0, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
+        let unbarred = || answers.iter().map(|(_, extent)| extent).filter(|extent| !extent.is_barred);
+        let mut newest = self.1.lock();
+        *newest = unbarred().map(|extent| extent.outline.generation).fold(*newest, Generation::max);
+        let tally: Tally = unbarred().map(|extent| extent.standing).collect();
+        if tally.serves_read(group.code) { Ok(()) } else { Err(Doubt::TooFew) }
+    }
+}
+
 struct AreSettled<'a>(&'a [(GroupId, FileId, Epoch)]);
 
 impl Question for AreSettled<'_> {
@@ -158,6 +228,36 @@ impl Servers {
             self.in_time(self.canvass(&Remember(batch), &groups)).await?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::announce`], for the metadata leader's bars, cuts and lifts.
+    pub async fn deliver(&self, stamp: Stamp, facts: Vec<(GroupId, FileId, Fact)>) -> Result<(), Error> {
+        for batch in facts.chunks(MAX_ITEMS) {
+            let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
+            self.in_time(self.canvass(&Obey(Remember(batch), stamp), &groups)).await?;
+        }
+        Ok(())
+    }
+
+    /// For the metadata leader: the newest cut that members of these groups have. To say that it is older than the
+    /// bar takes an answer from every member that has not been given up for lost.
+    pub async fn find_cut(
+        &self,
+        stamp: Stamp,
+        file: FileId,
+        bar: Generation,
+        groups: &[GroupId],
+    ) -> Result<Option<Cut>, Error> {
+        let question = WasCut { stamp, file, bar, found: Mutex::default() };
+        self.in_time(self.canvass(&question, groups)).await?;
+        Ok(question.found.into_inner())
+    }
+
+    /// Waits until every bar that was complete in a group has ended. Returns a generation that covers their cuts.
+    pub(crate) async fn outlast_bars(&self, file: FileId, group: GroupId) -> Result<Generation, Error> {
+        let question = PastBars(file, Mutex::default());
+        self.in_time(self.canvass(&question, &[group])).await?;
+        Ok(question.1.into_inner())
     }
 
     /// What these groups together know of a file's size.

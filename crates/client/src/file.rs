@@ -226,7 +226,7 @@ impl File {
             return Err(Error::TooLarge);
         }
         let change = self.begin_change()?;
-        if self.measure().await?.size >= size {
+        if self.reach_past_bars().await?.end >= size {
             return Ok(());
         }
         let mut piece = self.shared.layout.piece_at(size - 1);
@@ -234,6 +234,22 @@ impl File {
         self.store(self.draft(&piece, &[], &BytesMut::with_capacity), change.as_ref()).await?;
         change.into_iter().for_each(Change::conclude);
         Ok(())
+    }
+
+    /// The size, for a change that depends on it. No truncate whose caller had gone before this call can still alter it.
+    pub(crate) async fn reach_past_bars(&self) -> Result<Reach> {
+        let Shared { servers, id, layout, .. } = &*self.shared;
+        let unbarred = READER.scope(self.user, servers.outlast_bars(*id, layout.first_group())).boxed();
+        let (generation, mut outline) = futures::try_join!(unbarred, self.survey(Route::Direct).boxed())?;
+        let catch_up = async {
+            let mut attempts = Attempts::default();
+            while outline.generation < generation {
+                attempts.pause().await;
+                outline = self.survey(Route::Direct).await?;
+            }
+            Ok(outline.reach)
+        };
+        servers.in_time(catch_up.boxed()).await
     }
 
     /// There is nothing to flush: every write that has returned is on disk.

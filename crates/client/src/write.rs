@@ -68,7 +68,7 @@ pub(crate) struct HeldBack {
 }
 
 impl Draft {
-    /// Runs the record's write until the deadline. Waiting for a reader's lease is no fault, so a write that has met
+    /// Runs the record's write until the deadline. Waiting for a reader's lease or a truncate is no fault, so a write that has met
     /// one gets that much longer. A write that ran out of time while it waited at a limit names the limit.
     pub(crate) async fn in_time(
         &self,
@@ -278,7 +278,9 @@ impl Sending<'_> {
                     if let Miss::Refused(Refusal::OverLimit(limit)) = miss {
                         *held_back.limit.lock() = Some(limit);
                     }
-                    held_back.by_read_lease.fetch_or(matches!(miss, Miss::Refused(Refusal::Leased)), Relaxed);
+                    held_back
+                        .by_read_lease
+                        .fetch_or(matches!(miss, Miss::Refused(Refusal::Leased | Refusal::Barred)), Relaxed);
                     if matches!(miss, Miss::Refused(Refusal::Full)) {
                         full.insert(seat);
                     }

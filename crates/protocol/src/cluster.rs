@@ -175,6 +175,8 @@ pub struct Heartbeat {
     pub users: Vec<(u32, UserLoad)>,
     /// The last stamp that it was given.
     pub seen: Stamp,
+    /// Some of the bars that stand here, so that the service can end those that it has forgotten.
+    pub bars: Vec<(crate::FileId, crate::Generation)>,
 }
 
 /// How one seat is doing.

@@ -38,6 +38,11 @@ impl Era {
         Self((epoch.0 >> NARROW_BITS) as u16)
     }
 
+    /// The era whose range a generation lies in.
+    pub fn of_generation(generation: Generation) -> Self {
+        Self(u16::try_from(generation.0 >> WIDE_BITS).unwrap_or(u16::MAX))
+    }
+
     /// Every group that is older than this era has at least this epoch in it.
     pub fn first_epoch(self) -> Epoch {
         Epoch(u32::from(self.0) << NARROW_BITS)
@@ -105,6 +110,13 @@ pub struct Stamp {
     pub position: u64,
     /// How many groups there were, so that a restored service can tell when it has heard of them all.
     pub groups: u32,
+}
+
+impl Stamp {
+    /// Whether one leader gave out both. Their positions then say which is the later.
+    pub fn has_leader_of(&self, other: &Self) -> bool {
+        (self.era, self.leadership) == (other.era, other.leadership)
+    }
 }
 
 /// Which changes of members a group's descriptor descends from: the epoch of the last one in each era.

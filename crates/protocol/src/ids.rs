@@ -52,7 +52,7 @@ number! {
     Epoch(u32), "{}"
 }
 number! {
-    /// Counts a file's truncates.
+    /// Numbers a file's truncates. It rises with each, and skips the numbers of bars that were lifted unused.
     Generation(u64), "{}"
 }
 number! {

@@ -73,9 +73,9 @@ impl Header {
 pub struct Cut {
     /// The generation that it begins.
     pub generation: Generation,
-    /// The least length of the truncates that were merged into it.
+    /// The first offset that it covers.
     pub from: u64,
-    /// The length of the last of them.
+    /// The file's new length.
     pub size: u64,
 }
 
@@ -108,6 +108,19 @@ pub enum Fact {
     /// A lock is about to pass on, and the file's writes from this epoch and earlier ones have been decided: each is
     /// marked or was never complete. No settler may fill one in, even if an old disk brings its fragment back.
     Settled(Epoch),
+    /// A truncate may be about to begin this generation. A member takes none of the file's writes until it has that
+    /// cut, or a [`Fact::Lift`]. A bar never ends with time, because the cut may be committed and on its way.
+    Bar(Generation),
+    /// No truncate will ever begin this generation, so its bar is over. So are the earlier bars of its era.
+    ///
+    /// It brings the last cut before it. A member may have that cut's bar and not the cut, and would otherwise
+    /// acknowledge a write without naming the cut that covers it.
+    Lift(Generation, Option<Cut>),
+}
+
+impl Fact {
+    /// Changes nothing, because no bar has the generation that a new file begins with.
+    pub const NOTHING: Self = Self::Lift(Generation(0), None);
 }
 
 /// The most marks in one message.

@@ -38,6 +38,8 @@ rules! {
     SizeAfterLookup,
     /// A member stores a record under a read lease.
     WriteUnderLease,
+    /// A member stores a write while a truncate's bar stands.
+    WriteUnderBar,
     /// A member acknowledges a truncate under a read lease.
     TruncateUnderLease,
     /// A member that denies a read lease answers the lookup all the same.

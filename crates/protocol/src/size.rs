@@ -105,7 +105,7 @@ mod tests {
     fn sure(cut: u64, generation: u64, end: u64) -> Extent {
         let reach = Reach { generation: Generation(generation), end };
         let outline = Outline { reach, generation: Generation(cut), ..Outline::default() };
-        Extent { standing: CaughtUp, outline, beyond: Vec::new() }
+        Extent { standing: CaughtUp, outline, beyond: Vec::new(), is_barred: false }
     }
 
     fn holding(beyond: &[&Header]) -> Extent {

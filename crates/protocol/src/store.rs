@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::GraveCursor;
 use crate::guest::Receipt;
+use crate::history::Stamp;
 use crate::quorum::Standing;
 use crate::read_lease::HolderId;
 use crate::size::Outline;
@@ -40,11 +41,13 @@ crate::calls! {
         ListChunks => Chunks,
         Survey => Outline,
         CheckSettled => Vec<Answer<Settlement>>,
+        Deliver => Vec<Answer<Standing>>,
+        FindCut => Vec<Answer<Option<Cut>>>,
     }
 }
 
 /// The most groups in a [`Measure`], which is more than any server is in, or in a [`Survey`]; and the most items in
-/// an [`Announce`] or a [`CheckSettled`].
+/// an [`Announce`], a [`CheckSettled`], a [`Deliver`] or a [`FindCut`].
 pub const MAX_ITEMS: usize = 4096;
 
 /// A [`Request`], or a guest's visit, as it travels.
@@ -110,6 +113,9 @@ pub enum Refusal {
     /// The request was for another server.
     #[error("another server is at its address")]
     Stranger,
+    /// A truncate of the file is under way: see [`Fact::Bar`]. Try again.
+    #[error("the file is being truncated")]
+    Barred,
 }
 
 /// Whose time a request spends.
@@ -141,7 +147,7 @@ pub struct Write {
 pub struct Ack {
     /// The member's standing.
     pub standing: Standing,
-    /// No record that it knows to overlap this one is above both this version and the record's own.
+    /// No cut that it knows, and no record that it knows to overlap this one, is above both this version and the record's own.
     pub highest: Version,
     /// The chunk's floor.
     pub floor: Version,
@@ -253,11 +259,37 @@ pub struct Extent {
     pub outline: Outline,
     /// Its unmarked records that reach further.
     pub beyond: Vec<Sighting>,
+    /// Whether a [`Fact::Bar`] stands, so that a truncate may be about to change the size.
+    pub is_barred: bool,
 }
 
 /// Stores facts. Each is acknowledged as a write would be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announce(pub Vec<(At, FileId, Fact)>);
+
+/// From the metadata leader: stores bars, cuts and lifts, together with the leader's stamp.
+///
+/// The stamp lets a service that is restored from a copy see that it has forgotten them. A server refuses any leader
+/// but the one that it reports to, because only that one is known to have forgotten nothing that the server has seen.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deliver {
+    /// Taken after the facts were committed.
+    pub stamp: Stamp,
+    /// The facts.
+    pub facts: Announce,
+}
+
+/// From the metadata leader: asks for a file's newest cut in each of several groups. It is refused as a [`Deliver`] is,
+/// so a server that has answered takes no cut from an earlier leader afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindCut {
+    /// The leader's.
+    pub stamp: Stamp,
+    /// The file.
+    pub file: FileId,
+    /// The groups, in the order of the answers.
+    pub groups: Vec<At>,
+}
 
 /// Asks whether each file has any unmarked record from the given epoch, or from before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

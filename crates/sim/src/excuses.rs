@@ -39,7 +39,7 @@ pub(crate) enum Target {
 /// A call that returned an error.
 pub(crate) struct FailedCall<'a> {
     pub(crate) error: &'a Error,
-    /// Whether it takes up space. Reads, deletes and truncates must work on a full disk.
+    /// Whether it takes up space. Reads, deletes and truncates that shorten must work on a full disk.
     pub(crate) needs_space: bool,
     pub(crate) machine: &'a Arc<str>,
     /// Its number in the history.
@@ -100,6 +100,8 @@ impl Excuses {
         };
         match call.error {
             Error::Full | Error::Refused(Refusal::NoSpace) => call.needs_space && met(&Target::Space),
+            // Only a truncate that would make its file longer gets this.
+            Error::Refused(Refusal::ServersFull) => met(&Target::Space),
             Error::Unavailable | Error::Meta(_) => was_delayed() || awaited_a_peer(),
             // It is also the error of a call under a lock that waited in vain for a renewal.
             Error::Refused(Refusal::Lapsed) => may_have_lapsed() || was_delayed(),

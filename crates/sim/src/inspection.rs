@@ -27,7 +27,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How many tables a storage server may have, and those whose rows belong to some file.
 const STORE_TABLES: u8 = 64;
-const TABLES_OF_FILES: RangeInclusive<u8> = 4..=13;
+const TABLES_OF_FILES: [RangeInclusive<u8>; 2] = [4..=13, 50..=51];
 
 /// Tries `check` less and less often until it passes, or gives its last complaint.
 async fn eventually(check: impl AsyncFn() -> Result<(), String>) -> Result<(), String> {
@@ -281,7 +281,7 @@ async fn check_empty(cluster: &Cluster, daemon: &Daemon) -> Result<(), String> {
     let mut row_bytes = 0;
     for table in 0..STORE_TABLES {
         for (key, value) in tables.raw_range(table, None).flatten() {
-            if TABLES_OF_FILES.contains(&table) {
+            if TABLES_OF_FILES.iter().any(|tables| tables.contains(&table)) {
                 return Err(format!("a row in table {table}: {key:?} = {value:?}"));
             }
             row_bytes += (1 + key.len() + value.len()) as u64;

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Role};
 use crate::traps::{SECOND, members_then_spares, servers, set_paths};
 use crate::workload::{Edit, LOCKED, Worker, Workload};
-use crate::{Failure, Plan, inspection};
+use crate::{Failure, Plan};
 
 /// The data fragments of the plan's code.
 const K: usize = 3;
@@ -27,7 +27,6 @@ struct Scene<'a> {
     cluster: &'a Cluster,
     holder: Worker,
     machine: Node,
-    #[cfg_attr(not(test), expect(dead_code, reason = "only tests release it in other ways than by closing"))]
     lock: Lock,
     turn: checker::Turn,
     next: Worker,
@@ -156,7 +155,8 @@ pub(crate) async fn truncate_after_lapse(cluster: &Cluster, workload: &Workload)
 
 /// The holder is killed in a truncate. Its unlock goes to a new leader, and the truncate reaches the old one when that
 /// leads again.
-pub(crate) async fn truncate_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+#[cfg(test)]
+async fn truncate_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
     let (leader, file) = (scene.leader(), scene.holder.open.as_ref().expect("it is open").id());
     // Without this, the file's close would take the truncate's request slot, and the service would drop it as a stray.
@@ -167,13 +167,63 @@ pub(crate) async fn truncate_after_unlock(cluster: &Cluster, workload: &Workload
     leader[0].pause();
     let return_of_the_leader = async {
         leader[0].resume();
-        while inspection::status(cluster).await.map_or(true, |status| !status.leader.starts_with("meta")) {
+        while crate::inspection::status(cluster)
+            .await
+            .map_or(true, |status| !status.leader.starts_with("meta"))
+        {
             sleep(SECOND / 10).await;
         }
         let_go(cluster, &scene.machine, &leader).await;
     };
     watch(&scene.next, LockFamily::Range, return_of_the_leader).await;
     Ok(())
+}
+
+/// The holder is killed while its truncate is being committed, which takes longer than its unlock does.
+pub(crate) async fn unlock_during_commit(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let scene = Scene::set(cluster, workload, LockFamily::Range).await;
+    let voters = [servers(cluster), scene.leader()].concat();
+    let kill_in_the_commit = async {
+        cluster.world.next_rare("bar complete").await;
+        let slow = simhost::Latency { usual: 300, slow_share: 0.0, slow: 0 };
+        voters.iter().for_each(|voter| voter.set_disk_latency(slow));
+        sleep(SECOND / 50).await;
+    };
+    tokio::select! {
+        biased;
+        () = kill_in_the_commit => {}
+        _ = scene.holder.edit_in_turn(scene.turn, Edit::Truncate(0)) => panic!("a commit takes longer"),
+    }
+    scene.holder.unlock(&scene.lock).await.expect("the service is up");
+    watch(&scene.next, LockFamily::Range, async {}).await;
+    voters.iter().for_each(|voter| voter.set_disk_latency(cluster.plan.disk_latency));
+    Ok(())
+}
+
+/// A caller with no lock is killed while its truncate is on the way to the service, and the next job writes.
+pub(crate) async fn truncate_after_death(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let machine = cluster.world.node("holder");
+    let (mut dying, mut next) = (workload.worker_on(cluster, &machine).await, workload.worker(cluster).await);
+    dying.create("a", false).await.expect("all is well");
+    next.create("a", false).await.expect("all is well");
+    sleep(SECOND * 30).await;
+    let leader = [cluster.with_role(Role::Meta)[0].node.clone()];
+    let hold_up = hold_up_after_the_bar(cluster, &machine, &leader);
+    assert!(join(hold_up, timeout(SECOND / 4, dying.truncate(0))).await.1.is_err(), "it is held up");
+    let arrive = async {
+        sleep(SECOND / 2).await;
+        let_go(cluster, &machine, &leader).await;
+    };
+    join(next.write(0, SIZE), arrive).await;
+    sleep(SECOND * 10).await;
+    next.read(0, SIZE).await.expect("the servers are up");
+    Ok(())
+}
+
+/// Holds up the second request of the next truncate, which is the one that commits.
+async fn hold_up_after_the_bar(cluster: &Cluster, machine: &Node, receivers: &[Node]) {
+    cluster.world.next_rare("bar complete").await;
+    receivers.iter().for_each(|receiver| cluster.world.cut(machine, receiver));
 }
 
 #[cfg(test)]
@@ -201,6 +251,12 @@ mod tests {
     #[test]
     fn a_killed_holders_truncate_does_not_land_under_the_next_holder() {
         passes(4, plan, truncate_after_unlock);
+        passes(2, plan, unlock_during_commit);
+    }
+
+    #[test]
+    fn a_killed_truncate_does_not_erase_the_next_jobs_write() {
+        passes(3, plan, truncate_after_death);
     }
 
     #[test]

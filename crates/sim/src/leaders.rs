@@ -5,7 +5,7 @@ use protocol::meta::{Answer, Ask, Question, RequestId, Verdict};
 use protocol::namespace::{self, AwaitCut};
 use protocol::wire;
 use simhost::{Dice, Latency, Node};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use transport::{Link, Message, Service};
 
 use crate::Plan;
@@ -70,7 +70,15 @@ fn a_truncate_whose_caller_has_died_takes_effect_as_soon_as_it_is_committed() {
         let slow = Latency { usual: 40, ..Latency::QUICK };
         servers(cluster).iter().for_each(|voter| voter.set_link_latency(Some(slow)));
         for size in (90..100).rev() {
-            timeout(SECOND / 100, worker.truncate(size)).await.expect_err("a commit takes longer");
+            let kill_in_the_commit = async {
+                cluster.world.next_rare("bar complete").await;
+                sleep(SECOND / 100).await;
+            };
+            tokio::select! {
+                biased;
+                () = kill_in_the_commit => {}
+                _ = worker.truncate(size) => panic!("a commit takes longer"),
+            }
             caller.reset_connections(1.0);
             cluster.world.cut(&caller, &leader);
             sleep(SECOND * 2 / 5).await;

@@ -43,7 +43,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::UnlockEarly => stage(seed, Tracing::Off, late_calls::plan, late_calls::write_after_unlock),
         Sabotage::CancelNoTruncate => {
-            stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_unlock)
+            stage(seed, Tracing::Off, late_calls::plan, late_calls::unlock_during_commit)
         }
         Sabotage::FenceWithoutSettling => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::fill_after_unlock)
@@ -55,6 +55,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::AcceptLateTruncate => {
             stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_lapse)
+        }
+        Sabotage::WriteUnderBar => {
+            stage(seed, Tracing::Off, late_calls::plan, late_calls::truncate_after_death)
         }
         Sabotage::GrowWithoutRoom => stage(seed, Tracing::Off, disks::six_servers, disks::fill_the_voters),
         Sabotage::WriteUnderLease

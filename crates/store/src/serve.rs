@@ -8,13 +8,15 @@ use futures::future::{BoxFuture, join_all, ready};
 use futures::{FutureExt, StreamExt, stream};
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::guest::{Need, Receipt, Visit};
+use protocol::history::Stamp;
 use protocol::quorum::Standing;
 use protocol::store::{
-    Ack, Announce, Answer, CheckSettled, Chunks, Envelope, Extent, Fetch, Found, Learn, ListChunks, Lookup,
-    MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release, Request, Settlement, Write,
+    Ack, Announce, Answer, CheckSettled, Chunks, Deliver, Envelope, Extent, Fetch, FindCut, Found, Learn,
+    ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release, Request,
+    Settlement, Write,
 };
 use protocol::users::Limit;
-use protocol::{At, Fact, FileId, Header, Mark, wire};
+use protocol::{At, Cut, Fact, FileId, Header, Mark, Sabotage, sabotaged, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -85,6 +87,8 @@ fn within_limits(request: Request) -> Answer<Request> {
         Request::Survey(call) => call.groups.len(),
         Request::Announce(call) => call.0.len(),
         Request::CheckSettled(call) => call.0.len(),
+        Request::Deliver(call) => call.facts.0.len(),
+        Request::FindCut(call) => call.groups.len(),
         _ => 0,
     };
     if items <= MAX_ITEMS { Ok(request) } else { Err(Refusal::Invalid("too many items".into())) }
@@ -169,7 +173,11 @@ impl Server {
             Request::Survey(call) => {
                 async move { reply(self.proxy.survey(call).await.map_err(|_| Refusal::NotReady)) }.boxed()
             }
-            Request::Announce(call) => async move { reply(Ok(self.announce(call).await)) }.boxed(),
+            Request::Announce(call) => async move { reply(Ok(self.announce(call, None).await)) }.boxed(),
+            Request::Deliver(Deliver { stamp, facts }) => {
+                async move { reply(Ok(self.announce(facts, Some(stamp)).await)) }.boxed()
+            }
+            Request::FindCut(call) => async move { reply(Ok(self.find_cut(call).await)) }.boxed(),
             // At once, so that the requests behind it find the member in the new epoch.
             Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),
             Request::Decide(call) => ready(reply(self.demand(call))).boxed(),
@@ -206,6 +214,14 @@ impl Server {
                 member.admit_record().and_then(|()| self.leases.lock().admit_write(&write.header))
             {
                 return Ok(Err(refusal));
+            }
+            // A compaction changes no byte, so it passes.
+            if !write.header.compacted
+                && book.is_barred(write.header.file)?
+                && !sabotaged(Sabotage::WriteUnderBar)
+            {
+                tracing::debug!(rare = "write held back by a bar", file = %write.header.file);
+                return Ok(Err(Refusal::Barred));
             }
             let refuse = |limit, file| {
                 share.count_refusal(limit, Some(file));
@@ -336,12 +352,21 @@ impl Server {
         Ok(seen.resting_on(self.arrivals.lock().supplied()))
     }
 
-    async fn announce(&self, Announce(facts): Announce) -> Vec<Answer<Standing>> {
+    async fn announce(&self, Announce(facts): Announce, stamp: Option<Stamp>) -> Vec<Answer<Standing>> {
         self.vault.room().await;
         let note = |(at, file, fact)| {
             self.in_epoch(at, |member, book| {
                 if member.fenced {
                     return Ok(Err(Refusal::NotReady));
+                }
+                let admitted = match (stamp, fact) {
+                    (Some(stamp), _) if !self.follow_leader(book, stamp)? => Err(Refusal::NotReady),
+                    (Some(_), Fact::Bar(bar)) => book.admit_bar(file, bar)?,
+                    (None, Fact::Bar(_) | Fact::Lift(..)) => Err(Refusal::Denied),
+                    _ => Ok(()),
+                };
+                if let Err(refusal) = admitted {
+                    return Ok(Err(refusal));
                 }
                 if let Fact::Cut(cut) = &fact
                     && let Err(refusal) =
@@ -353,6 +378,25 @@ impl Server {
             })
         };
         join_all(facts.into_iter().map(|fact| self.answer(note(fact)))).await
+    }
+
+    async fn find_cut(&self, FindCut { stamp, file, groups }: FindCut) -> Vec<Answer<Option<Cut>>> {
+        let find = |at| {
+            self.on_file(at, file, |_, book| match self.follow_leader(book, stamp)? {
+                true => book.last_cut(file).map(Ok),
+                false => Ok(Err(Refusal::NotReady)),
+            })
+        };
+        join_all(groups.into_iter().map(|at| self.answer(find(at)))).await
+    }
+
+    /// Whether a stamp is that of the leader to which this server reports. If so, it is stored in this step.
+    fn follow_leader(&self, book: &mut Book, stamp: Stamp) -> book::Result<bool> {
+        let is_own_leader = book::stamp(book.tables)?.is_some_and(|own| own.has_leader_of(&stamp));
+        if is_own_leader {
+            self.config.meta.set_stamp(Some(book::keep_stamp(book.tables, stamp)?));
+        }
+        Ok(is_own_leader)
     }
 
     async fn check_settled(&self, CheckSettled(items): CheckSettled) -> Vec<Answer<Settlement>> {

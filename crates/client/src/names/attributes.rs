@@ -6,14 +6,14 @@ use futures::TryFutureExt;
 use layout::Layout;
 use protocol::cluster::FetchGroups;
 use protocol::namespace::{
-    Access, Attributes, AwaitCut, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, ListXattrs,
-    Refusal, RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs, Striping,
-    XattrMode,
+    Access, Attributes, Body, Capacity, Changes, Contents, Describe, GetXattr, Inode, ListXattrs, Refusal,
+    RemoveXattr, SetAttributes, SetStriping, SetTime, SetUnderLock, SetXattr, StatFs, Striping, XattrMode,
 };
 use protocol::{FileId, Group, Timestamp};
 
 use super::Client;
 use super::open::Committed;
+use super::truncate::Truncate;
 use crate::session::Change;
 use crate::{Error, Measure, Result};
 
@@ -97,7 +97,7 @@ impl Client {
             None => self.inspect(id).await?.1,
         };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
-        let change = SetAttributes { id, changes, written, open_for_writing, lease: None };
+        let change = SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None };
         let change = self.send_change(under_lock, change);
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
             let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
@@ -171,15 +171,6 @@ impl Client {
         self.ask(SetStriping { directory, striping }).await
     }
 
-    /// Waits for the truncate that a reply has committed. It will take effect, so there is no deadline.
-    pub(super) async fn await_cut(&self, inode: &Inode) -> Result<()> {
-        let Body::File(contents) = &inode.body else { return Ok(()) };
-        let cut = AwaitCut { id: inode.attributes.id, generation: contents.generation };
-        self.meta().with_deadline(None).call(cut).await?;
-        self.session().buffer(inode.attributes.id).inspect(|buffer| buffer.forget_size());
-        Ok(())
-    }
-
     /// The attributes of an inode that has just been fetched.
     pub async fn measured(&self, inode: Inode) -> Result<Attributes> {
         Ok(combine(&inode, self.measure(&inode).await?))
@@ -191,12 +182,23 @@ impl Client {
         under_lock: Option<Change>,
         change: SetAttributes,
     ) -> Result<(Inode, Option<Committed<'_>>)> {
-        let change = || SetAttributes { lease: self.session().current_lease(), ..change.clone() };
-        let Some(under_lock) = under_lock else { return self.despite_buffers(|| self.ask(change())).await };
-        let send = || self.ask(SetUnderLock { hold: under_lock.hold(), change: change() });
-        let outcome = self.despite_buffers(send).await;
+        let send = |bar| {
+            let change = SetAttributes { lease: self.session().current_lease(), bar, ..change.clone() };
+            let hold = under_lock.as_ref().map(Change::hold);
+            async move {
+                match hold {
+                    Some(hold) => self.ask(SetUnderLock { hold, change }).await,
+                    None => self.ask(change).await,
+                }
+            }
+        };
+        let SetAttributes { id, open_for_writing, .. } = change;
+        let outcome = match change.changes.size {
+            Some(size) => self.under_bar(Truncate { id: Some(id), size, open_for_writing }, send).await,
+            None => send(None).await.map(|inode| (inode, None)),
+        };
         if matches!(outcome, Ok(_) | Err(Error::Refused(_))) {
-            under_lock.conclude();
+            under_lock.into_iter().for_each(Change::conclude);
         }
         outcome
     }

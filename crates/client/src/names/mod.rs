@@ -8,6 +8,7 @@ mod open;
 mod paths;
 mod publishing;
 mod tree;
+mod truncate;
 
 use std::sync::Arc;
 

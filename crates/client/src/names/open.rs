@@ -8,6 +8,7 @@ use protocol::namespace::{
 };
 
 use super::Client;
+use super::truncate::Truncate;
 use crate::session::{Granted, Reservation};
 use crate::{Error, File, Handle, LayoutCheck, Result};
 
@@ -41,7 +42,7 @@ impl Client {
                 self.check_access(id, access).await?;
                 return handle.declare_access(access).await.map(|()| handle);
             }
-            let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent });
+            let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent, bar: None });
             if let Some(handle) = self.adopt(self.with_hold(self.intent(access), open).await?, access).await?
             {
                 return Ok(handle);
@@ -64,10 +65,13 @@ impl Client {
             let handle = self.open_for(id, access).await?;
             return self.truncate(id, 0).await.map(|()| handle);
         }
-        let open = |hold, intent| self.ask(Open { id, access, truncate: true, hold, intent });
+        let open = |bar| {
+            let send = move |hold, intent| self.ask(Open { id, access, truncate: true, hold, intent, bar });
+            self.with_hold(self.intent(access), send)
+        };
         let truncate = async {
-            let (committed, _recall) =
-                self.despite_buffers(|| self.with_hold(self.intent(access), open)).await?;
+            let emptying = Truncate { id: Some(id), size: 0, open_for_writing: false };
+            let (committed, _recall) = self.under_bar(emptying, open).await?;
             self.await_cut(&committed.reply.inode).await?;
             self.session().note_truncated(id, 0);
             Ok(committed)
@@ -87,11 +91,14 @@ impl Client {
         if options.truncate {
             self.drain_by_name(parent, name).await?;
         }
-        let create = |hold, intent| {
-            self.ask(Create { place: Place::new(parent, name), permissions, options, hold, intent })
+        let create = |bar| {
+            let send = move |hold, intent| {
+                self.ask(Create { place: Place::new(parent, name), permissions, options, hold, intent, bar })
+            };
+            self.with_hold(self.intent(options.access), send)
         };
-        let (committed, _recall) =
-            self.despite_buffers(|| self.with_hold(self.intent(options.access), create)).await?;
+        let emptying = Truncate { id: None, size: 0, open_for_writing: false };
+        let (committed, _recall) = self.under_bar(emptying, create).await?;
         let Opened { inode, existed, .. } = committed.reply.clone();
         if existed && options.truncate {
             self.await_cut(&inode).await?;
@@ -117,28 +124,13 @@ impl Client {
             .for_user(self.credentials().uid))
     }
 
-    /// Sends a request that may truncate. If other clients have permits to buffer the file, it takes a hold that ends them,
-    /// and sends the request again. The caller keeps that hold until the cut is complete.
-    pub(super) async fn despite_buffers<T, F>(
-        &self,
-        request: impl Fn() -> F,
-    ) -> Result<(T, Option<Committed<'_>>)>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        let mut recall = None;
-        loop {
-            let id = match request().await {
-                Err(Error::Refused(Refusal::Buffered(id))) => id,
-                outcome => return Ok((outcome?, recall)),
-            };
-            tracing::debug!(rare = "truncate recalls permits", file = %id);
-            // The service has checked the caller's right to truncate already.
-            let root = self.as_user(Credentials::ROOT);
-            let open =
-                |hold, intent| root.ask(Open { id, access: Access::READ, truncate: false, hold, intent });
-            recall = Some(self.with_hold(Intent::default(), open).await?);
-        }
+    /// Takes a hold that ends other clients' permits to buffer a file, and waits for their buffers.
+    pub(super) async fn recall_permits(&self, id: FileId) -> Result<Committed<'_>> {
+        tracing::debug!(rare = "truncate recalls permits", file = %id);
+        // The service has checked the caller's right to truncate already.
+        let (root, access) = (self.as_user(Credentials::ROOT), Access::READ);
+        let open = |hold, intent| root.ask(Open { id, access, truncate: false, hold, intent, bar: None });
+        self.with_hold(Intent::default(), open).await
     }
 
     fn intent(&self, access: Access) -> Intent {

@@ -43,7 +43,7 @@ impl Handle {
 
     async fn write_at_end(self, bytes: &[u8], _change: Option<Change>) -> Result<u64> {
         let append = async {
-            let end = self.file().measure().await?.size;
+            let end = self.file().reach_past_bars().await?.end;
             self.file().write_all(end, bytes).await.map(|()| end)
         };
         self.around_buffer(WHOLE_FILE, append).await

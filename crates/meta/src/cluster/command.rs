@@ -37,7 +37,7 @@ pub enum Command {
     Assign(ServerId, Duty),
     /// Deletes servers that are gone, unless a group still names them.
     Forget(Vec<ServerId>),
-    /// These cuts are complete in all their files' groups.
+    /// These cuts and lifts are complete in all their files' groups.
     Delivered(Vec<(FileId, Generation)>),
     /// Changes nothing. It refuses an administrator's request, unless that has had an answer already.
     Object(Objection),
@@ -45,6 +45,12 @@ pub enum Command {
     Confirm(Vec<(GroupId, (Era, Epoch))>),
     /// See [`protocol::cluster::SwitchCapabilities`].
     SwitchCapabilities { off: bool },
+    /// Bars a file's writes for a truncate to this length, unless it has a bar, a cut or a lift under way.
+    RaiseBar { file: FileId, groups: Vec<GroupId>, size: u64, patience: std::time::Duration },
+    /// Gives up those of these bars that no truncate has used.
+    LiftBars(Vec<(FileId, Generation)>),
+    /// The servers know a bar that the service does not, so no other may get its number.
+    SkipBar(FileId, Generation),
 }
 
 /// A group's code, and its members by seat.
@@ -71,6 +77,11 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
     match command {
         Command::Object(objection) => return Ok(Some(objection)),
         Command::Delivered(delivered) => return cuts::complete(tables, &delivered).map(|()| None),
+        Command::RaiseBar { file, groups, size, patience } => {
+            return cuts::raise(tables, file, groups, size, patience).map(|()| None);
+        }
+        Command::LiftBars(bars) => return cuts::lift(tables, &bars).map(|()| None),
+        Command::SkipBar(file, generation) => return cuts::skip(tables, file, generation).map(|()| None),
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
         Command::Found { code, first_code, unit, chunk, groups } => {
             let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };

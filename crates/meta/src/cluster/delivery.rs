@@ -1,8 +1,12 @@
-//! Delivers committed cuts to their files' groups.
+//! Delivers committed bars, cuts and lifts to their files' groups.
 //!
-//! The table of pending cuts is the queue, so a new leader resumes what an old one began. A cut is tried
-//! until it is complete or its file is buried. Files with the same groups travel together; others do not
-//! wait for them.
+//! The table of pending steps is the queue, so a new leader resumes what an old one began. A cut or a lift is tried
+//! until it is complete or its file is buried. A bar gets one attempt and is then lifted, so that a group which is down
+//! does not stop the file's writes to the others. Files with the same groups travel together; others do not wait for them.
+//!
+//! Old copies of all the voters can be put back without the service knowing. It must then not lift a bar whose cut it has
+//! forgotten. So no cut is sent until one group of the file, the *anchor*, has a stamp from after its commit. And a leader
+//! sends nothing for a file until the anchor has taken its own stamp, which the anchor's members refuse if it has forgotten theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,13 +14,17 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::GroupId;
-use protocol::{Cut, Fact, FileId, Generation};
-use tokio::time::sleep;
+use protocol::history::Stamp;
+use protocol::namespace::{Answer, Refusal};
+use protocol::{Fact, FileId, Generation};
+use tokio::time::{Instant, sleep, sleep_until};
 use vault::{Error, Tables};
 
+use super::bars::Bars;
+use super::cuts::{Pending, Step};
 use super::tables::CUTS;
 use super::{Command, Service, cuts};
-use crate::Deposed;
+use crate::{Deposed, history};
 
 /// The most files with the same groups whose cuts are in flight. A limit on all files together could be used up
 /// by those of a group that is down.
@@ -29,38 +37,42 @@ const LOOK_AGAIN: Duration = Duration::from_secs(1);
 pub const ATTEMPT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
 
-/// Cuts of files that have the same groups.
+type BarId = (FileId, Generation);
+
+/// Steps of files that have the same groups.
 struct Parcel {
+    /// Taken together with the steps.
+    stamp: Stamp,
     groups: Vec<GroupId>,
-    cuts: Vec<(FileId, Cut)>,
+    steps: Vec<(FileId, Pending)>,
 }
 
-/// The pending cuts of such files.
+/// The pending steps of such files.
 #[derive(Default)]
 struct Line {
     in_flight: usize,
-    waiting: Vec<(FileId, Cut)>,
+    waiting: Vec<(FileId, Pending)>,
 }
 
 impl Service {
-    /// Returns once the cut that [`truncate`](super::truncate) named is complete, or its file is buried.
-    pub async fn await_cut(&self, file: FileId, generation: Generation) -> Result<(), Deposed> {
+    /// Returns once the cut that [`truncate`](super::truncate) named is complete, or its file is buried. It is refused
+    /// if the service has been restored, and does not know that.
+    pub async fn await_cut(&self, file: FileId, generation: Generation) -> Result<Answer<()>, Deposed> {
         let mut deliveries = self.deliveries.subscribe();
         self.hasten_cuts();
-        while !self.leader.peek(|tables| cuts::is_over(tables, file, generation))? {
+        while self.leader.peek(|tables| cuts::pending(tables, file))? == Some(generation) {
             _ = tokio::time::timeout(LOOK_AGAIN, deliveries.changed()).await;
         }
-        // Then the file is buried, or else this leader was replaced before it could hear of the cut.
-        if self.leader.peek(|tables| cuts::generation(tables, file))? < generation {
-            self.leader.confirm().await?;
-        }
-        Ok(())
+        // Another leader may have replaced this one, and committed the cut.
+        let is_complete = |tables: &Tables| cuts::is_complete(tables, file, generation);
+        let is_complete = self.leader.peek(is_complete)? || self.leader.read(is_complete).await?;
+        Ok(if is_complete { Ok(()) } else { Err(Refusal::Forgotten) })
     }
 
     /// Returns once the cuts of a file that have been committed so far are complete, or it is buried.
     pub async fn await_cuts(&self, file: FileId) -> Result<(), Deposed> {
         match self.leader.peek(|tables| cuts::pending(tables, file))? {
-            Some(generation) => self.await_cut(file, generation).await,
+            Some(generation) => self.await_cut(file, generation).await.map(drop),
             None => Ok(()),
         }
     }
@@ -74,62 +86,125 @@ impl Service {
         let mut in_flight = BTreeSet::new();
         let mut parcels = FuturesUnordered::new();
         loop {
-            for parcel in self.leader.peek(|tables| pack(tables, &in_flight))? {
-                in_flight.extend(parcel.cuts.iter().map(|&(file, _)| file));
-                parcels.push(self.deliver(parcel));
+            let expired = self.bars.lock().take_expired(Instant::now());
+            let (unused, ready) =
+                self.leader.peek(|tables| pack(tables, &in_flight, &expired, &self.bars.lock()))?;
+            if !unused.is_empty() {
+                in_flight.extend(unused.iter().map(|&(file, _)| file));
+                parcels.push(self.lift(unused).left_future());
             }
+            for parcel in ready {
+                in_flight.extend(parcel.steps.iter().map(|&(file, _)| file));
+                parcels.push(self.deliver(parcel).right_future());
+            }
+            let next_look = Instant::now() + LOOK_AGAIN;
+            let next_look = self.bars.lock().complete.values().map(|it| it.1).fold(next_look, Instant::min);
             let mut finished = tokio::select! { biased;
                 Some(files) = parcels.next() => Some(files),
                 () = self.delivery_bell.notified() => None,
-                () = sleep(LOOK_AGAIN) => None,
+                () = sleep_until(next_look) => None,
             };
             while let Some(files) = finished {
                 files?.iter().for_each(|file| _ = in_flight.remove(file));
+                self.deliveries.send_replace(());
                 finished = parcels.next().now_or_never().flatten();
             }
         }
     }
 
+    /// Commits the lifts of these bars, unless truncates come first, and gives back the files.
+    async fn lift(&self, bars: Vec<BarId>) -> Result<Vec<FileId>, Deposed> {
+        tracing::debug!(rare = "bar lifted unused", ?bars);
+        let files = bars.iter().map(|&(file, _)| file).collect();
+        self.leader.propose(None, Command::LiftBars(bars)).await.map(|_| files)
+    }
+
     /// Makes one attempt, and gives back the files.
     async fn deliver(&self, parcel: Parcel) -> Result<Vec<FileId>, Deposed> {
-        let (roster, servers) = (self.roster()?, &self.servers);
-        parcel
-            .groups
-            .iter()
-            .filter_map(|&id| roster.group(id))
-            .for_each(|group| servers.learn(group.clone()));
-
-        let facts = |&(file, cut)| parcel.groups.iter().map(move |&group| (group, file, Fact::Cut(cut)));
-        match servers.announce(parcel.cuts.iter().flat_map(facts).collect()).await {
+        self.learn_groups(&parcel.groups)?;
+        let (mut bars, mut ends) = (Vec::new(), Vec::new());
+        for &(file, Pending { generation, step, .. }) in &parcel.steps {
+            match step {
+                Step::Bar { patience, .. } => bars.push((file, generation, patience)),
+                Step::Cut | Step::Lift(_) => ends.push((file, generation)),
+            }
+        }
+        match self.send(&parcel).await {
             Ok(()) => {
-                let delivered = parcel.cuts.iter().map(|(file, cut)| (*file, cut.generation)).collect();
-                self.leader.propose(None, Command::Delivered(delivered)).await?;
-                self.deliveries.send_replace(());
+                for (file, generation, patience) in bars {
+                    tracing::debug!(rare = "bar complete", %file, %generation);
+                    self.bars.lock().complete.insert(file, (generation, Instant::now() + patience));
+                }
+                if !ends.is_empty() {
+                    self.leader.propose(None, Command::Delivered(ends)).await?;
+                }
             }
             Err(error) => {
-                tracing::debug!(rare = "cut sent again", %error, files = parcel.cuts.len());
+                tracing::debug!(rare = "cut sent again", %error, files = parcel.steps.len());
+                if !bars.is_empty() {
+                    self.lift(bars.into_iter().map(|(file, generation, _)| (file, generation)).collect())
+                        .await?;
+                }
                 sleep(RETRY).await;
             }
         }
-        Ok(parcel.cuts.into_iter().map(|(file, _)| file).collect())
+        Ok(parcel.steps.into_iter().map(|(file, _)| file).collect())
+    }
+
+    async fn send(&self, Parcel { stamp, groups, steps }: &Parcel) -> client::Result<()> {
+        let has_cut = steps.iter().any(|(_, pending)| pending.step == Step::Cut);
+        if let Some((&anchor, &(file, _))) = groups.first().zip(steps.first())
+            && (has_cut || !self.bars.lock().stamped.contains(&anchor))
+        {
+            self.servers.deliver(*stamp, vec![(anchor, file, Fact::NOTHING)]).await?;
+            // A member that has joined since may lack the stamp, but then the group is in an epoch that was forgotten too.
+            let committed = self.roster().ok().and_then(|roster| Some(roster.group(anchor)?.epoch));
+            if self.servers.group(anchor).map(|group| group.epoch) > committed {
+                return Err(client::Error::Unavailable);
+            }
+            self.bars.lock().stamped.insert(anchor);
+        }
+        let facts =
+            steps.iter().flat_map(|(file, pending)| groups.iter().map(|&id| (id, *file, pending.fact())));
+        self.servers.deliver(*stamp, facts.collect()).await
+    }
+
+    /// Tells the data path where these groups are now.
+    pub(super) fn learn_groups(&self, groups: &[GroupId]) -> Result<(), Deposed> {
+        let roster = self.roster()?;
+        groups.iter().filter_map(|&id| roster.group(id)).for_each(|group| self.servers.learn(group.clone()));
+        Ok(())
     }
 }
 
-fn pack(tables: &Tables, in_flight: &BTreeSet<FileId>) -> Result<Vec<Parcel>, Error> {
-    let mut lines: BTreeMap<Vec<GroupId>, Line> = BTreeMap::new();
+/// The bars to lift, and the parcels to send. An earlier leader's bar is lifted, because it can no longer be used.
+fn pack(
+    tables: &Tables,
+    in_flight: &BTreeSet<FileId>,
+    expired: &[BarId],
+    bars: &Bars,
+) -> Result<(Vec<BarId>, Vec<Parcel>), Error> {
+    let (stamp, mut unused) = (history::stamp(tables)?, Vec::new());
+    // Cuts go apart, because they wait for the anchor and for readers' leases, and a bar that waits is lifted.
+    let mut lines: BTreeMap<(Vec<GroupId>, bool), Line> = BTreeMap::new();
     for row in tables.range(CUTS, ..) {
-        let (file, pending) = row?;
-        let line = lines.entry(pending.groups).or_default();
-        if in_flight.contains(&FileId(file)) {
-            line.in_flight += 1;
-        } else if line.waiting.len() < MOST_FILES {
-            line.waiting.push((FileId(file), pending.cut));
+        let (file, mut pending) = row.map(|(file, pending)| (FileId(file), pending))?;
+        let key = (std::mem::take(&mut pending.groups), pending.step == Step::Cut);
+        let (line, id) = (lines.entry(key).or_default(), (file, pending.generation));
+        match pending.bar(file) {
+            _ if in_flight.contains(&file) => line.in_flight += 1,
+            Some(bar) if bar.leadership != stamp.leadership || expired.binary_search(&id).is_ok() => {
+                unused.push(id)
+            }
+            Some(bar) if bars.is_complete(file, bar.generation) => {}
+            _ if line.waiting.len() < MOST_FILES => line.waiting.push((file, pending)),
+            _ => {}
         }
     }
-    let parcels = lines.iter().flat_map(|(groups, Line { in_flight, waiting })| {
-        let cuts = &waiting[..waiting.len().min(MOST_FILES.saturating_sub(*in_flight))];
+    let parcels = lines.iter().flat_map(|((groups, _), Line { in_flight, waiting })| {
+        let steps = &waiting[..waiting.len().min(MOST_FILES.saturating_sub(*in_flight))];
         let files = (MOST_FACTS / groups.len().max(1)).max(1);
-        cuts.chunks(files).map(|cuts| Parcel { groups: groups.clone(), cuts: cuts.to_vec() })
+        steps.chunks(files).map(|steps| Parcel { stamp, groups: groups.clone(), steps: steps.to_vec() })
     });
-    Ok(parcels.collect())
+    Ok((unused, parcels.collect()))
 }

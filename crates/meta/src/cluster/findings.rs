@@ -119,6 +119,7 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
     }
     findings.extend(stranded(survey));
     findings.extend(uncut(survey));
+    findings.extend(super::lost_bars::finding(survey));
     findings.extend(crowded_groups(survey));
     let remarks: &[Remark] = &[
         &|server| down(server, survey),

@@ -159,6 +159,8 @@ impl Service {
         let joining = report.seats.iter().any(|seat| seat.standing != Standing::CaughtUp);
         let behind = self.leader.peek(graves::latest)?.0.saturating_sub(report.graves.0);
         let mut overdue = behind > if joining { 0 } else { graves::PAGE as u64 };
+        // A server takes bars and cuts only from the leader whose stamp it has.
+        overdue |= !self.leader.peek(history::stamp)?.has_leader_of(&report.seen);
         loop {
             let groups = news_for(&*self.roster()?, &report);
             if self.attendance.lock().may_reply(report.server, &groups, overdue) {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  replicated   tables <-- command (servers, groups), cuts, graves          layouts reads them
-//!                  |                                    `--> delivery
+//!                  |                                    `--> bars, delivery, lost_bars
 //!  the leader's  roster + pulses (from heartbeats) = survey --> steward (sites, placement) --> commands
 //!  memory                                               |-----> founding, epochs, retire ----> commands
 //!                                                       `-----> status, findings, capacity
@@ -15,6 +15,7 @@
 //!   server's grace afresh.
 
 mod admission;
+mod bars;
 mod capacity;
 mod command;
 mod cuts;
@@ -26,6 +27,7 @@ mod founding;
 mod graves;
 mod heartbeats;
 mod layouts;
+mod lost_bars;
 mod misconfiguration;
 mod placement;
 mod pulse;
@@ -39,14 +41,14 @@ mod steward;
 mod survey;
 mod tables;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod users;
 
 use std::time::Duration;
 
 pub use capacity::Capacity;
 pub use command::{Command, apply};
-pub use cuts::{generation, pending as pending_cut, truncate};
+pub use cuts::{generation, pending as pending_cut, shared_cut, truncate};
 pub use graves::{bury, is_buried};
 pub use layouts::{choose_layout, groups_fit_layout};
 pub use restore::{addresses, begin_era, forgotten_era, in_use_again, learn};

@@ -108,6 +108,7 @@ pub fn forgotten_era(tables: &Tables, reported: &[Group]) -> Result<Option<Era>,
 
 /// Moves every group's epoch, and the id of the next group, above all that earlier eras can have handed out.
 pub fn begin_era(tables: &mut Tables, era: Era) -> Result<(), Error> {
+    super::cuts::begin_era(tables)?;
     for group in tables::all_groups(tables)? {
         tables::put_group(tables, Group { epoch: group.epoch.next().max(era.first_epoch()), ..group });
     }

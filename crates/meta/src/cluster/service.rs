@@ -50,8 +50,11 @@ pub struct Service {
     pub(super) summons: watch::Sender<()>,
     /// Sent after each heartbeat arrives.
     pub(super) reports: watch::Sender<()>,
-    /// Sent after cuts become complete.
+    /// Sent after bars, cuts and lifts become complete.
     pub(super) deliveries: watch::Sender<()>,
+    pub(super) bars: Mutex<super::bars::Bars>,
+    /// Keeps each user's proposals of bars as few as that user's other requests.
+    pub(super) raising: client::PerUser,
     pub(super) steward_bell: Notify,
     pub(super) delivery_bell: Notify,
 }
@@ -74,6 +77,8 @@ impl Service {
             summons: watch::Sender::new(()),
             reports: watch::Sender::new(()),
             deliveries: watch::Sender::new(()),
+            bars: Mutex::default(),
+            raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             steward_bell: Notify::new(),
             delivery_bell: Notify::new(),
         }))
@@ -81,8 +86,12 @@ impl Service {
 
     /// Replaces, moves and delivers, until this node no longer leads.
     pub async fn run(&self) {
-        _ = futures::future::try_join3(self.keep_house(), self.deliver_cuts(), self.watch_voters_room())
-            .await;
+        _ = futures::try_join!(
+            self.keep_house(),
+            self.deliver_cuts(),
+            self.end_lost_bars(),
+            self.watch_voters_room()
+        );
     }
 
     /// Answers a request with its encoded reply.

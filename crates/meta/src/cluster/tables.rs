@@ -8,7 +8,7 @@ use protocol::{Boot, Generation, Group, ServerId};
 use serde::{Deserialize, Serialize};
 use vault::{Error, Table, Tables};
 
-use super::cuts::PendingCut;
+use super::cuts::{Numbers, Pending};
 use crate::history;
 
 /// Written by format, and again when the cluster grows or changes its code.
@@ -21,8 +21,8 @@ pub const SERVERS: Table<u64, Server> = Table::new(18);
 const GROUPS: Table<u32, Group> = Table::new(19);
 /// By file: its newest complete cut, if it has had one.
 pub const GENERATIONS: Table<u64, Generation> = Table::new(20);
-/// By file: the cut that is being delivered.
-pub const CUTS: Table<u64, PendingCut> = Table::new(21);
+/// By file: the bar, cut or lift that is under way.
+pub const CUTS: Table<u64, Pending> = Table::new(21);
 /// By first file id: the last file id, and the grave's key in [`GRAVE_LOG`].
 pub const GRAVES: Table<u64, (u64, u64)> = Table::new(22);
 /// The same graves, by the count of their last change.
@@ -31,6 +31,8 @@ pub const GRAVE_LOG: Table<u64, Grave> = Table::new(23);
 const GROUP_IDS: Table<(), BTreeMap<Code, Vec<GroupId>>> = Table::new(40);
 /// Present while an administrator has switched capabilities off.
 pub const CAPABILITIES_OFF: Table<(), ()> = Table::new(41);
+/// By file: what has become of its bars, if it has had one.
+pub const BARS: Table<u64, Numbers> = Table::new(46);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

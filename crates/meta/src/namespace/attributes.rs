@@ -1,10 +1,12 @@
 //! Changes to an inode: chmod, chown, utimens, truncate, and a directory's default striping.
 
-use layout::MAX_FILE_SIZE;
+use layout::{GroupId, MAX_FILE_SIZE};
 use protocol::namespace::{
-    Body, Changes, Inode, Permissions, Refusal, SetAttributes, SetStriping, SetTime, SetUnderLock, Time,
+    Body, Changes, Inode, Permissions, RaiseBar, Refusal, SetAttributes, SetStriping, SetTime, SetUnderLock,
+    Time,
 };
 use protocol::{Generation, Sabotage, Timestamp, sabotaged};
+use vault::Tables;
 
 use super::schema::{Detail, Directory, Node};
 use super::{Edit, Stop, holds, make, permits, require};
@@ -17,10 +19,7 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
         edit.caller.may_change(&node.attributes, &call.changes, call.open_for_writing)?;
     let atime = resolve(atime, edit.now)?;
     let mtime = resolve(mtime.or(size.map(|_| SetTime::Now)), edit.now)?;
-    if size.is_some() {
-        permits::check_truncate(edit.tables, call.id, call.lease)?;
-    }
-    let cut = size.map(|size| truncate(edit, &node, size)).transpose()?;
+    let cut = size.map(|size| truncate(edit, &node, &call, size)).transpose()?;
 
     let attributes = &mut node.attributes;
     (attributes.mode, attributes.uid, attributes.gid) = (mode, uid, gid);
@@ -55,9 +54,31 @@ pub fn set_striping(edit: &mut Edit, call: SetStriping) -> Result<(), Stop> {
     Ok(())
 }
 
-fn truncate(edit: &mut Edit, file: &Node, size: u64) -> Result<Generation, Stop> {
+/// The file's groups, if the truncate that a bar is wanted for would be allowed as things stand.
+///
+/// Permits are recalled before the bar is raised, because it would hold back the buffers that the recall waits for.
+pub fn check_bar(tables: &Tables, call: &RaiseBar) -> Result<Vec<GroupId>, Stop> {
+    let (node, changes) =
+        (Node::load(tables, call.id)?, Changes { size: Some(call.size), ..Changes::default() });
+    let groups = node.layout()?.groups.clone();
+    if !sabotaged(Sabotage::TrustCaller) {
+        call.caller.may_change(&node.attributes, &changes, call.open_for_writing)?;
+    }
+    require(call.size <= MAX_FILE_SIZE, Refusal::TooLarge)?;
+    // A restore can bring back the inode of a file that has a tombstone.
+    require(!cluster::is_buried(tables, call.id)?, Refusal::NotFound)?;
+    permits::check_truncate(tables, call.id, call.lease)?;
+    Ok(groups)
+}
+
+fn truncate(edit: &mut Edit, file: &Node, call: &SetAttributes, size: u64) -> Result<Generation, Stop> {
     require(size <= MAX_FILE_SIZE, Refusal::TooLarge)?;
-    Ok(cluster::truncate(edit.tables, file.attributes.id, file.layout()?, size)?)
+    file.layout()?;
+    if let Some(generation) = cluster::shared_cut(edit.tables, call.id, call.bar, size)? {
+        return Ok(generation);
+    }
+    permits::check_truncate(edit.tables, call.id, call.lease)?;
+    Ok(cluster::truncate(edit.tables, call.id, call.bar, size)??)
 }
 
 fn resolve(time: Option<SetTime>, now: Timestamp) -> Result<Option<Time>, Refusal> {

@@ -77,7 +77,7 @@ pub fn end_lease(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
 }
 
 pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
-    let Open { id, access, truncate, hold, intent } = call;
+    let Open { id, access, truncate, hold, intent, bar } = call;
     check(edit.tables, hold)?;
     let node = Node::load(edit.tables, id)?;
     node.layout()?;
@@ -87,7 +87,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
         let (changes, written) = (Changes { size: Some(0), ..Changes::default() }, Timestamp::default());
         attributes::set(
             edit,
-            SetAttributes { id, changes, written, open_for_writing: true, lease: Some(hold.lease) },
+            SetAttributes { id, changes, written, open_for_writing: true, lease: Some(hold.lease), bar },
         )?
     } else {
         node.report(edit.tables)?

@@ -127,6 +127,11 @@ pub fn count_files(tables: &Tables) -> Result<u64, vault::Error> {
     Ok(tables.get(schema::COUNTS, &())?.unwrap_or_default().live_inodes)
 }
 
+/// The groups of a regular file, if the tables have it.
+pub fn groups_of(tables: &Tables, file: FileId) -> Result<Option<Vec<layout::GroupId>>, vault::Error> {
+    Ok(tables.get(schema::INODES, &file.0)?.and_then(|node| Some(node.layout().ok()?.groups.clone())))
+}
+
 /// Applies a committed command.
 pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Error> {
     // A lease's end is committed before its locks pass on, so this orders the change before the next holder's.

@@ -12,7 +12,8 @@ use client::PerUser;
 use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{
-    Answer, Capacity, Credentials, Exchange, Fence, HoldId, MAX_REQUESTS_PER_USER, Refusal, Request,
+    Answer, Bar, Capacity, Credentials, Exchange, Fence, HoldId, MAX_REQUESTS_PER_USER, RaiseBar, Refusal,
+    Request,
 };
 use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::Serialize;
@@ -22,7 +23,7 @@ use vault::Tables;
 use super::leases::Leases;
 use super::recalls::Recalls;
 use super::schema::COUNTS;
-use super::{Change, Command, Stop, answer, find, limbo, xattr};
+use super::{Change, Command, Stop, answer, attributes, find, limbo, xattr};
 use crate::{Deposed, Leader, cluster};
 
 /// Serves the namespace for one term.
@@ -83,6 +84,7 @@ impl Service {
             Request::AwaitCut(call) => {
                 return Ok(wire::encode(&self.cluster.await_cut(call.id, call.generation).await?));
             }
+            Request::RaiseBar(call) => return Ok(wire::encode(&self.raise_bar(&caller, call).await?)),
             Request::RenewLease(call) => return Ok(wire::encode(&self.leases.renew(call).await?)),
             Request::ConfirmLease(call) => return Ok(wire::encode(&self.leases.confirm(call.0).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
@@ -141,6 +143,22 @@ impl Service {
         }
     }
 
+    /// Each truncate that makes a file longer leaves a row on every member, which a member cannot refuse once the
+    /// cut is committed. So this is where full servers stop it.
+    async fn raise_bar(&self, sender: &Credentials, call: RaiseBar) -> Result<Answer<Option<Bar>>, Deposed> {
+        if !sender.is_root() {
+            return Ok(Err(Refusal::NotPermitted));
+        }
+        let groups = match self.leader.read(|tables| answer(attributes::check_bar(tables, &call))).await? {
+            Ok(groups) => groups,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        if call.size > 0 && !call.shortens && self.cluster.are_full(&groups)? {
+            return Ok(Err(Refusal::ServersFull));
+        }
+        self.cluster.raise_bar(&call, &groups).await.map(Ok)
+    }
+
     /// The reply waits for the file's cuts, because the holder of an exclusive permit believes that it knows the size.
     async fn exchange(&self, id: RequestId, caller: Credentials, call: Exchange) -> Result<Bytes, Deposed> {
         let file = call.file;
@@ -181,7 +199,7 @@ impl Service {
     }
 
     /// The cut goes out as soon as it is committed, even if the caller has died and this call is dropped. Otherwise
-    /// it would change the file later, under those who have come to see what the caller left.
+    /// the file's writes would wait longer, and readers would see the file change long after the caller had gone.
     async fn commit_truncate(
         self: &Arc<Self>,
         id: RequestId,

@@ -95,13 +95,20 @@ impl Tree {
     }
 
     fn set(&mut self, id: FileId, changes: Changes, written: u64) -> Answer<Inode> {
+        let bar = changes.size.and_then(|size| self.bar(id, size));
         self.change(Change::SetAttributes(SetAttributes {
             id,
             changes,
             written: Timestamp(written),
             open_for_writing: false,
             lease: None,
+            bar,
         }))
+    }
+
+    /// Completes the file's last cut, and gives a bar for the next.
+    fn bar(&mut self, file: FileId, size: u64) -> Option<Bar> {
+        cluster::tests::next_bar(&mut self.vault.lock(), file, size)
     }
 
     fn lease(&mut self) -> LeaseId {
@@ -111,6 +118,7 @@ impl Tree {
     fn open(&mut self, id: FileId, lease: LeaseId, hold: u64) -> Answer<Opened> {
         self.change(Change::Open(Open {
             intent: Default::default(),
+            bar: None,
             id,
             access: Access::READ,
             truncate: false,
@@ -236,6 +244,7 @@ async fn every_change_is_judged_by_its_callers_credentials() {
                 options,
                 hold,
                 intent: Default::default(),
+                bar: None,
             }),
             Denied,
         ),
@@ -246,6 +255,7 @@ async fn every_change_is_judged_by_its_callers_credentials() {
                 options,
                 hold,
                 intent: Default::default(),
+                bar: None,
             }),
             Denied,
         ),
@@ -256,11 +266,19 @@ async fn every_change_is_judged_by_its_callers_credentials() {
                 truncate: false,
                 hold,
                 intent: Default::default(),
+                bar: None,
             }),
             Denied,
         ),
         (
-            Change::Open(Open { id, access: Access::READ, truncate: true, hold, intent: Default::default() }),
+            Change::Open(Open {
+                id,
+                access: Access::READ,
+                truncate: true,
+                hold,
+                intent: Default::default(),
+                bar: None,
+            }),
             Denied,
         ),
         (Change::Link(Link { id: own, place: at(ROOT, "a") }), Denied),
@@ -343,7 +361,7 @@ async fn a_directory_hands_down_its_group_and_striping() {
 async fn only_a_file_that_existed_is_truncated_by_its_create() {
     let mut tree = Tree::new().await;
     let lease = tree.lease();
-    let create = |hold, exclusive| {
+    let create = |hold, exclusive, bar| {
         let options = OpenOptions { exclusive, truncate: true, ..OpenOptions::default() };
         let hold = Hold { lease, id: HoldId(hold) };
         Change::Create(Create {
@@ -352,6 +370,7 @@ async fn only_a_file_that_existed_is_truncated_by_its_create() {
             options,
             hold,
             intent: Default::default(),
+            bar,
         })
     };
     let generation = |opened: Answer<Opened>| {
@@ -360,9 +379,12 @@ async fn only_a_file_that_existed_is_truncated_by_its_create() {
             body => panic!("{body:?}"),
         })
     };
-    assert_eq!(generation(tree.change(create(1, true))), Ok(0));
-    assert_eq!(generation(tree.change(create(2, true))), Err(Refusal::Exists));
-    assert_eq!(generation(tree.change(create(3, false))), Ok(1));
+    assert_eq!(generation(tree.change(create(1, true, None))), Ok(0));
+    assert_eq!(generation(tree.change(create(2, true, None))), Err(Refusal::Exists));
+    let id = tree.find(at(ROOT, "a")).unwrap();
+    assert_eq!(generation(tree.change(create(3, false, None))), Err(Refusal::Unbarred(id)));
+    let bar = tree.bar(id, 0);
+    assert_eq!(generation(tree.change(create(3, false, bar))), Ok(1));
 }
 
 #[tokio::test]
@@ -443,8 +465,8 @@ async fn a_truncate_under_a_lock_is_refused_once_it_is_cancelled_or_its_lease_ha
     let (id, lease) = (tree.file(ROOT, "file"), tree.lease());
     let truncate = |tree: &mut Tree, hold| {
         let changes = Changes { size: Some(0), ..Changes::default() };
-        let change =
-            SetAttributes { id, changes, written: Timestamp::default(), open_for_writing: true, lease: None };
+        let (written, bar) = (Timestamp::default(), tree.bar(id, 0));
+        let change = SetAttributes { id, changes, written, open_for_writing: true, lease: None, bar };
         let call = SetUnderLock { hold: Hold { lease, id: HoldId(hold) }, change };
         tree.change::<Inode>(Change::SetUnderLock(call)).map(drop)
     };

@@ -11,6 +11,7 @@ mod failover;
 mod folders;
 mod format;
 mod lapses;
+mod late_truncates;
 mod locks;
 mod losses;
 mod opens;

@@ -3,12 +3,12 @@
 use std::pin::pin;
 
 use client::namespace::{
-    Changes, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT, SetAttributes, Striping,
+    Changes, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT, Striping,
 };
 use client::{Client, Handle, Stripes};
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use layout::Code;
-use protocol::{Group, Timestamp};
+use protocol::Group;
 use simhost::Latency;
 use tokio::time::{sleep, timeout};
 
@@ -40,7 +40,7 @@ async fn format(site: &mut Site, servers: u32, (k, m): (usize, usize)) {
     site.link("m0").format(servers, Code::new(k, m).ok(), |_| {}).await.expect("it formats");
 }
 
-/// The holder on `a` locks a file and truncates it while `s0` and `s1` are down. Then `lose` takes its lock.
+/// The holder on `a` locks a file and truncates it, and `s0` and `s1` go down before the cut. Then `lose` takes its lock.
 fn the_next_holder_waits_for_the_cut(lose: impl AsyncFn(&mut Site, &Handle)) {
     scenario(async |site| {
         format(site, 5, (3, 2)).await;
@@ -48,8 +48,12 @@ fn the_next_holder_waits_for_the_cut(lose: impl AsyncFn(&mut Site, &Handle)) {
         let (holder, successor) = (create(&holder, "f").await, create(&successor, "f").await);
         holder.lock(everything()).await.unwrap();
         holder.write(0, b"long and stale").await.unwrap();
-        site.power_off("s0 s1");
-        assert!(timeout(seconds(5), holder.set_attributes(emptying())).await.is_err());
+        let stop_before_the_cut = async {
+            site.world.next_rare("bar complete").await;
+            site.power_off("s0 s1");
+        };
+        let truncate = timeout(seconds(5), holder.set_attributes(emptying()));
+        assert!(join(stop_before_the_cut, truncate).await.1.is_err());
         lose(site, &holder).await;
 
         let mut locking = pin!(successor.lock(everything()));
@@ -92,7 +96,15 @@ fn a_lock_does_not_overtake_a_killed_holders_truncate_that_is_not_yet_committed(
         for name in ["m0", "s0", "s1", "s2", "s3"] {
             site.world.node(name).set_disk_latency(Latency { usual: 300, slow_share: 0.0, slow: 0 });
         }
-        assert!(timeout(seconds(1) / 50, holder.set_attributes(emptying())).await.is_err());
+        let kill_in_the_commit = async {
+            site.world.next_rare("bar complete").await;
+            sleep(seconds(1) / 50).await;
+        };
+        tokio::select! {
+            biased;
+            () = kill_in_the_commit => {}
+            _ = holder.set_attributes(emptying()) => panic!("a commit takes longer"),
+        }
         holder.unlock(LockFamily::Range, OWNER, Lock::EVERYTHING).await.unwrap();
 
         successor.lock(everything()).await.unwrap();
@@ -128,17 +140,8 @@ fn thousands_of_truncates_that_wait_for_one_group_hold_up_no_other_file() {
         let among = |group: &[String], names: &[String]| group.iter().filter(|it| names.contains(it)).count();
         let can_go = |group: &Vec<String>| among(group, &voters) <= 2 && among(group, &needed) <= 1;
         site.power_off(&members(&client, &wide[0]).await.into_iter().find(can_go).unwrap().join(" "));
-        let commit = |file: &Handle| {
-            let change = SetAttributes {
-                id: file.id(),
-                changes: emptying(),
-                written: Timestamp::default(),
-                open_for_writing: true,
-                lease: None,
-            };
-            client.meta().call(change)
-        };
-        assert!(try_join_all(wide.iter().map(commit)).await.unwrap().iter().all(Result::is_ok));
+        let mut waiting = pin!(try_join_all(wide.iter().map(|file| file.set_attributes(emptying()))));
+        assert!(timeout(seconds(5), &mut waiting).await.is_err());
 
         timeout(seconds(2), client.truncate(narrow.id(), 1)).await.expect("it was held up").unwrap();
     });

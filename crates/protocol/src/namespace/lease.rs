@@ -94,6 +94,8 @@ pub struct Open {
     pub hold: Hold,
     /// Whether it may be buffered.
     pub intent: Intent,
+    /// Needed to empty it.
+    pub bar: Option<super::Bar>,
 }
 
 /// Lets go of holds, even ones whose open is still on its way.

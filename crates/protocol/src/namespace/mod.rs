@@ -73,7 +73,7 @@ crate::calls! {
         EndLease => Answer<()>,
         RenewLease => Result<(), Setback>,
         Declare => Result<Option<Verdict>, Setback>,
-        AwaitCut => (),
+        AwaitCut => Answer<()>,
         Walk => Answer<Walked>,
         SetUnderLock => Answer<Inode>,
         Retake => Answer<()>,
@@ -86,6 +86,7 @@ crate::calls! {
         AwaitNotices => Notices,
         ConfirmLease => bool,
         AwaitVerdict => Result<Option<Verdict>, Setback>,
+        RaiseBar => Answer<Option<Bar>>,
     }
 }
 
@@ -229,6 +230,8 @@ pub struct Create {
     pub hold: Hold,
     /// Whether it may be buffered.
     pub intent: Intent,
+    /// Needed to empty a file that exists.
+    pub bar: Option<Bar>,
 }
 
 /// The flags of an open that may create.
@@ -307,6 +310,45 @@ pub struct SetAttributes {
     pub open_for_writing: bool,
     /// The client, whose own permit to buffer does not stand in the way of its truncate.
     pub lease: Option<LeaseId>,
+    /// Needed to change the size.
+    pub bar: Option<Bar>,
+}
+
+/// The first step of a truncate: has the file's groups hold back its writes.
+///
+/// A request that truncates can be held up anywhere, and outlive its caller. It is therefore applied only while the
+/// bar that it names still stands. Any write that begins after the caller has gone meets that bar, and waits until the
+/// truncate has happened or never can.
+///
+/// The reply is `None` if no bar is complete after a short while. The client then asks again, so that a caller who
+/// has died does not stay in the queue. Only root may send it, because a user's requests must not wait this long.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaiseBar {
+    /// The file.
+    pub id: FileId,
+    /// The length that it is to have. Callers that want the same length share a bar.
+    pub size: u64,
+    /// Who truncates it, and must be allowed to.
+    pub caller: Credentials,
+    /// See [`SetAttributes::open_for_writing`].
+    pub open_for_writing: bool,
+    /// See [`SetAttributes::lease`].
+    pub lease: Option<LeaseId>,
+    /// How many bars this call has had that were lifted before it could use them. Each makes the next stand longer.
+    pub missed: u8,
+    /// Whether the client has found the file to be at least this long. Otherwise full servers refuse the truncate.
+    pub shortens: bool,
+}
+
+/// Shows that a file's writes were held back in all its groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bar {
+    /// The file.
+    pub file: FileId,
+    /// The generation that the truncate will begin.
+    pub generation: Generation,
+    /// The leadership that raised it. No other lets it be used.
+    pub leadership: u64,
 }
 
 /// The same, from a client that holds a lock on the file. It is refused once the lock may have gone to another.
@@ -320,6 +362,7 @@ pub struct SetUnderLock {
 
 /// Waits until a truncate is complete in all the file's groups. The reply to any request that truncates comes
 /// once that is committed, and gives the generation to wait for, in which nothing may be written until then.
+/// It is refused with [`Refusal::Forgotten`] if the service was restored meanwhile.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitCut {
     /// The file.

@@ -57,6 +57,12 @@ pub enum Refusal {
     Buffered(crate::FileId),
     #[error("this user has lost an exclusive lock on this node; end the program that held it")]
     LockLost,
+    #[error("the truncate names no bar that still stands")]
+    Unbarred(crate::FileId),
+    #[error("the metadata was restored during the truncate, which may or may not have taken effect")]
+    Forgotten,
+    #[error("the storage servers are full, so a file can only be shortened; delete files or add servers")]
+    ServersFull,
 }
 
 impl Refusal {
@@ -76,10 +82,10 @@ impl Refusal {
             Self::TooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,
-            Self::TooManyXattrs | Self::NoSpace => libc::ENOSPC,
-            Self::WouldBlock | Self::Buffered(_) => libc::EAGAIN,
+            Self::TooManyXattrs | Self::NoSpace | Self::ServersFull => libc::ENOSPC,
+            Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) => libc::EAGAIN,
             Self::TooManyLocks => libc::ENOLCK,
-            Self::Lapsed | Self::LockLost => libc::EIO,
+            Self::Lapsed | Self::LockLost | Self::Forgotten => libc::EIO,
         }
     }
 }

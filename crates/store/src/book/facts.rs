@@ -18,6 +18,9 @@ pub(crate) fn lacks_cut(tables: &Tables, tenure: Tenure) -> bool {
 impl Book<'_, '_> {
     /// Stores a fact, unless it follows from those that are known.
     pub(crate) fn note(&mut self, file: FileId, fact: Fact) -> Result<()> {
+        if let Fact::Lift(_, Some(cut)) = fact {
+            self.note(file, Fact::Cut(cut))?;
+        }
         let old = self.object(file)?;
         let mut object = old;
         match fact {
@@ -26,6 +29,13 @@ impl Book<'_, '_> {
                     Outline { reach: Reach::from(&cut), generation: cut.generation, ..Outline::default() };
                 object.outline = object.outline.merge(outline);
                 self.cut(file, cut)?;
+                self.end_bars(file, cut.generation)?;
+                object.is_barred = self.has_bar(file)?;
+            }
+            Fact::NOTHING => return Ok(()),
+            Fact::Bar(bar) | Fact::Lift(bar, _) => {
+                self.note_bar(file, bar, matches!(fact, Fact::Lift(..)))?;
+                object.is_barred = self.has_bar(file)?;
             }
             Fact::Spilled if object.outline.spilled => {}
             Fact::Spilled => {
@@ -62,6 +72,13 @@ impl Book<'_, '_> {
     /// The generation of the newest cut that is known.
     pub(crate) fn generation(&self, file: FileId) -> Result<Generation> {
         Ok(self.object(file)?.outline.generation)
+    }
+
+    /// The newest cut that is known.
+    pub(crate) fn last_cut(&self, file: FileId) -> Result<Option<Cut>> {
+        let key = object_key(self.tenure, file);
+        let last = self.tables.range(CUTS, (key, 0)..=(key, u64::MAX)).next_back().transpose()?;
+        Ok(last.map(|(_, (cut, _))| cut))
     }
 
     pub(super) fn object(&self, file: FileId) -> Result<Object> {
@@ -165,7 +182,7 @@ impl Book<'_, '_> {
         Ok(())
     }
 
-    fn log_fact(&mut self, file: FileId, fact: Fact) -> Result<Cursor> {
+    pub(super) fn log_fact(&mut self, file: FileId, fact: Fact) -> Result<Cursor> {
         self.log(News::Fact(file, fact), Seats::default())
     }
 }

@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use vault::{Key, Table, Tables};
 
 use super::schema::{
-    CHUNKS, CURSORS, CUTS, GRAVE_CURSOR, GRAVES, Graves, LEDGERS, OBJECTS, Object, ObjectKey, PURGES,
-    RECORDS, RecordKey, TENURES, TRIMS, UNCUT, UNTIDY, object_key,
+    BARS, CHUNKS, CURSORS, CUTS, GRAVE_CURSOR, GRAVES, Graves, LEDGERS, LIFTS, OBJECTS, Object, ObjectKey,
+    PURGES, RECORDS, RecordKey, TENURES, TRIMS, UNCUT, UNTIDY, object_key,
 };
 use super::{Book, Result, Tenure};
 use crate::Tuning;
@@ -152,6 +152,8 @@ impl Book<'_, '_> {
             && self.clear(CHUNKS, within(), |summary| summary.floor.map(|(_, logged)| logged))?
             && self.clear(UNTIDY, within(), |_| None)?
             && self.clear(CUTS, within(), |(_, logged)| Some(logged))?
+            && self.clear(BARS, (first, 0)..=(last, u32::MAX), |(_, logged)| Some(logged))?
+            && self.clear(LIFTS, (first, 0)..=(last, u32::MAX), |(_, logged)| Some(logged))?
             && self.clear(UNCUT, first..=last, |()| None)?
             && self.clear(OBJECTS, first..=last, Object::log_entries)?)
     }

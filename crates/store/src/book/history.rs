@@ -21,12 +21,14 @@ pub(crate) fn stamp(tables: &Tables) -> Result<Option<Stamp>> {
     tables.get(STAMP, &())
 }
 
-/// Writes nothing if the stamp is the same, so that an idle server's disk stays idle.
-pub(crate) fn keep_stamp(tables: &mut Tables, new: Stamp) -> Result<()> {
-    if stamp(tables)? != Some(new) {
+/// Returns the stamp that is kept. One leader's stamps arrive in any order, because they come both with heartbeats and
+/// with cuts. Writes nothing if the stamp is no news, so that an idle server's disk stays idle.
+pub(crate) fn keep_stamp(tables: &mut Tables, new: Stamp) -> Result<Stamp> {
+    let own = stamp(tables)?.filter(|own| own.has_leader_of(&new) && own.position >= new.position);
+    if own.is_none() {
         tables.put(STAMP, &(), &new);
     }
-    Ok(())
+    Ok(own.unwrap_or(new))
 }
 
 /// Up to `limit` runs of tombstones, from the first that starts at or after `from`.

@@ -1,8 +1,9 @@
 //! What a member knows: its records, the facts about their files, and a log of both for its peers.
 //!
-//! These are decisions over tables, with no waiting and no network. `schema` has the tables; `records` and
+//! These are decisions over tables, with no waiting and no network. `schema` has the tables; `records`, `bars` and
 //! `facts` change them; `view`, `votes` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
 
+mod bars;
 mod facts;
 mod garbage;
 mod heal_turns;
@@ -23,6 +24,7 @@ use protocol::store::Cursor;
 use protocol::{Epoch, Seats};
 use vault::Tables;
 
+pub(crate) use bars::standing_bars;
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, graves, has_garbage, is_buried};
 pub(crate) use heal_turns::HealTurns;

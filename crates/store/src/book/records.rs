@@ -49,7 +49,7 @@ struct Surroundings {
     overlapping: Vec<Entry>,
     /// Whether `overlapping` lacks some, so that `covered` may be false though the record is covered.
     is_partial: bool,
-    /// No record or cut that overlaps it is above both this and its own version.
+    /// No cut, and no record that overlaps it, is above both this and its own version.
     highest: Version,
     floor: Version,
     /// Whether marks and cuts cover all of it.
@@ -350,8 +350,10 @@ impl Book<'_, '_> {
             .filter(|(version, _)| *version > header.version)
             .for_each(|(_, range)| drop(left.take(&range)));
 
-        let versions =
-            overlapping.iter().map(|entry| entry.header.version).chain(cuts.iter().map(|cut| cut.version()));
+        // The newest cut counts wherever it lies. A writer that stayed in an earlier generation would lose to any
+        // record of this one, even one whose call was over before its own began.
+        let newest_cut = Version { generation, ..Version::default() };
+        let versions = overlapping.iter().map(|entry| entry.header.version).chain([newest_cut]);
         let unseen = (is_partial && !sabotaged(Sabotage::TrustPartialScan)).then_some(summary.highest);
         Ok(Surroundings {
             is_partial,

@@ -50,6 +50,10 @@ pub(super) const UNCUT: Table<ObjectKey, ()> = Table::new(17);
 pub(super) const GROUPS: Table<u32, Group> = Table::new(40);
 /// The last stamp that the metadata service gave it.
 pub(super) const STAMP: Table<(), Stamp> = Table::new(41);
+/// The bar that stands on an object, by era, and its place in the log.
+pub(super) const BARS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::new(50);
+/// Likewise the latest lift, until a later bar or a cut takes its place. It keeps a late message from raising the bar again.
+pub(super) const LIFTS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::new(51);
 
 /// One spell in one seat. A server that comes back to a group begins a new book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -224,6 +228,8 @@ pub(super) struct Object {
     pub(super) spill_logged: Option<Cursor>,
     /// The latest [`protocol::Fact::Settled`], and its place in the log.
     pub(super) settled: Option<(Epoch, Cursor)>,
+    /// Whether it has a row in [`BARS`]. This spares each write a search of that table.
+    pub(super) is_barred: bool,
 }
 
 impl Object {

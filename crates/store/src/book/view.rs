@@ -12,7 +12,9 @@ use protocol::{Fact, FileId, Header, Holding, Ranges, Seats, Sighting};
 use vault::Blob;
 
 use super::records::Scan;
-use super::schema::{CHUNKS, ChunkKey, Lack, RECORDS, RecordKey, Summary, UNMARKED, UNRECLAIMED, object_key};
+use super::schema::{
+    CHUNKS, ChunkKey, Lack, Object, RECORDS, RecordKey, Summary, UNMARKED, UNRECLAIMED, object_key,
+};
 use super::{Book, Entry, Result};
 
 /// A lookup in a chunk that awaits reclaiming, and a question about a size, read this many times `pile_limit` rows.
@@ -102,7 +104,7 @@ impl Book<'_, '_> {
         left_out: &BTreeSet<RecordKey>,
         room: &mut SizeBudget,
     ) -> Result<Answer<Extent>> {
-        let outline = self.object(file)?.outline;
+        let Object { outline, is_barred, .. } = self.object(file)?;
         let mut beyond = Vec::new();
         for row in self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, file.0..=file.0)) {
             let (key, unmarked) = row?;
@@ -120,7 +122,7 @@ impl Book<'_, '_> {
         room.records = records;
         let entries = beyond.iter().filter_map(|key| self.tables.get(RECORDS, key).transpose());
         let beyond = entries.map(|entry| Ok(self.sighting(&entry?))).collect::<Result<_>>()?;
-        Ok(Ok(Extent { standing, outline, beyond }))
+        Ok(Ok(Extent { standing, outline, beyond, is_barred }))
     }
 
     /// How far its marks and cuts show a file to reach.

@@ -114,8 +114,8 @@ async fn remind(server: &Server) -> Result<Option<Stamp>> {
 }
 
 fn keep_stamp(server: &Server, stamp: Stamp) -> Result<()> {
-    book::keep_stamp(&mut server.vault.lock(), stamp)?;
-    server.config.meta.set_stamp(Some(stamp));
+    let tables = &mut server.vault.lock();
+    server.config.meta.set_stamp(Some(book::keep_stamp(tables, stamp)?));
     Ok(())
 }
 
@@ -129,7 +129,12 @@ async fn report(server: &Arc<Server>) -> Result<()> {
             // The service may answer at once, with tombstones that cannot be stored.
             sleep(RETRY).await;
         }
+        let shown = heartbeat.seen;
         match server.config.meta.call(heartbeat).await {
+            // The old leader has delivered something meanwhile, and the new one must show that it knows of that too.
+            Ok(Some(orders))
+                if !orders.stamp.has_leader_of(&shown)
+                    && server.config.meta.stamp().is_some_and(|own| own != shown) => {}
             Ok(Some(orders)) => obey(server, orders).await?,
             Ok(None) => return Ok(()),
             Err(error) => {
@@ -192,6 +197,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         clients: server.clients.lock().take(),
         users: server.shares.take_loads(),
         seen: server.config.meta.stamp().unwrap_or_default(),
+        bars: book::standing_bars(&tables, || server.host.random())?,
     };
     Ok((heartbeat, tables.lsn()))
 }

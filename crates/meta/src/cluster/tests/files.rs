@@ -1,15 +1,13 @@
 use std::collections::BTreeSet;
 
+use protocol::FileId;
 use protocol::cluster::GraveCursor;
 use protocol::namespace::Striping;
-use protocol::{Cut, FileId, Generation};
 
 use super::super::layouts::BadLayout;
-use super::super::tables::{CUTS, groups};
-use super::super::{bury, choose_layout, cuts, generation, graves, truncate};
+use super::super::tables::groups;
+use super::super::{bury, choose_layout, graves};
 use super::Cluster;
-
-const FILE: FileId = FileId(7);
 
 #[tokio::test]
 async fn a_layout_has_every_group_unless_a_count_asks_for_the_fewest_that_span_it() {
@@ -41,41 +39,6 @@ async fn an_impossible_unit_is_refused() {
                 .unwrap();
         assert!(matches!(chosen, Err(BadLayout::Impossible(_))), "{unit}");
     }
-}
-
-#[tokio::test]
-async fn truncates_behind_a_cut_in_flight_merge_to_the_least_length_and_the_last_size() {
-    let cluster = Cluster::formatted(3).await;
-    let mut tables = cluster.vault.lock();
-    let layout = choose_layout(&tables, 1, Striping::default()).unwrap().unwrap();
-    let generations = [500, 900, 100, 300].map(|size| truncate(&mut tables, FILE, &layout, size).unwrap().0);
-    assert_eq!((generations, generation(&tables, FILE).unwrap()), ([1, 2, 2, 2], Generation(0)));
-
-    // The second is a repeat, by a leader that did not see the first commit.
-    cuts::complete(&mut tables, &[(FILE, Generation(1)), (FILE, Generation(1))]).unwrap();
-    let in_flight = tables.get(CUTS, &FILE.0).unwrap().unwrap().cut;
-    assert_eq!(in_flight, Cut { generation: Generation(2), from: 100, size: 300 });
-    assert_eq!([1, 2].map(|wanted| cuts::is_over(&tables, FILE, Generation(wanted)).unwrap()), [true, false]);
-    assert_eq!(generation(&tables, FILE).unwrap(), Generation(1));
-
-    bury(&mut tables, FILE).unwrap();
-    assert!(cuts::is_over(&tables, FILE, Generation(2)).unwrap());
-}
-
-#[tokio::test]
-async fn a_truncate_after_a_restore_does_not_repeat_one_that_was_queued_in_the_backup() {
-    let cluster = Cluster::formatted(3).await;
-    let mut tables = cluster.vault.lock();
-    let layout = choose_layout(&tables, 1, Striping::default()).unwrap().unwrap();
-    let [in_flight, _queued] = [0, 0].map(|size| truncate(&mut tables, FILE, &layout, size).unwrap());
-
-    let recovery = protocol::history::RecoveryId(1);
-    let (stamps, announced) = Default::default();
-    let restore = crate::history::Command::TakeOver { leadership: 7, recovery, stamps, announced };
-    crate::history::apply(&mut tables, restore).unwrap();
-    let generation = truncate(&mut tables, FILE, &layout, 900).unwrap();
-    cuts::complete(&mut tables, &[(FILE, in_flight)]).unwrap();
-    assert_eq!(tables.get(CUTS, &FILE.0).unwrap().unwrap().cut, Cut { generation, from: 900, size: 900 });
 }
 
 #[tokio::test]

@@ -4,6 +4,9 @@ mod codes;
 mod files;
 mod findings;
 mod groups;
+mod truncates;
+
+pub(crate) use truncates::next_bar;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

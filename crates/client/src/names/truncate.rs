@@ -1,0 +1,92 @@
+//! Truncates: bar the file's writes, commit, and wait for the cut.
+//!
+//! The request that commits is sent only after the bar is complete, and only for a caller that still lives. So if the
+//! caller dies, either nothing was sent, or every later write waits for the outcome. See [`RaiseBar`].
+
+use protocol::FileId;
+use protocol::namespace::{AwaitCut, Bar, Body, Inode, RaiseBar, Refusal};
+use tokio::time::Instant;
+
+use super::Client;
+use super::open::Committed;
+use crate::{Error, Liveness, Result};
+
+/// What a request truncates.
+pub(super) struct Truncate {
+    /// `None` if only the service can tell, because the request goes by name.
+    pub id: Option<FileId>,
+    pub size: u64,
+    pub open_for_writing: bool,
+}
+
+impl Client {
+    /// Sends a request that may truncate, under a bar, until it is applied or refused for good.
+    ///
+    /// If other clients have permits to buffer the file, this takes a hold that ends them. The caller keeps that hold
+    /// until the cut is complete.
+    pub(super) async fn under_bar<T, F>(
+        &self,
+        mut truncate: Truncate,
+        request: impl Fn(Option<Bar>) -> F,
+    ) -> Result<(T, Option<Committed<'_>>)>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (mut recall, mut missed, mut first_miss) = (None, 0u8, None);
+        let is_by_name = truncate.id.is_none();
+        loop {
+            let attempt = async {
+                let Some(id) = truncate.id else { return request(None).await };
+                let bar = self.raise_bar(id, &truncate, missed).await?;
+                Liveness::check()?;
+                request(Some(bar)).await
+            };
+            match Box::pin(attempt).await {
+                Err(Error::Refused(Refusal::Buffered(id))) => recall = Some(self.recall_permits(id).await?),
+                Err(Error::Refused(Refusal::Unbarred(id))) if truncate.id == Some(id) => {
+                    tracing::debug!(rare = "truncate missed its bar", file = %id);
+                    missed = missed.saturating_add(1);
+                    if first_miss.get_or_insert_with(Instant::now).elapsed()
+                        > self.servers().options().deadline
+                    {
+                        return Err(Error::Unavailable);
+                    }
+                }
+                Err(Error::Refused(Refusal::Unbarred(id))) => truncate.id = Some(id),
+                // The name may lead to another file by now.
+                Err(Error::Refused(Refusal::NotFound)) if is_by_name && truncate.id.is_some() => {
+                    truncate.id = None;
+                }
+                outcome => return Ok((outcome?, recall)),
+            }
+        }
+    }
+
+    /// Like the wait for a cut, this waits for as long as one of the file's groups is down.
+    async fn raise_bar(&self, id: FileId, truncate: &Truncate, missed: u8) -> Result<Bar> {
+        let &Truncate { size, open_for_writing, .. } = truncate;
+        let mut shortens = false;
+        loop {
+            Liveness::check()?;
+            let (caller, lease) = (self.credentials().clone(), self.session().current_lease());
+            let call = RaiseBar { id, size, caller, open_for_writing, lease, missed, shortens };
+            match self.meta().call(call).await? {
+                Ok(Some(bar)) => return Ok(bar),
+                Ok(None) => {}
+                Err(Refusal::ServersFull) if !shortens && Box::pin(self.stat(id)).await?.size >= size => {
+                    shortens = true
+                }
+                Err(refusal) => return Err(refusal.into()),
+            }
+        }
+    }
+
+    /// Waits for the truncate that a reply has committed. It will take effect, so there is no deadline.
+    pub(super) async fn await_cut(&self, inode: &Inode) -> Result<()> {
+        let Body::File(contents) = &inode.body else { return Ok(()) };
+        let cut = AwaitCut { id: inode.attributes.id, generation: contents.generation };
+        let outcome = self.meta().with_deadline(None).call(cut).await;
+        self.session().buffer(inode.attributes.id).inspect(|buffer| buffer.forget_size());
+        Ok(outcome??)
+    }
+}

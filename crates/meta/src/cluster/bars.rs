@@ -1,0 +1,116 @@
+//! Hands out bars to the callers that want to truncate, and lifts those that nobody uses.
+//!
+//! The timers here decide only when a lift is proposed. The log decides whether it or a truncate takes effect.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use layout::GroupId;
+use protocol::namespace::{Bar, RaiseBar};
+use protocol::{FileId, Generation};
+use tokio::time::{Instant, timeout};
+
+use super::cuts::Pending;
+use super::tables::CUTS;
+use super::{Command, Service};
+use crate::Deposed;
+
+/// How long a complete bar waits for its truncate, and so how long a truncater's death holds up the file's writes.
+const USE_TIMEOUT: Duration = Duration::from_secs(2);
+/// That time is doubled for each bar that the caller has missed, at most this often, so that a slow client succeeds.
+const DOUBLINGS_MAX: u8 = 3;
+/// How long one request waits for a bar. The leader cannot tell that a caller has died, so a live one asks again.
+const REQUEST_HOLD: Duration = Duration::from_secs(2);
+
+/// What this leader remembers about bars.
+#[derive(Default)]
+pub struct Bars {
+    /// The bars that it has made complete, and when it will lift each.
+    pub complete: BTreeMap<FileId, (Generation, Instant)>,
+    /// The groups that have taken its stamp.
+    pub stamped: BTreeSet<GroupId>,
+    /// Callers that want different lengths take turns, so that they do not all propose a bar at once.
+    queues: BTreeMap<FileId, Weak<tokio::sync::Mutex<()>>>,
+}
+
+impl Bars {
+    pub fn is_complete(&self, file: FileId, bar: Generation) -> bool {
+        self.complete.get(&file).is_some_and(|&(generation, _)| generation == bar)
+    }
+
+    /// Takes out the bars whose time is up. Most of them have been used by then.
+    pub fn take_expired(&mut self, now: Instant) -> Vec<(FileId, Generation)> {
+        self.queues.retain(|_, queue| queue.strong_count() > 0);
+        let expired = self.complete.extract_if(.., |_, (_, expiry)| *expiry <= now);
+        expired.map(|(file, (generation, _))| (file, generation)).collect()
+    }
+
+    fn queue(&mut self, file: FileId) -> Arc<tokio::sync::Mutex<()>> {
+        let queue = self.queues.get(&file).and_then(Weak::upgrade).unwrap_or_default();
+        self.queues.insert(file, Arc::downgrade(&queue));
+        queue
+    }
+}
+
+impl Service {
+    /// A complete bar for a truncate to `size`, or `None` if there is none after a short while.
+    ///
+    /// The caller must have confirmed during its request that this node leads. Otherwise the bar might have been used
+    /// before the request began, and its truncate would be taken for done.
+    pub async fn raise_bar(&self, call: &RaiseBar, groups: &[GroupId]) -> Result<Option<Bar>, Deposed> {
+        let raised = async { self.await_bar(self.await_turn(call, groups).await?).await };
+        timeout(REQUEST_HOLD, raised).await.unwrap_or(Ok(None))
+    }
+
+    /// Whether one of these groups has so many full members that it takes no write.
+    pub fn are_full(&self, groups: &[GroupId]) -> Result<bool, Deposed> {
+        let survey = self.survey()?;
+        Ok(groups.iter().filter_map(|&id| survey.roster.group(id)).any(|group| {
+            let pulses = group.members.iter().filter_map(|member| survey.live(member.server));
+            pulses.filter(|pulse| pulse.report.space.free == 0).count() >= group.code.m()
+        }))
+    }
+
+    /// Joins the file's bar if that is for this length, or else raises the next.
+    async fn await_turn(&self, call: &RaiseBar, groups: &[GroupId]) -> Result<Option<Bar>, Deposed> {
+        let (file, size, patience) =
+            (call.id, call.size, USE_TIMEOUT * (1 << call.missed.min(DOUBLINGS_MAX)));
+        let queue = self.bars.lock().queue(file);
+        let _turn = queue.lock().await;
+        let (mut deliveries, mut has_proposed) = (self.deliveries.subscribe(), false);
+        loop {
+            match self.pending(file)? {
+                Some(pending) if pending.size == size && pending.bar(file).is_some() => {
+                    return Ok(pending.bar(file));
+                }
+                Some(_) => deliveries.changed().await.map_err(|_| Deposed)?,
+                // The file has been buried, which the next request will find.
+                None if has_proposed => return Ok(None),
+                None => {
+                    let _permit = self.raising.acquire(call.caller.uid).await;
+                    let raise = Command::RaiseBar { file, groups: groups.to_vec(), size, patience };
+                    self.leader.propose(None, raise).await?;
+                    has_proposed = true;
+                    self.hasten_cuts();
+                }
+            }
+        }
+    }
+
+    /// Gives the bar back once it is complete, unless it is lifted first.
+    async fn await_bar(&self, bar: Option<Bar>) -> Result<Option<Bar>, Deposed> {
+        let (Some(bar), mut deliveries) = (bar, self.deliveries.subscribe()) else { return Ok(None) };
+        while !self.bars.lock().is_complete(bar.file, bar.generation) {
+            if self.pending(bar.file)?.and_then(|pending| pending.bar(bar.file)) != Some(bar) {
+                return Ok(None);
+            }
+            deliveries.changed().await.map_err(|_| Deposed)?;
+        }
+        Ok(Some(bar))
+    }
+
+    pub(super) fn pending(&self, file: FileId) -> Result<Option<Pending>, Deposed> {
+        self.leader.peek(|tables| tables.get(CUTS, &file.0))
+    }
+}

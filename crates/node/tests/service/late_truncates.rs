@@ -1,0 +1,249 @@
+//! A truncate that is over, because it failed or its caller died, never undoes a change that began afterwards.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use client::namespace::{OpenOptions, ROOT};
+use client::{Client, Handle, Liveness};
+use futures::FutureExt;
+use futures::future::{join, try_join_all};
+use layout::Code;
+use simhost::{Latency, Node};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::site::{Site, await_leader, scenario, seconds};
+
+pub const OLD: &[u8] = b"old bytes, and many of them";
+
+/// Five servers, every one in every group. `dying` is on machine `a`, and `next` on `b`.
+pub struct Scene {
+    pub client: Client,
+    pub dying: Handle,
+    pub next: Handle,
+    pub machine: Node,
+    pub leader: Node,
+}
+
+impl Scene {
+    pub async fn set(site: &mut Site) -> Self {
+        site.start("m0 s0 s1 s2 s3 s4").await;
+        site.link("m0").format(5, Code::new(3, 2).ok(), |_| {}).await.expect("it formats");
+        await_leader(&site.link("m0"), "m0").await;
+        let client = site.client("a").await;
+        let dying = client.create_path("f", OpenOptions::default()).await.unwrap();
+        let next = site.client("b").await.open(dying.id()).await.unwrap();
+        next.write(0, OLD).await.unwrap();
+        sleep(seconds(5)).await;
+        Self { client, dying, next, machine: site.world.node("a"), leader: site.world.node("m0") }
+    }
+
+    /// Empties the file in one of the ways that there are.
+    pub async fn empty(&self, way: usize) -> client::Result<()> {
+        let options = OpenOptions { truncate: true, ..OpenOptions::default() };
+        match way {
+            0 => self.client.truncate(self.dying.id(), 0).await,
+            1 => self.client.open_truncated(self.dying.id()).await.map(drop),
+            _ => self.client.create(ROOT, b"f", Default::default(), options).await.map(drop),
+        }
+    }
+
+    pub async fn contents(&self) -> Vec<u8> {
+        self.next.read(0, 1000).await.unwrap().to_vec()
+    }
+
+    /// The caller dies with its request to commit held up on the way to the leader.
+    async fn kill_with_request_held_up(&self, site: &Site, way: usize) {
+        let hold_up = async {
+            site.world.next_rare("bar complete").await;
+            site.world.cut(&self.machine, &self.leader);
+        };
+        assert!(join(hold_up, timeout(seconds(1) / 2, self.empty(way))).await.1.is_err());
+    }
+}
+
+/// Makes the next job's change in one of the ways that there are. Returns whether it is still there.
+async fn change(file: &Handle, way: usize) -> impl Fn(&[u8]) -> bool + use<> {
+    match way {
+        0 => file.write(0, b"new").await.unwrap(),
+        1 => file.extend(5).await.unwrap(),
+        2 => drop(file.append(b"new").await.unwrap()),
+        _ => {
+            let changes = client::namespace::Changes { size: Some(5), ..Default::default() };
+            file.set_attributes(changes).await.map(drop).unwrap()
+        }
+    }
+    move |bytes| match way {
+        0 => bytes.starts_with(b"new"),
+        1 => bytes.len() >= 5,
+        2 => bytes == b"new" || bytes == [OLD, b"new"].concat(),
+        _ => bytes.len() == 5,
+    }
+}
+
+#[test]
+fn a_truncate_that_is_killed_at_any_moment_undoes_no_later_change() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        // Requests take long enough on the way that the next job's change can overtake them.
+        scene.machine.set_link_latency(Some(Latency { usual: 100, slow_share: 0.0, slow: 0 }));
+        for (step, millis) in (10..800).step_by(15).enumerate() {
+            let way = step % 3;
+            let _killed_or_done = timeout(seconds(millis) / 1000, scene.empty(way)).await;
+            let is_there = change(&scene.next, step % 4).await;
+            sleep(seconds(4)).await;
+            let bytes = scene.contents().await;
+            assert!(is_there(&bytes), "killed after {millis} ms: {bytes:?}");
+            scene.empty(0).await.unwrap();
+            scene.next.write(0, OLD).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_truncate_that_failed_at_its_deadline_erases_no_later_write() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let options = client::Options { deadline: seconds(1), ..Default::default() };
+        let hasty = site.client_with("c", options).await;
+        let voters = ["m0", "s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name));
+        voters.iter().for_each(|voter| site.world.cut(&site.world.node("c"), voter));
+        assert!(hasty.truncate(scene.dying.id(), 0).await.is_err());
+        scene.next.write(0, b"new").await.unwrap();
+        voters.iter().for_each(|voter| site.world.mend(&site.world.node("c"), voter));
+        sleep(seconds(10)).await;
+        assert!(scene.contents().await.starts_with(b"new"));
+    });
+}
+
+#[test]
+fn a_request_that_arrives_under_its_bar_or_after_it_undoes_no_later_change() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        for (way, later, delay) in (0..3).flat_map(|way| (0..8).map(move |it| (way, it / 2, it % 2 * 4))) {
+            scene.kill_with_request_held_up(site, way).await;
+            let let_go = async {
+                sleep(seconds(delay) + seconds(1) / 2).await;
+                site.world.mend(&scene.machine, &scene.leader);
+            };
+            let (is_there, ()) = join(change(&scene.next, later as usize), let_go).await;
+            sleep(seconds(5)).await;
+            let bytes = scene.contents().await;
+            assert!(is_there(&bytes), "{way} {later} {delay}: {bytes:?}");
+            scene.empty(0).await.unwrap();
+            scene.next.write(0, OLD).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn no_truncate_is_sent_for_a_caller_that_died_unnoticed_before_its_bar_was_complete() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let is_alive = Arc::new(AtomicBool::new(true));
+        let seen = is_alive.clone();
+        let mut truncate = pin!(Liveness::new(move || seen.load(SeqCst)).scope(scene.empty(0)));
+        site.world.cut(&scene.machine, &scene.leader);
+        assert!(timeout(seconds(1) / 2, &mut truncate).await.is_err());
+        is_alive.store(false, SeqCst);
+        scene.next.write(0, b"new").await.unwrap();
+        site.world.mend(&scene.machine, &scene.leader);
+        assert!(truncate.await.is_err());
+        sleep(seconds(5)).await;
+        assert!(scene.contents().await.starts_with(b"new"));
+    });
+}
+
+#[test]
+fn a_bar_outlasts_a_power_cut_and_is_lifted_though_its_caller_and_its_leader_are_gone() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        scene.kill_with_request_held_up(site, 0).await;
+        site.power_off("a m0 s0 s1 s2 s3 s4");
+        site.start("s0 s1 s2 s3 s4").await;
+        timeout(seconds(30), scene.next.write(0, b"new")).await.expect("it stayed barred").unwrap();
+        assert_ne!(site.world.count_rare("bar lifted unused"), 0);
+        assert_eq!(scene.contents().await.len(), OLD.len());
+    });
+}
+
+#[test]
+fn members_lift_no_bar_while_the_service_is_silent() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let servers = ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name));
+        scene.kill_with_request_held_up(site, 0).await;
+        // Without the leader and two more voters there is no majority. The other three members have the bar.
+        scene.leader.pause();
+        servers[..2].iter().for_each(Node::pause);
+        sleep(seconds(1)).await;
+        let other_nodes = || servers[2..].iter().chain([&scene.leader]);
+        servers[..2].iter().for_each(|it| other_nodes().for_each(|other| site.world.cut(it, other)));
+        servers[..2].iter().for_each(Node::resume);
+
+        let mut write = pin!(scene.next.write(0, b"new"));
+        assert!(timeout(seconds(40), &mut write).await.is_err(), "the write passed the bar");
+        assert_eq!(scene.contents().await, OLD, "reads go on");
+        servers[..2].iter().for_each(|it| other_nodes().for_each(|other| site.world.mend(it, other)));
+        scene.leader.resume();
+        write.await.unwrap();
+    });
+}
+
+#[test]
+fn hundreds_of_ranks_truncate_one_file_at_once() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let (id, mut clients) = (scene.dying.id(), Vec::new());
+        for node in 0..16 {
+            clients.push(site.client(&format!("node{node}")).await);
+        }
+        let (ranks, began) = (|| clients.iter().cycle().take(512), Instant::now());
+        try_join_all(ranks().map(|client| client.open_truncated(id).boxed_local())).await.unwrap();
+        let (took, bars) = (began.elapsed(), site.world.count_rare("bar complete"));
+        println!("O_TRUNC: {took:?}, {bars} bars");
+        assert!(took < seconds(2) && bars < 10, "{bars} bars in {took:?}");
+        assert_eq!(scene.contents().await, b"");
+
+        let began = Instant::now();
+        try_join_all(ranks().zip(1..).map(|(client, size)| client.truncate(id, size))).await.unwrap();
+        println!("each to its own length: {:?}", began.elapsed());
+        assert!(began.elapsed() < seconds(60));
+    });
+}
+
+#[test]
+fn a_crowd_of_dead_truncaters_holds_up_writes_only_briefly() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let crowd = try_join_all((1..200).map(|size| scene.client.truncate(scene.dying.id(), size)));
+        assert!(timeout(seconds(1) / 20, crowd).await.is_err());
+        for _ in 0..20 {
+            timeout(seconds(6), scene.next.write(0, b"new")).await.expect("it stayed barred").unwrap();
+            sleep(seconds(1) / 2).await;
+        }
+        assert!(site.world.count_rare("bar lifted unused") <= 2);
+    });
+}
+
+#[test]
+fn a_client_that_is_slower_than_a_bar_stands_still_truncates() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let hold_up_each_request = async {
+            loop {
+                site.world.next_rare("bar complete").await;
+                site.world.cut(&scene.machine, &scene.leader);
+                sleep(seconds(3)).await;
+                site.world.mend(&scene.machine, &scene.leader);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = hold_up_each_request => {}
+            outcome = scene.empty(0) => outcome.unwrap(),
+        }
+        assert_eq!(site.world.count_rare("truncate missed its bar"), 1);
+        assert_eq!(scene.contents().await, b"");
+    });
+}
