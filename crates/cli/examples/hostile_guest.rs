@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use host::Host;
 use layout::{Layout, Stripe};
 use protocol::guest::{self, LARGE_BUFFER, Pass, Question, Receipt, Right, Told, Visit};
-use protocol::store::{Answer, Envelope, Learn, Lookup, Marks, Priority, Refusal, Request, Write};
+use protocol::store::{Answer, Envelope, Learn, Lookup, Marks, Priority, Refusal, Request, Write, WriteMode};
 use protocol::wire::{self, Call};
 use protocol::{Group, GroupId, Header, Mark, Seat, Timestamp, Version};
 use tokio::io::{AsyncReadExt, copy};
@@ -93,7 +93,12 @@ impl Guest {
         let mut header = Header {
             file: terms.file,
             user: terms.user,
-            version: Version { generation: terms.generation, counter: now, ..Version::default() },
+            version: Version {
+                generation: terms.generation,
+                epoch: group.epoch,
+                counter: now,
+                ..Version::default()
+            },
             epoch: group.epoch,
             time: Timestamp(now),
             compacted: false,
@@ -102,8 +107,13 @@ impl Guest {
         header.version.writer = header.guest_writer();
         let fragments = header.stripe.encode(&BYTES[..header.range().len()]);
         let send = async |seat: usize| {
-            let write =
-                Write { group: group.id, header: header.clone(), priority: Priority::Client, marks: vec![] };
+            let write = Write {
+                group: group.id,
+                header: header.clone(),
+                priority: Priority::Client,
+                marks: vec![],
+                mode: WriteMode::Unconditional,
+            };
             let ack = self.call(group, Seat(seat as u8), Right::Write, write, fragments[seat].clone()).await;
             Some((Seat(seat as u8), ack.ok()?.receipt))
         };

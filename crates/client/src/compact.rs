@@ -83,6 +83,6 @@ impl Servers {
             compacted: true,
         };
         tracing::debug!(rare = "compaction sent", ?header);
-        write::send(self, &roster, &header, &fragments, &Default::default()).await.map(drop)
+        write::send_harmless(self, &roster, &header, &fragments).await.map(drop)
     }
 }

@@ -1,6 +1,19 @@
 //! Writing one record: send every member its fragment, and wait for all but the slowest.
+//!
+//! A write must land above every write that has returned. And if its caller dies, it must not land above one that begins
+//! later, though its messages may arrive at any time. No clock can see to that, so the rule is this: **a record never
+//! lands above another unless its version was on a quorum while its caller still lived.** Later writers then hear of it.
+//!
+//! | the write | rounds |
+//! |---|---|
+//! | overwrites nothing | The record, which members store because the range is vacant. |
+//! | overwrites, and has the highest version | Its intent, and then the record. |
+//! | overwrites, and hears of a higher version | Its intent, a higher intent, and then the record. |
+//!
+//! A record that finds its range occupied counts as the first intent. See [`WriteMode`].
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,9 +24,9 @@ use futures::StreamExt;
 use layout::Stripe;
 use parking_lot::Mutex;
 use protocol::guest::Receipt;
-use protocol::quorum::{Standing, Tally};
+use protocol::quorum::{Standing, Tally, may_write_if_vacant};
 use protocol::read_lease::SERVER_TERM;
-use protocol::store::{Ack, Refusal, Write};
+use protocol::store::{Ack, Refusal, Write, WriteMode};
 use protocol::users::{Limit, ROOT};
 use protocol::{
     At, Epoch, FileId, Generation, GroupId, Header, Mark, Sabotage, Seat, Seats, Timestamp, Version,
@@ -27,7 +40,7 @@ use crate::peer::{Miss, Trailing};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
 use crate::stragglers::{self, Target};
-use crate::{Error, Result, Servers};
+use crate::{Error, Liveness, Result, Servers};
 
 /// How long a write waits before it asks again those that failed.
 const RETRY: Duration = Duration::from_millis(100);
@@ -43,12 +56,14 @@ const RECHECK_TAIL: Duration = Duration::from_secs(1);
 /// than a healthy connection stalls on a full link.
 const DEFERRAL_MAX: Duration = Duration::from_secs(5);
 
-/// Draws the versions of one open file. They only rise.
+/// Draws the versions of one open file. In each group, they only rise.
 pub(crate) struct Writer {
     file: FileId,
     last: Mutex<Version>,
     /// Its records' times are later than this, whatever its clock says.
     after: Mutex<Timestamp>,
+    /// Whether its last write overwrote. The next one then begins with an intent, so as not to send its bytes twice.
+    expects_overwrite: AtomicBool,
 }
 
 /// A record that has no version yet.
@@ -68,6 +83,11 @@ pub(crate) struct HeldBack {
 }
 
 impl Draft {
+    /// A record with no bytes lands above no other.
+    fn needs_intent(&self) -> bool {
+        !self.stripe.range.is_empty() && !sabotaged(Sabotage::SkipIntent)
+    }
+
     /// Runs the record's write until the deadline. Waiting for a reader's lease or a truncate is no fault, so a write that has met
     /// one gets that much longer. A write that ran out of time while it waited at a limit names the limit.
     pub(crate) async fn in_time(
@@ -89,8 +109,9 @@ impl Writer {
     pub(crate) fn new(file: FileId, id: WriterId, generation: Generation, after: Timestamp) -> Self {
         Self {
             file,
-            last: Mutex::new(Version { generation, counter: 0, writer: id }),
+            last: Mutex::new(Version { generation, writer: id, ..Version::default() }),
             after: Mutex::new(after),
+            expects_overwrite: AtomicBool::new(false),
         }
     }
 
@@ -134,18 +155,51 @@ impl Writer {
         roster: &Arc<Roster>,
         draft: &Draft,
     ) -> std::result::Result<(), Stop> {
-        let mut above = Version::default();
-        for first in std::iter::once(true).chain(std::iter::repeat(false)) {
-            let header = self.header(servers, roster, draft, above);
-            let heard = send(servers, roster, &header, &draft.fragments, &draft.held_back).await?;
-            // Whatever else a later round hears of is concurrent with this write, so any order will do.
-            above = if first { heard.highest.max(heard.floor) } else { heard.floor };
-            if above <= header.version || sabotaged(Sabotage::SkipSecondRound) {
-                break;
+        let attempt = async |header: &Header, mode, holders| {
+            // The version is fixed before this look, so it owes nothing to what began after the caller's death.
+            if !sabotaged(Sabotage::WriteForDeadCaller) {
+                Liveness::check()?;
+            }
+            send(servers, roster, header, &draft.fragments, &draft.held_back, mode, holders).await
+        };
+        let mut header = self.header(servers, roster, draft, Version::default());
+        let first = attempt(&header, self.first_mode(draft), Acks::new()).await?;
+        self.expects_overwrite.store(first.overwrites, Relaxed);
+        // Whatever else a later round hears of is concurrent with this write, so any order will do.
+        let mut above =
+            if sabotaged(Sabotage::SkipSecondRound) { first.floor } else { first.highest.max(first.floor) };
+        if first.is_complete && above <= header.version {
+            return Ok(());
+        }
+        let mut holders = first.holders;
+        loop {
+            if above <= header.version {
+                tracing::debug!(rare = "record sent after its intent", ?header);
+                above = attempt(&header, WriteMode::Unconditional, mem::take(&mut holders)).await?.floor;
+                if above <= header.version {
+                    return Ok(());
+                }
             }
             tracing::debug!(rare = "second round", ?header, ?above);
+            if above.epoch > roster.group.epoch {
+                return Err(Stop::Again);
+            }
+            (header, holders) = (self.header(servers, roster, draft, above), Acks::new());
+            above = match draft.needs_intent() {
+                true => attempt(&header, WriteMode::Intent, Acks::new()).await?.floor,
+                false => Version::default(),
+            };
         }
-        Ok(())
+    }
+
+    fn first_mode(&self, draft: &Draft) -> WriteMode {
+        if !draft.needs_intent() {
+            WriteMode::Unconditional
+        } else if may_write_if_vacant(draft.stripe.code) && !self.expects_overwrite.load(Relaxed) {
+            WriteMode::IfVacant
+        } else {
+            WriteMode::Intent
+        }
     }
 
     fn header(&self, servers: &Servers, roster: &Roster, draft: &Draft, above: Version) -> Header {
@@ -159,7 +213,7 @@ impl Writer {
         let mut header = Header {
             file: self.file,
             user: draft.user,
-            version: *last,
+            version: Version { epoch: roster.group.epoch, ..*last },
             epoch: roster.group.epoch,
             time,
             stripe: draft.stripe.clone(),
@@ -186,8 +240,9 @@ impl Servers {
         // The second round is for a floor, which a compaction may have laid above `record`.
         let mut above = record.version;
         for _ in 0..2 {
-            header.version = Version { writer, counter: above.counter.saturating_add(1), ..record.version };
-            match send(self, &roster, &header, &fragments, &HeldBack::default()).await {
+            let counter = above.counter.saturating_add(1);
+            header.version = Version { epoch: header.epoch, counter, writer, ..record.version };
+            match send_harmless(self, &roster, &header, &fragments).await {
                 Ok(heard) if heard.floor <= header.version => return true,
                 Ok(heard) => above = heard.floor,
                 Err(_) => break,
@@ -197,29 +252,60 @@ impl Servers {
     }
 }
 
-/// The highest versions that any acknowledgement named.
+type Acks = BTreeMap<Seat, Ack>;
+
+/// What a quorum has said in one round.
 pub(crate) struct Heard {
+    /// The highest versions that any acknowledgement named.
     highest: Version,
     floor: Version,
+    /// Whether the range has another record or intent. Only the first round of a write can tell.
+    overwrites: bool,
+    /// Whether those that took the record are a quorum by themselves.
+    is_complete: bool,
+    /// If not, those that took it all the same, and need not be sent it again.
+    holders: Acks,
 }
 
-/// One round: returns when the record is complete, and its stragglers may be left behind.
-pub(crate) async fn send(
+/// One round, for a record that changes no byte, and so needs no intent.
+pub(crate) async fn send_harmless(
+    servers: &Servers,
+    roster: &Arc<Roster>,
+    header: &Header,
+    fragments: &[Bytes],
+) -> std::result::Result<Heard, Stop> {
+    send(servers, roster, header, fragments, &HeldBack::default(), WriteMode::Unconditional, Acks::new())
+        .await
+}
+
+/// One round: returns when a quorum has the record or its intent, and the stragglers may be left behind.
+/// `acks` are from members that are known to hold the record.
+async fn send(
     servers: &Servers,
     roster: &Arc<Roster>,
     header: &Header,
     fragments: &[Bytes],
     held_back: &HeldBack,
+    mode: WriteMode,
+    acks: Acks,
 ) -> std::result::Result<Heard, Stop> {
-    let round = Round::new(servers, roster, RETRY);
-    let (acks, deferred) = Default::default();
-    let mut sending = Sending { servers, roster, header, fragments, round, acks, deferred };
+    let (round, deferred) = (Round::new(servers, roster, RETRY), Deferred::default());
+    let mut sending = Sending { servers, roster, header, fragments, mode, round, acks, deferred };
     sending.reach_quorum(held_back).await?;
-    let heard = Heard {
-        highest: sending.acks.values().map(|ack| ack.highest).max().unwrap_or_default(),
-        floor: sending.acks.values().map(|ack| ack.floor).max().unwrap_or_default(),
+    let acks = || sending.acks.values();
+    let takers: Tally = acks().filter(|ack| !ack.is_intent).map(|ack| ack.standing).collect();
+    let mut heard = Heard {
+        highest: acks().map(|ack| ack.highest).max().unwrap_or_default(),
+        floor: acks().map(|ack| ack.floor).max().unwrap_or_default(),
+        overwrites: acks().any(|ack| ack.overwrites),
+        is_complete: takers.completes_write(roster.group.code),
+        holders: Acks::new(),
     };
-    sending.leave_stragglers().await;
+    if heard.is_complete {
+        sending.leave_stragglers().await;
+    } else {
+        heard.holders.extend(sending.acks.into_iter().filter(|(_, ack)| ack.holds(header)));
+    }
     Ok(heard)
 }
 
@@ -228,8 +314,9 @@ struct Sending<'a> {
     roster: &'a Arc<Roster>,
     header: &'a Header,
     fragments: &'a [Bytes],
+    mode: WriteMode,
     round: Round<'a, Write>,
-    acks: BTreeMap<Seat, Ack>,
+    acks: Acks,
     deferred: Deferred,
 }
 
@@ -263,14 +350,21 @@ impl Deferred {
 impl Sending<'_> {
     async fn reach_quorum(&mut self, held_back: &HeldBack) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
+        let holders: Seats = self.acks.keys().copied().collect();
         for (seat, target) in stragglers::choose(self.roster) {
-            self.defer(seat, target);
+            // An intent is too small to burden a slow member.
+            if self.mode != WriteMode::Intent && !holders.contains(seat) {
+                self.defer(seat, target);
+            }
         }
         let deferred = self.round.waiting();
-        code.seats().filter(|&seat| !deferred.contains(seat)).for_each(|seat| self.offer(seat));
+        let prompt = code.seats().filter(|&seat| !deferred.contains(seat) && !holders.contains(seat));
+        prompt.for_each(|seat| self.offer(seat));
         let mut full = Seats::default();
         while !self.acks.values().map(|ack| ack.standing).collect::<Tally>().completes_write(code) {
             match self.round.next().await? {
+                // No sound member says so, and the write would return without its record.
+                Event::Answer(_, ack, _) if ack.is_intent && self.mode == WriteMode::Unconditional => {}
                 Event::Answer(seat, ack, _) => drop(self.acks.insert(seat, ack)),
                 Event::Told(seat) => self.offer(seat),
                 Event::Missed(seat, miss) => {
@@ -297,10 +391,14 @@ impl Sending<'_> {
 
     fn request(&self) -> Write {
         let (group, priority) = (self.roster.group.id, self.servers.options().priority);
-        Write { group, header: self.header.clone(), priority, marks: Vec::new() }
+        Write { group, header: self.header.clone(), priority, marks: Vec::new(), mode: self.mode }
     }
 
     fn offer(&mut self, seat: Seat) {
+        if self.mode == WriteMode::Intent {
+            // Its time says nothing of the server's disk. And it takes no marks, because nobody waits for a late one.
+            return self.round.expect(seat, self.roster.peer(seat).call(self.request(), Bytes::new()));
+        }
         let write = Write { marks: self.roster.peer(seat).take_marks(), ..self.request() };
         self.round.ask(seat, write, self.fragments[seat.index()].clone());
     }
@@ -343,7 +441,7 @@ impl Sending<'_> {
 
     /// The record is complete, and its other fragments trail behind the write.
     async fn leave_stragglers(self) {
-        let Self { servers, roster, header, fragments, round, mut acks, deferred } = self;
+        let Self { servers, roster, header, fragments, round, mut acks, deferred, .. } = self;
         acks.retain(|_, ack| ack.holds(header));
         let waiting = round.waiting();
         let receipts = acks.values().fold(Receipt::default(), |all, ack| all ^ ack.receipt);

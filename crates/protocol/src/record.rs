@@ -14,6 +14,9 @@ use crate::{Epoch, FileId, Generation, Seats, Timestamp, WriterId};
 pub struct Version {
     /// The newest truncate that the writer had heard of.
     pub generation: Generation,
+    /// The group's epoch when the version was drawn. Whatever a dead writer has left behind in one epoch is therefore
+    /// below every write of the next, and members need remember its intents only until then.
+    pub epoch: Epoch,
     /// Seeded by the writer's clock, which decides nothing. Zero only in a cut.
     pub counter: u64,
     /// Makes it unique.

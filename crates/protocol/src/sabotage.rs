@@ -28,6 +28,12 @@ rules! {
     AckAtK,
     /// A writer ignores a higher version in an acknowledgement.
     SkipSecondRound,
+    /// A writer's first round is stored, whatever lies beneath it.
+    SkipIntent,
+    /// A member leaves intents out of the version that it names.
+    ForgetIntents,
+    /// A writer goes on after its caller has died.
+    WriteForDeadCaller,
     /// A writer keeps its generation when it hears of a later truncate.
     IgnoreGeneration,
     /// A writer ignores a compaction's floor.

@@ -129,6 +129,22 @@ pub enum Priority {
     Background,
 }
 
+/// What a member is to do with a [`Write`].
+///
+/// A writer may die with its messages still in the network. So a record never lands above another unless its version
+/// was on a quorum, as a record or as an *intent*, while its caller still lived. Any later writer then hears of that
+/// version, and goes above it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteMode {
+    /// Store the record if the member has caught up, and knows no other record or intent that overlaps it. Otherwise
+    /// treat this as [`Self::Intent`]. See [`crate::quorum::may_write_if_vacant`].
+    IfVacant,
+    /// Store nothing, but remember the range and the version for the rest of the epoch. There is no bulk.
+    Intent,
+    /// Store the record. Its version is on a quorum, or it changes no byte.
+    Unconditional,
+}
+
 /// Stores a record, in the epoch that its header names. The bulk is this member's fragment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
@@ -140,25 +156,32 @@ pub struct Write {
     pub priority: Priority,
     /// Marks on earlier records, which ride along.
     pub marks: Vec<Mark>,
+    /// Whether to store it.
+    pub mode: WriteMode,
 }
 
-/// A record is on disk, or is wholly covered by complete ones; unless it is below the floor.
+/// A record is on disk, or is wholly covered by complete ones; unless it is below the floor, or only an intent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ack {
     /// The member's standing.
     pub standing: Standing,
     /// No cut that it knows, and no record that it knows to overlap this one, is above both this version and the record's own.
+    /// Intents count too, except for [`WriteMode::Unconditional`].
     pub highest: Version,
     /// The chunk's floor.
     pub floor: Version,
     /// For a guest, which needs it to mark the record.
     pub receipt: Receipt,
+    /// The member has only noted the writer's intent.
+    pub is_intent: bool,
+    /// It knows another record or intent that overlaps this one. It does not look for [`WriteMode::Unconditional`].
+    pub overwrites: bool,
 }
 
 impl Ack {
     /// Whether the member counts among the record's holders.
     pub fn holds(&self, header: &Header) -> bool {
-        header.version >= self.floor
+        !self.is_intent && header.version >= self.floor
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon};
 use crate::regressions::passes;
-use crate::traps::{SECOND, members_then_spares, servers, set_paths};
+use crate::traps::{SECOND, after_intent, members_then_spares, servers, set_paths};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, inspection};
 
@@ -151,8 +151,11 @@ fn a_lock_that_waited_for_a_write_in_doubt_also_waits_for_a_record_that_was_made
         let machines = [cluster.world.node("late")];
         let mut late = workload.worker_on(cluster, &machines[0]).await;
         late.create("a", false).await.expect("it opens");
-        set_paths(cluster, false, &members_then_spares(cluster, &late)[2..], &machines);
-        assert!(timeout(SECOND / 2, late.write(0, SIZE)).await.is_err(), "it reaches only k members");
+        late.write(0, 1).await.expect("this makes its connections");
+        let unreached = members_then_spares(cluster, &late).split_off(2);
+        let hold_up = || unreached.iter().for_each(|server| cluster.world.cut(&machines[0], server));
+        let write = after_intent(cluster, &machines[0], timeout(SECOND / 2, late.write(0, SIZE)), hold_up);
+        assert!(write.await.is_err(), "it reaches only k members");
         machines[0].power_off();
         machines[0].reset_connections(1.0);
 

@@ -140,8 +140,10 @@ fn a_former_can_follow_a_lost_member_though_it_alone_holds_a_record() {
         let (client, all) = ([cluster.world.node("admin")], members_then_spares(cluster, &worker));
         let (lackers, former, lost) = (&all[..2], &all[2..3], &all[3]);
         worker.write(0, span).await.expect("all is well");
-        set_paths(cluster, false, lackers, &client);
-        let _ = tokio::time::timeout(SECOND / 10, worker.write(0, span)).await;
+        let write = tokio::time::timeout(SECOND / 10, worker.write(0, span));
+        let hold_up = || lackers.iter().for_each(|lacker| cluster.world.cut(&client[0], lacker));
+        let _ = traps::after_intent(cluster, &client[0], write, hold_up).await;
+        lackers.iter().for_each(|lacker| cluster.world.cut(lacker, &client[0]));
         // Having restarted, the two are too few to rule the record out.
         lackers.iter().for_each(Node::power_off);
         set_paths(cluster, false, &all[3..4], &[lackers, &all[4..]].concat());

@@ -8,7 +8,7 @@ use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
-use crate::traps::{SECOND, members_then_spares, servers, set_paths};
+use crate::traps::{SECOND, after_intent, members_then_spares, servers, set_paths};
 use crate::workload::{Edit, LOCKED, Worker, Workload};
 use crate::{Failure, Plan};
 
@@ -55,6 +55,15 @@ impl<'a> Scene<'a> {
         receivers.iter().for_each(|receiver| self.cluster.world.cut(&self.machine, receiver));
     }
 
+    /// Runs an overwrite, whose record is held up on its way to `receivers`.
+    async fn hold_up_record<T>(&self, receivers: &[Node], write: impl Future<Output = T>) -> T {
+        after_intent(self.cluster, &self.machine, write, || self.hold_up(receivers)).await
+    }
+
+    async fn kill_in_overwrite(&self, unreached: &[Node]) {
+        self.hold_up_record(unreached, self.kill_in(OVERWRITE)).await;
+    }
+
     async fn kill_in(&self, edit: Edit) {
         assert!(
             timeout(SECOND / 4, self.holder.edit_in_turn(self.turn, edit)).await.is_err(),
@@ -80,8 +89,7 @@ async fn let_go(cluster: &Cluster, machine: &Node, receivers: &[Node]) {
 /// The holder is killed while its write is in the network.
 pub(crate) async fn write_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (mut scene, servers) = (Scene::set(cluster, workload, LockFamily::Whole).await, servers(cluster));
-    scene.hold_up(&servers);
-    scene.kill_in(OVERWRITE).await;
+    scene.kill_in_overwrite(&servers).await;
     scene.holder.open = None;
     watch(&scene.next, LockFamily::Whole, let_go(cluster, &scene.machine, &servers)).await;
     Ok(())
@@ -91,8 +99,7 @@ pub(crate) async fn write_after_unlock(cluster: &Cluster, workload: &Workload) -
 /// hears only one of them fills it in.
 pub(crate) async fn fill_after_unlock(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (mut scene, servers) = (Scene::set(cluster, workload, LockFamily::Range).await, servers(cluster));
-    scene.hold_up(&servers[K..]);
-    scene.kill_in(OVERWRITE).await;
+    scene.kill_in_overwrite(&servers[K..]).await;
     scene.machine.reset_connections(1.0);
     (1..5).for_each(|last| set_paths(cluster, false, &servers[..last], &servers[last..=last]));
     scene.holder.open = None;
@@ -119,8 +126,7 @@ pub(crate) async fn revive_after_unlock(cluster: &Cluster, workload: &Workload) 
     let (all, code) = (members_then_spares(cluster, &scene.holder), cluster.plan.code);
     let (dropper, other_holders, lackers) = (&all[..1], &all[1..code.k()], &all[code.k()..code.n()]);
     let (silent, heard) = lackers.split_at(1);
-    scene.hold_up(lackers);
-    scene.kill_in(OVERWRITE).await;
+    scene.kill_in_overwrite(lackers).await;
     scene.machine.reset_connections(1.0);
     let image = dropper[0].snapshot();
     set_paths(cluster, false, other_holders, &[dropper, lackers].concat());
@@ -270,8 +276,7 @@ mod tests {
             passes(2, plan, async |cluster, workload| {
                 let (scene, servers) =
                     (Scene::set(cluster, workload, LockFamily::Range).await, servers(cluster));
-                scene.hold_up(&servers);
-                scene.kill_in(OVERWRITE).await;
+                scene.kill_in_overwrite(&servers).await;
                 let part = Lock { range: 0..=9, ..scene.lock.clone() };
                 let released = if downgrades {
                     scene.holder.downgrade(&part).await
@@ -292,8 +297,8 @@ mod tests {
             let (mut scene, servers) =
                 (Scene::set(cluster, workload, LockFamily::Range).await, servers(cluster));
             // Its record is on k members, and it can still reach whoever leads.
-            scene.hold_up(&servers[K..]);
-            assert!(scene.holder.edit_in_turn(scene.turn, OVERWRITE).await.is_none());
+            let write = scene.holder.edit_in_turn(scene.turn, OVERWRITE);
+            assert!(scene.hold_up_record(&servers[K..], write).await.is_none());
             scene.holder.open = None;
             cluster.world.next_rare("groups fenced for a lock").await.expect("the leader logs that").kill();
             watch(&scene.next, LockFamily::Range, let_go(cluster, &scene.machine, &servers[K..])).await;
@@ -326,8 +331,7 @@ mod tests {
         passes(2, plan, async |cluster, workload| {
             let (mut scene, servers) =
                 (Scene::set(cluster, workload, LockFamily::Whole).await, servers(cluster));
-            scene.hold_up(&servers[K..]);
-            scene.kill_in(OVERWRITE).await;
+            scene.kill_in_overwrite(&servers[K..]).await;
             let file = scene.holder.open.as_ref().expect("it is open").id();
             scene.holder.open = scene.holder.client.open(file).await.ok();
             let turn = scene.holder.begin_turn(&scene.lock).await.expect("it waits");
@@ -349,9 +353,9 @@ mod tests {
             let _locked_through = scene.holder.open.take();
             scene.holder.create(LOCKED, false).await.expect("all is well");
             let daemons = [servers(cluster), scene.leader()].concat();
-            scene.hold_up(&daemons);
             let writes = async {
-                assert!(scene.holder.edit_in_turn(scene.turn, OVERWRITE).await.is_none(), "it was under way");
+                let write = scene.holder.edit_in_turn(scene.turn, OVERWRITE);
+                assert!(scene.hold_up_record(&daemons, write).await.is_none(), "it was under way");
                 assert!(scene.holder.edit_in_turn(scene.turn, OVERWRITE).await.is_none(), "it began later");
             };
             join(writes, watch(&scene.next, LockFamily::Whole, let_go(cluster, &scene.machine, &daemons)))
@@ -364,8 +368,7 @@ mod tests {
     fn a_client_that_shuts_down_with_a_write_in_doubt_does_not_give_its_lock_away() {
         passes(2, plan, async |cluster, workload| {
             let (scene, servers) = (Scene::set(cluster, workload, LockFamily::Whole).await, servers(cluster));
-            scene.hold_up(&servers[K..]);
-            scene.kill_in(OVERWRITE).await;
+            scene.kill_in_overwrite(&servers[K..]).await;
             scene.holder.client.shutdown().await;
             let fenced = async { assert_ne!(cluster.world.count_rare("groups fenced for a lock"), 0) };
             watch(&scene.next, LockFamily::Whole, fenced).await;

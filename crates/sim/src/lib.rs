@@ -15,6 +15,7 @@ mod checking;
 mod cluster;
 #[cfg(test)]
 mod crowds;
+mod dead_writers;
 #[cfg(test)]
 mod demands;
 mod disks;

@@ -44,8 +44,9 @@ pub(crate) async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unre
     let (writer, mut worker) = (cluster.world.node("admin"), workload.worker(cluster).await);
     worker.create("a", false).await.expect("all is well");
     worker.write(0, cluster.plan.span).await.expect("all is well");
-    unreached.iter().for_each(|server| cluster.world.cut(&writer, server));
-    let stalled = timeout(SECOND, worker.write(0, cluster.plan.span)).await.is_err();
+    let hold_up = || unreached.iter().for_each(|server| cluster.world.cut(&writer, server));
+    let write = timeout(SECOND, worker.write(0, cluster.plan.span));
+    let stalled = traps::after_intent(cluster, &writer, write, hold_up).await.is_err();
     // With more servers than that within reach, the file's groups may have none of the unreached.
     let too_few = cluster.plan.servers - unreached.len() <= cluster.plan.code.k();
     assert!(stalled || !too_few, "a write returned without k + 1 servers");

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join3};
-use protocol::Sabotage;
 use protocol::read_lease::SERVER_TERM;
-use simhost::{Dice, Latency, Node, Tracing};
+use protocol::{Sabotage, Seat};
+use simhost::{Dice, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
-use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::workload::{Worker, Workload};
-use crate::{Failure, Plan, Report, disks, late_calls, permissions, permits, read_leases, simulate, voters};
+use crate::{
+    Failure, Plan, Report, dead_writers, disks, late_calls, permissions, permits, read_leases, simulate,
+    voters,
+};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 
@@ -36,6 +38,21 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::IgnoreFloor => stage(seed, Tracing::Off, |dice| compacting(dice, "2+2"), write_late),
         Sabotage::FreeDamaged => {
             stage(seed, Tracing::Off, disks::one_large_record, disks::spoil_four_fragments)
+        }
+        Sabotage::SkipIntent => {
+            let trouble = async |cluster: &_, workload: &_| {
+                dead_writers::first_round_arrives_late(cluster, workload, 0).await
+            };
+            stage(seed, Tracing::Off, |dice| dead_writers::plan(dice, "2+2"), trouble)
+        }
+        Sabotage::ForgetIntents => stage(
+            seed,
+            Tracing::Off,
+            |dice| dead_writers::plan(dice, "2+2"),
+            dead_writers::overwrite_arrives_late,
+        ),
+        Sabotage::WriteForDeadCaller => {
+            stage(seed, Tracing::Off, |dice| dead_writers::plan(dice, "2+2"), dead_writers::client_goes_on)
         }
         Sabotage::OddVoters => stage(seed, Tracing::Off, voters::plan, voters::forget_a_create),
         Sabotage::TrustRestartedVoters => {
@@ -113,6 +130,25 @@ pub(crate) fn set_paths(cluster: &Cluster, open: bool, these: &[Node], those: &[
     }
 }
 
+/// Runs an overwrite from `machine`, and calls `trouble` when its intent has reached every server, and its record has
+/// yet to leave. Trouble that came sooner would stop the write at its intent, with nothing stored or sent. It must
+/// not cut the answers off.
+pub(crate) async fn after_intent<T>(
+    cluster: &Cluster,
+    machine: &Node,
+    write: impl Future<Output = T>,
+    trouble: impl FnOnce(),
+) -> T {
+    let servers = servers(cluster);
+    servers.iter().for_each(|server| cluster.world.cut(server, machine));
+    let answer = async {
+        sleep(SECOND / 50).await;
+        trouble();
+        servers.iter().for_each(|server| cluster.world.mend(server, machine));
+    };
+    join(write, answer).await.0
+}
+
 /// A file that spans every group.
 pub(crate) fn forgetful(dice: &Dice, code: &str, servers: usize) -> Plan {
     Plan { span: 20_000, ..Plan::quiet(dice, code, servers) }
@@ -180,27 +216,33 @@ pub(crate) fn compacting_at_once(dice: &Dice) -> Plan {
 /// Sends a write beneath a compaction that has read, and is not yet complete.
 pub(crate) async fn write_late(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
-    let (writer, mut late) = (world.node("admin"), workload.worker(cluster).await);
+    let (writer, servers) = (world.node("late"), servers(cluster));
+    let mut late = workload.worker_on(cluster, &writer).await;
     worker.create("a", false).await.expect("all is well");
     late.create("a", false).await.expect("all is well");
-    for offset in 0..40 {
-        worker.write(offset * 2, 1).await.expect("all is well");
-    }
-    // The compaction's record misses one member, and a write with a slow clock fills the holes in it
-    // and gets no second round.
-    let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
-    let unreached = servers(cluster).into_iter().find(|server| *server != compactor).expect("there are four");
-    world.cut(&compactor, &unreached);
-    writer.set_clock_error(-HOUR_MILLIS * 2);
-    writer.set_link_latency(Some(Latency { usual: 100, ..Latency::QUICK }));
-    tokio::select! {
+    late.write(0, 1).await.expect("all is well");
+    // The write has drawn its version, and its record is held up while later ones make the chunk untidy.
+    let hold_up = || servers.iter().for_each(|server| world.cut(&writer, server));
+    let write = after_intent(cluster, &writer, late.write(0, 40), hold_up);
+    let compact = async {
+        sleep(SECOND / 10).await;
+        for offset in 20..60 {
+            worker.write(offset * 2, 1).await.expect("all is well");
+        }
+        // The compaction's record misses one member, and the write fills a hole in it and gets no second round.
+        let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+        let unreached = servers.iter().find(|server| **server != compactor).expect("there are four").clone();
+        world.cut(&compactor, &unreached);
+        servers.iter().for_each(|server| world.mend(&writer, server));
+        world.next_rare("second round").await;
+        writer.reset_connections(1.0);
+        (compactor, unreached)
+    };
+    let (compactor, unreached) = tokio::select! {
         biased;
-        _ = world.next_rare("second round") => writer.reset_connections(1.0),
-        _ = late.write(0, 40) => panic!("it is below the floor"),
-    }
-    writer.set_link_latency(None);
-    // A new client on the same machine tells the checker that the write has failed.
-    workload.worker(cluster).await;
+        ends = compact => ends,
+        _ = write => panic!("it is below the floor"),
+    };
     worker.read(0, 40).await.expect("all is well");
     world.mend(&compactor, &unreached);
     Ok(())
@@ -212,40 +254,38 @@ pub(crate) async fn fill_in_late(cluster: &Cluster, workload: &Workload) -> Resu
     let (writer, mut late) = (world.node("admin"), workload.worker(cluster).await);
     worker.create("a", false).await.expect("all is well");
     late.create("a", false).await.expect("all is well");
-    let images: Vec<_> = servers.iter().map(Node::snapshot).collect();
+    late.write(0, 1).await.expect("all is well");
+    // The member that will compact the chunk alone takes a write, which is then dropped.
+    let piece = worker.open.as_ref().expect("it is open").file().layout().piece_at(0);
+    let group = worker.client.servers().group(piece.group).expect("it came with the open");
+    let address = &group.member(Seat(piece.chunk.rotation)).address;
+    let (own, others): (Vec<_>, Vec<_>) =
+        servers.iter().partition(|it| *address == format!("{}:1", it.name()));
+    let hold_up = || others.iter().for_each(|other| world.cut(&writer, other));
+    let write = after_intent(cluster, &writer, timeout(SECOND / 4, late.write(0, 40)), hold_up);
+    assert!(write.await.is_err(), "it reaches one member");
+    let (compactor, image) = (own[0].clone(), own[0].snapshot());
+    writer.reset_connections(1.0);
+    others.iter().for_each(|other| world.mend(&writer, other));
+    world.next_rare("settled by dropping").await;
+    sleep(SECOND).await;
     for offset in 0..40 {
         worker.write(offset * 2, 1).await.expect("all is well");
     }
-    // The compactor comes back with a disk that has no floor, and alone takes a write from a slow clock.
-    let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
-    let (own, others): (Vec<_>, Vec<_>) = servers.iter().zip(images).partition(|it| *it.0 == compactor);
-    let others: Vec<_> = others.into_iter().map(|(server, _)| server).collect();
+    // The compactor comes back with a disk that has no floor, and has that write.
+    assert!(world.next_rare("compaction sent").await.is_some_and(|sender| sender == compactor));
     others.iter().for_each(|other| world.cut(other, &compactor));
-    others.iter().for_each(|other| world.cut(&writer, other));
     sleep(SECOND / 10).await;
-    own.into_iter().for_each(|(server, image)| server.restore(image));
-    writer.set_clock_error(-HOUR_MILLIS * 2);
-    assert!(
-        timeout(SERVER_TERM + world.dice().millis(1000..=2000), late.write(0, 40)).await.is_err(),
-        "it reaches one member"
-    );
-    writer.reset_connections(1.0);
-    others.iter().for_each(|other| world.mend(&writer, other));
-    others.iter().for_each(|other| world.mend(other, &compactor));
-    // With a member silent, the write is not absent and the compaction is not complete.
-    world.next_rare("inherited a header").await;
-    sleep(SECOND / 4).await;
-    let group = worker
-        .open
-        .as_ref()
-        .and_then(|open| worker.client.servers().group(open.file().layout().first_group()));
-    let group = group.expect("it came with the open");
+    compactor.restore(image);
+    sleep(SERVER_TERM + world.dice().millis(1000..=2000)).await;
+    // While the settler misses a member, the write is not absent and the compaction is not complete.
     let members = others.iter().filter(|other| group.server_at(&format!("{}:1", other.name())).is_some());
-    let silent: Vec<_> = members.take(1).collect();
-    silent.iter().for_each(|server| server.pause());
-    // A new client on the same machine tells the checker that the write has failed.
-    workload.worker(cluster).await;
-    join(worker.read(0, 40), sleep(SECOND * 20).map(|()| silent.iter().for_each(|server| server.resume())))
-        .await;
+    let members: Vec<_> = members.map(|&member| member.clone()).collect();
+    set_paths(cluster, false, &members[..1], &members[1..]);
+    others.iter().for_each(|other| world.mend(other, &compactor));
+    world.next_rare("inherited a header").await;
+    sleep(SECOND * 2).await;
+    let mend = sleep(SECOND * 20).map(|()| set_paths(cluster, true, &members[..1], &members[1..]));
+    join(worker.read(0, 40), mend).await;
     Ok(())
 }

@@ -23,7 +23,8 @@ use simhost::{Dice, Node, World};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
-use self::kills::{Kill, Process};
+pub(crate) use self::kills::Kill;
+use self::kills::Process;
 pub(crate) use self::turns::{Edit, LOCKED};
 use crate::Plan;
 use crate::cluster::Cluster;

@@ -69,6 +69,7 @@ impl Server {
             && !header.range().is_empty()
             && (1..END_OF_TIME).contains(&header.version.counter)
             && header.time.0 < END_OF_TIME
+            && header.version.epoch == header.epoch
             && !header.compacted
             && header.version.writer == header.guest_writer()
             && self.are_proven(marks))

@@ -15,6 +15,7 @@ mod book;
 mod chores;
 mod fragments;
 mod guests;
+mod intents;
 mod meter;
 mod pace;
 mod read_leases;

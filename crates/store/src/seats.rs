@@ -17,6 +17,7 @@ use vault::Tables;
 
 use crate::book::{self, Effects, Result, Tenure, Trust};
 use crate::chores::{self, Decisions, Post};
+use crate::intents::Intents;
 use crate::read_leases::LeaseHorizon;
 use crate::server::{Server, refusal};
 use crate::unfinished::Unfinished;
@@ -88,9 +89,10 @@ pub(crate) struct Term {
     /// By seat: how far the peer has read.
     pub(crate) collected: Vec<Cursor>,
     pub(crate) decisions: Decisions,
+    pub(crate) intents: Intents,
     pub(crate) covered_prefixes: book::CoveredPrefixes,
     pub(crate) bells: Arc<Bells>,
-    _chores: [Task; 3],
+    _chores: [Task; 4],
 }
 
 /// Wakes a seat's chores.
@@ -366,6 +368,7 @@ impl Server {
             owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],
             decisions: Decisions::default(),
+            intents: Intents::default(),
             covered_prefixes: book::CoveredPrefixes::default(),
             _chores: chores::start_for_seat(&post),
             bells: post.bells,

@@ -13,7 +13,7 @@ use protocol::quorum::Standing;
 use protocol::store::{
     Ack, Announce, Answer, CheckSettled, Chunks, Deliver, Envelope, Extent, Fetch, FindCut, Found, Learn,
     ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release, Request,
-    Settlement, Write,
+    Settlement, Write, WriteMode,
 };
 use protocol::users::Limit;
 use protocol::{At, Cut, Fact, FileId, Header, Mark, Sabotage, sabotaged, wire};
@@ -208,7 +208,10 @@ impl Server {
             share.await_turn().await;
         }
         let at = At { group: write.group, epoch: write.header.epoch };
-        self.check_fragment(at, &write.header, &fragment)?;
+        match write.mode {
+            WriteMode::Intent => self.seats.lock().member_at(at)?.check(&write.header)?,
+            _ => self.check_fragment(at, &write.header, &fragment)?,
+        }
         let stored = self.on_file(at, write.header.file, |member, book| {
             if let Err(refusal) =
                 member.admit_record().and_then(|()| self.leases.lock().admit_write(&write.header))
@@ -228,6 +231,9 @@ impl Server {
                 share.throttle();
                 Ok(Err(Refusal::OverLimit(limit)))
             };
+            if let Some(noted) = member.note_intent(book, &write, self.config.tuning.pile_limit)? {
+                return noted.map_or_else(|limit| refuse(limit, write.header.file), |ack| Ok(Ok(ack)));
+            }
             if !write.header.compacted
                 && let Some(file) =
                     member.unfinished.admit(book, &write.header, self.config.tuning.pile_limit)?
@@ -238,12 +244,20 @@ impl Server {
                 Ok(versions) => versions,
                 Err(limit) => return refuse(limit, write.header.file),
             };
-            let mut ack = Ack { standing: member.word(), highest, floor, receipt: Receipt::default() };
+            let (standing, receipt) = (member.word(), Receipt::default());
+            let mut ack = Ack { standing, highest, floor, receipt, is_intent: false, overwrites: false };
+            if ack.holds(&write.header) {
+                member.term.intents.forget_implied(&write.header);
+            }
             if caller.claim.is_some() && ack.holds(&write.header) {
                 ack.receipt = self.receipt(at.group, &write.header, member.tenure.seat);
             }
             Ok(Ok(ack))
         });
+        // An intent is only in memory, and its answer counts only in this epoch, which a restart would end.
+        if let Ok(Seen { value: Ok(ack @ Ack { is_intent: true, .. }), .. }) = stored {
+            return Ok(ack);
+        }
         let ack = self.answer(stored).await?;
         if write.priority == Priority::Client {
             self.count_write(caller, share, bytes, began);
@@ -464,6 +478,31 @@ impl Server {
 }
 
 impl Member {
+    /// Takes a write as an intent, if its mode calls for that. `None` if the record is to be stored.
+    fn note_intent(
+        &mut self,
+        book: &mut Book,
+        Write { header, mode, .. }: &Write,
+        limit: usize,
+    ) -> book::Result<Option<Result<Ack, Limit>>> {
+        if *mode == WriteMode::Unconditional {
+            return Ok(None);
+        }
+        let rival = self.term.intents.highest_beside(header).filter(|_| !sabotaged(Sabotage::ForgetIntents));
+        let overwrites = rival.is_some() || book.is_occupied(header)?;
+        // One that has not caught up may not know of a write that has returned.
+        if *mode == WriteMode::IfVacant && !overwrites && self.standing == Standing::CaughtUp {
+            return Ok(None);
+        }
+        let (highest, floor) = book.versions_around(header)?;
+        let (standing, highest) = (self.word(), highest.max(rival.unwrap_or_default()));
+        let ack = Ack { standing, highest, floor, receipt: Receipt::default(), is_intent: true, overwrites };
+        // An intent can arrive after its record, which then stands for it.
+        let noted =
+            if book.entry(header)?.is_some() { Ok(()) } else { self.term.intents.note(header, limit) };
+        Ok(Some(noted.map(|()| ack)))
+    }
+
     /// Refuses a header that no writer in this group could have made.
     pub(crate) fn check(&self, header: &Header) -> Answer<()> {
         let fits = header.stripe.code == self.group.code && header.stripe.check().is_ok();

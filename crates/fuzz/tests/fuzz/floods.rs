@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use layout::Stripe;
-use protocol::store::{Announce, Answer, Envelope, Lookup, Measure, Priority, Refusal, Request, Write};
+use protocol::store::{
+    Announce, Answer, Envelope, Lookup, Measure, Priority, Refusal, Request, Write, WriteMode,
+};
 use protocol::wire::{self, Call};
 use protocol::{Fact, Header, Version};
 use stripeline_fuzz::{PILE_LIMIT, Site, contents, key, simulate};
@@ -37,7 +39,13 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
                 (Version { counter, ..Version::default() }, group.epoch, Default::default());
             let header =
                 Header { file, user: 0, version, epoch, time, stripe: stripe.clone(), compacted: false };
-            let write = Write { group: group.id, header, priority: Priority::Client, marks: Vec::new() };
+            let write = Write {
+                group: group.id,
+                header,
+                priority: Priority::Client,
+                marks: Vec::new(),
+                mode: WriteMode::Unconditional,
+            };
             ask_one(&site, write, vec![stripe.encode(&[7])[0].clone()]).await.expect("it is stored");
         }
 

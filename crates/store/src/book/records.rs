@@ -57,6 +57,12 @@ struct Surroundings {
 }
 
 impl Surroundings {
+    /// The version below which the record may not be stored.
+    fn floor_for(&self, header: &Header) -> Version {
+        let floor = self.compactions(header).map(|it| it.header.version).fold(self.floor, Version::max);
+        if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { floor }
+    }
+
     /// The compactions that would hide some of the record.
     fn compactions(&self, header: &Header) -> impl Iterator<Item = &Entry> {
         self.overlapping.iter().filter(|it| it.header.compacted && it.header.version > header.version)
@@ -81,6 +87,30 @@ impl Book<'_, '_> {
         }
     }
 
+    /// What [`Self::write_if_room`] would return, with nothing stored.
+    pub(crate) fn versions_around(&mut self, header: &Header) -> Result<(Version, Version)> {
+        let around = self.above(&self.summary_for(header)?, header)?;
+        Ok((around.highest, around.floor_for(header)))
+    }
+
+    /// Whether another record may have some of this one's bytes. Those that a truncate has cut off do not count, so a
+    /// file that is rewritten after `O_TRUNC` is vacant even before its old records are freed.
+    pub(crate) fn is_occupied(&self, header: &Header) -> Result<bool> {
+        let (summary, range) = (self.summary_for(header)?, header.range());
+        if overlap(&summary.bounds, &range).is_none() {
+            return Ok(false);
+        }
+        let cut = self.cuts(header.file, header.chunk(), &(range.start..range.start + 1))?.pop();
+        let uncut_from = cut.map(|cut| cut.version()).unwrap_or_default();
+        if summary.highest < uncut_from {
+            return Ok(false);
+        }
+        let (chunk, mut budget) = (RecordKey::of(self.tenure, header).chunk, self.tuning.scan_limit);
+        let scan = self.overlapping(chunk, &summary, range, usize::MAX, &mut budget)?;
+        let mut versions = scan.entries.iter().map(|entry| entry.header.version);
+        Ok(scan.is_partial || versions.any(|version| version != header.version && version > uncut_from))
+    }
+
     #[cfg(test)]
     pub(crate) fn write(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
         Ok(self.write_if_room(header, fragment)?.expect("the chunk has room"))
@@ -93,8 +123,7 @@ impl Book<'_, '_> {
         fragment: Bytes,
     ) -> Result<(Version, Version)> {
         let around = self.above(summary, header)?;
-        let floor = around.compactions(header).map(|it| it.header.version).fold(around.floor, Version::max);
-        let floor = if sabotaged(Sabotage::IgnoreFloor) { Version::default() } else { floor };
+        let floor = around.floor_for(header);
         if !around.covered && header.version >= floor {
             // A record that is above all of its chunk's cannot be known already.
             let known = if header.version > summary.highest { None } else { self.entry(header)? };

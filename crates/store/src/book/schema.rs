@@ -171,16 +171,16 @@ impl RecordKey {
 
 impl Key for RecordKey {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Version { generation, counter, writer } = self.version;
+        let Version { generation, epoch, counter, writer } = self.version;
         let writer = ((writer.0 >> 64) as u64, writer.0 as u64);
-        (self.chunk, self.class, self.start, generation.0, counter, writer).encode(out);
+        (self.chunk, self.class, self.start, (generation.0, epoch.0), counter, writer).encode(out);
     }
 
     fn decode(input: &mut &[u8]) -> Option<Self> {
-        let (chunk, class, start, generation, counter, writer) = Key::decode(input)?;
+        let (chunk, class, start, (generation, epoch), counter, writer) = Key::decode(input)?;
         let (high, low): (u64, u64) = writer;
         let writer = WriterId(u128::from(high) << 64 | u128::from(low));
-        let version = Version { generation: Generation(generation), counter, writer };
+        let version = Version { generation: Generation(generation), epoch: Epoch(epoch), counter, writer };
         Some(Self { chunk, class, start, version })
     }
 }

@@ -65,7 +65,7 @@ impl Book<'_, '_> {
         let counter =
             cost.highest_counter.max(summary.floor.map_or(0, |(floor, _)| floor.counter)).saturating_add(1);
         let piece = Piece { group: self.tenure.group, chunk: cost.chunk, range: cost.hull };
-        Ok(Some((piece, Version { generation, counter, writer })))
+        Ok(Some((piece, Version { generation, epoch: self.epoch, counter, writer })))
     }
 
     /// Whether the last compaction's record still waits for some member to take it.

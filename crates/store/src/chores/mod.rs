@@ -6,6 +6,7 @@ mod follow;
 mod free;
 mod heal;
 mod heartbeat;
+mod intents;
 mod reclaim;
 mod scrub;
 mod settle;
@@ -58,12 +59,13 @@ fn is_sound(post: &Post, header: &Header, fragment: &[u8]) -> bool {
 }
 
 /// The chores of one seat in one epoch.
-pub(crate) fn start_for_seat(post: &Post) -> [Task; 3] {
+pub(crate) fn start_for_seat(post: &Post) -> [Task; 4] {
     let host = &post.server.host;
     [
         host.spawn(follow::run(post.clone())),
         host.spawn(heal::run(post.clone())),
         host.spawn(decide::run(post.clone())),
+        host.spawn(intents::run(post.clone())),
     ]
 }
 

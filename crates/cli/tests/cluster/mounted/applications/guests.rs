@@ -102,6 +102,7 @@ impl Guest {
             user: self.pass.capability.terms.user,
             version: Version {
                 generation: self.pass.capability.terms.generation,
+                epoch: self.group.epoch,
                 counter: now,
                 ..Version::default()
             },
@@ -122,8 +123,13 @@ impl Guest {
 
     /// Sends a member its fragment of a record of zeros.
     async fn write(&self, seat: Seat, header: &Header) -> Answer<Ack> {
-        let write =
-            Write { group: self.group.id, header: header.clone(), priority: Priority::Client, marks: vec![] };
+        let write = Write {
+            group: self.group.id,
+            header: header.clone(),
+            priority: Priority::Client,
+            marks: vec![],
+            mode: WriteMode::Unconditional,
+        };
         self.call(seat, write, header.stripe.encode(&[0; 100]).swap_remove(seat.index())).await
     }
 
@@ -250,7 +256,13 @@ async fn a_guest_cannot_disturb_a_group() {
     let refusals = [
         guest.refusal(Announce(vec![(at, guest.file(), cut)])).await,
         guest
-            .refusal(Write { group, header: header.clone(), priority: Priority::Background, marks: vec![] })
+            .refusal(Write {
+                group,
+                header: header.clone(),
+                priority: Priority::Background,
+                marks: vec![],
+                mode: WriteMode::Unconditional,
+            })
             .await,
         guest.refusal(Measure { file: guest.file(), groups: vec![at; 2] }).await,
         guest.refusal(Decide { group, header: guest.header(|header| header.file = guest.other) }).await,

@@ -108,7 +108,12 @@ impl User {
         let mut header = Header {
             file: terms.file,
             user: terms.user,
-            version: Version { generation: terms.generation, counter: now, ..Version::default() },
+            version: Version {
+                generation: terms.generation,
+                epoch: self.group.epoch,
+                counter: now,
+                ..Version::default()
+            },
             epoch: self.group.epoch,
             time: Timestamp(now),
             compacted: false,
@@ -135,8 +140,13 @@ impl User {
 
     /// Sends one member its fragment of a record in which every byte is `byte`.
     async fn write(&self, seat: Seat, header: &Header, byte: u8) -> Answer<Ack> {
-        let write =
-            Write { group: self.group.id, header: header.clone(), priority: Priority::Client, marks: vec![] };
+        let write = Write {
+            group: self.group.id,
+            header: header.clone(),
+            priority: Priority::Client,
+            marks: vec![],
+            mode: WriteMode::Unconditional,
+        };
         let fragment = header.stripe.encode(&vec![byte; header.range().len()]).swap_remove(seat.index());
         self.call(seat, write, fragment).await
     }
