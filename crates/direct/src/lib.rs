@@ -116,12 +116,17 @@ pub fn may_be_on_mount(fd: BorrowedFd) -> bool {
 
 /// Prepares for a read that the kernel would answer by itself, with no bytes, if it began beyond the size that it
 /// keeps. It starts at `start`, or else at the file position. Leaves `errno` alone.
-pub fn catch_up_size(fd: BorrowedFd, start: Option<u64>) {
-    let Some(descriptor) = Descriptor::recognize(fd) else { return };
-    if start.or_else(|| tell(fd).ok()).is_some_and(|start| start >= descriptor.cached_size()) {
-        // The mount measures a file that is polled. An `fstat` would ask the metadata service too.
-        let _ = poll(&mut [PollFd::new(&fd, PollFlags::IN)], Some(&Timespec::default()));
+///
+/// Returns false if the file could not be measured. The read must then fail.
+pub fn catch_up_size(fd: BorrowedFd, start: Option<u64>) -> bool {
+    let Some(descriptor) = Descriptor::recognize(fd) else { return true };
+    if start.or_else(|| tell(fd).ok()).is_none_or(|start| start < descriptor.cached_size()) {
+        return true;
     }
+    // The mount measures a file that is polled. An `fstat` would ask the metadata service too.
+    let mut polled = [PollFd::new(&fd, PollFlags::IN)];
+    let _ = poll(&mut polled, Some(&Timespec::default()));
+    polled[0].revents() != PollFlags::ERR
 }
 
 /// Holds off `pthread_cancel`, which would free a buffer that the annex still uses.

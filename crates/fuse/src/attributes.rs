@@ -1,12 +1,12 @@
 //! Reading and changing attributes.
 
 use client::namespace::{Attributes, Changes, SetTime};
-use fuser::{Errno, FileHandle, INodeNo, SetAttr, TimeOrNow};
+use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
 
 use crate::calls::Glance;
-use crate::files::OpenFile;
 use crate::lanes::{file_of, first_lane};
+use crate::rollbacks::refuse_rollback;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
@@ -24,7 +24,7 @@ impl Volume {
             self.files.get(handle)?.handle.check_size(attributes.size)?;
             attributes.size = self.settle_size(caller, &*self.files.get(handle)?, attributes.size).await?;
         } else {
-            self.outlast_resizes(caller, node, attributes.size).await?;
+            self.outlast_resizes(caller, node, &mut attributes).await?;
         }
         Ok(attributes)
     }
@@ -60,27 +60,18 @@ impl Volume {
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
         let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
+        let is_announced = self.announcements.take(caller, node);
+        if truncated.is_some() {
+            refuse_rollback(caller, is_announced).await?;
+        }
+        let _resizing = wanted.size.map(|_| self.resizes.serve(node));
         let changed = match truncated {
-            Some(file) if is_rollback(caller, &file) => {
-                tracing::warn!("refused to let the kernel truncate a file to undo a failed write");
-                return Err(Errno::EIO.into());
-            }
             Some(file) if file.allows(Right::Write) => {
                 file.handle.set_attributes_as(caller.credentials(), changes(wanted)).await
             }
             _ => self.client_for(caller).set_attributes(file_of(node), changes(wanted)).await,
         };
         changed.map_err(Failure::of_inode).inspect(|attributes| self.observe(attributes))
-    }
-}
-
-/// When an asynchronous write past the kernel's cached size fails, the kernel truncates the file to that
-/// size, which would cut off what others have written. The request looks just like an `ftruncate`, except
-/// that no probe comes before it.
-fn is_rollback(caller: &Caller, file: &OpenFile) -> bool {
-    match caller.thread {
-        Some(_) => !matches!(caller.previous, Some((Step::Probed, _))),
-        None => file.has_failed_write(),
     }
 }
 

@@ -11,18 +11,21 @@ use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use client::namespace::MAX_WALK;
+use fuser::Errno;
 use protocol::FileId;
 
 use crate::descriptors::Kept;
 use crate::isolation::{self, JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
 use crate::trails::{Caller, Thread};
+use crate::volume::Result;
 
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
 const GLANCE: Duration = Duration::from_millis(1);
-const MAX_GLANCES: usize = 1000;
+const MAX_GLANCES: usize = 60_000;
 
 /// All that is shown of a thread that is not asleep.
 const RUNNING: &str = "running\n";
@@ -37,16 +40,17 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    /// None if the thread is in no call, as in a page fault, or if the mount may not look.
-    pub(crate) async fn of(caller: &Caller) -> Option<Self> {
-        let thread = caller.thread?;
+    /// None if the thread is in no call, as in a page fault, or if the mount may not look. Fails if the look is blocked.
+    pub(crate) async fn of(caller: &Caller) -> Result<Option<Self>> {
+        let Some(thread) = caller.thread else { return Ok(None) };
         for _ in 0..MAX_GLANCES {
-            match isolation::run(caller.uid, JOB_TIMEOUT, move || shown(thread)).await??.as_str() {
-                RUNNING => tokio::time::sleep(GLANCE).await,
-                line => return Self::parse(line),
+            match isolation::require(caller.uid, JOB_TIMEOUT, move || shown(thread)).await?.as_deref() {
+                Some(RUNNING) => tokio::time::sleep(GLANCE).await,
+                line => return Ok(line.and_then(Self::parse)),
             }
         }
-        None
+        tracing::warn!("failed a request, because its caller has had no processor on which to go to sleep");
+        Err(Errno::EIO.into())
     }
 
     /// False if the thread is surely in no such call. Does not wait for it to sleep, but can block.
@@ -56,6 +60,15 @@ impl Call {
 
     pub(crate) fn is_resize(&self) -> bool {
         matches!(self.number, libc::SYS_truncate | libc::SYS_ftruncate | libc::SYS_fallocate)
+    }
+
+    pub(crate) fn is_poll(&self) -> bool {
+        match self.number {
+            libc::SYS_ppoll | libc::SYS_pselect6 | libc::SYS_epoll_ctl | libc::SYS_epoll_pwait => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_poll | libc::SYS_select | libc::SYS_epoll_wait => true,
+            _ => false,
+        }
     }
 
     pub(crate) fn is_stat(&self) -> bool {
@@ -113,10 +126,14 @@ impl Call {
     fn parse(line: &str) -> Option<Self> {
         let mut words = line.split_whitespace();
         let mut call = Self { number: words.next()?.parse().ok()?, arguments: [0; 6] };
+        let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
         for argument in &mut call.arguments {
-            *argument = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
+            *argument = next()?;
         }
-        Some(call)
+        // A 32-bit program numbers its calls differently. A worker of `io_uring` has no stack of a program's, and shows
+        // the call in which it was made.
+        let stack = next()?;
+        (stack > u64::from(u32::MAX)).then_some(call)
     }
 }
 
@@ -178,7 +195,11 @@ fn read_path(thread: Thread, address: u64) -> Option<PathBuf> {
 }
 
 fn shown(thread: Thread) -> Option<String> {
-    std::fs::read_to_string(format!("/proc/{}/syscall", thread.0)).ok()
+    /// If `/proc` is of another process namespace than the mount, a caller's id leads to a stranger there.
+    static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
+        std::fs::read_link("/proc/self").is_ok_and(|own| own == Path::new(&std::process::id().to_string()))
+    });
+    IS_OUR_PROC.then(|| std::fs::read_to_string(format!("/proc/{}/syscall", thread.0)).ok())?
 }
 
 #[cfg(test)]
@@ -190,6 +211,7 @@ mod tests {
         let call = Call::parse("40 0x4 0x1f 0x0 0x8000 0x0 0x0 0x7ffcb7c90f18 0x7f768389f2ad\n").unwrap();
         assert_eq!((call.number, call.descriptor(1)), (40, 31));
         assert_eq!(Call::parse("-1 0x7ffcb7c90f18 0x7f768389f2ad\n"), None);
+        assert_eq!(Call::parse("77 0x4 0x1f 0x0 0x8000 0x0 0x0 0x0 0x0\n"), None);
         assert_eq!(Call::parse("running\n"), None);
     }
 }

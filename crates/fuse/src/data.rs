@@ -36,12 +36,18 @@ impl Write {
     /// back from a mapping has waited in its own cache already, and `msync` expects it to be on disk.
     fn may_buffer(&self) -> bool {
         !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
-            && !self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+            && !self.is_of_mapped_pages()
             && self.file.handle.buffering() != Buffering::None
     }
 
     fn appends(&self) -> bool {
-        has(self.open_flags, libc::O_APPEND) && !self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+        has(self.open_flags, libc::O_APPEND) && !self.is_of_mapped_pages()
+    }
+
+    /// Such pages are the file's, and hold the stores of every process that has mapped them. The kernel does not send
+    /// them again, so the write must not depend on whichever thread has set it off.
+    pub(crate) fn is_of_mapped_pages(&self) -> bool {
+        self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
     }
 }
 
@@ -131,7 +137,8 @@ impl Volume {
         end: u64,
         mode: FallocateFlags,
     ) -> Result<()> {
-        let handle = &self.files.get(file)?.handle;
+        let file = self.files.get(file)?;
+        let (handle, _resizing) = (&file.handle, self.resizes.serve(file.node()));
         if caller.uid != 0 {
             self.observe(&self.reader_for(caller).describe(handle.id()).await.map_err(Failure::of_inode)?);
             self.clear_set_id_unless_root(caller, handle).await?;

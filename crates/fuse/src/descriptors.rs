@@ -19,7 +19,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::file_of;
 use crate::trails::{Caller, Thread};
-use crate::volume::Volume;
+use crate::volume::{Result, Volume};
 
 /// How often an eviction is looked at while it gets ready, and for how long.
 const GLANCE: Duration = Duration::from_micros(100);
@@ -59,11 +59,12 @@ impl Volume {
         caller: &Caller,
         number: RawFd,
         node: INodeNo,
-    ) -> Option<Descriptor> {
-        let thread = caller.thread?;
+    ) -> Result<Option<Descriptor>> {
+        let Some(thread) = caller.thread else { return Ok(None) };
         let kept =
-            isolation::run(caller.uid, JOB_TIMEOUT, move || Kept::at(&link(thread, number))).await?.ok()?;
-        self.is_file_of(node, kept).then_some(Descriptor { thread, uid: caller.uid, number, kept })
+            isolation::require(caller.uid, JOB_TIMEOUT, move || Kept::at(&link(thread, number))).await?;
+        let kept = kept.ok().filter(|&kept| self.is_file_of(node, kept));
+        Ok(kept.map(|kept| Descriptor { thread, uid: caller.uid, number, kept }))
     }
 
     /// The same for a path, whose walk asks this mount.
@@ -86,7 +87,7 @@ impl Descriptor {
 
     pub(crate) fn set_direct(self) -> io::Result<()> {
         finish(apart(move || {
-            let status = fs::read_to_string(format!("/proc/{}/status", self.thread.0))?;
+            let status = self.thread.status()?;
             let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
             let process = process.and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidData)?;
             let process = rustix::process::pidfd_open(process, PidfdFlags::empty())?;
@@ -137,7 +138,10 @@ impl Lead {
         let pin = rustix::fs::open(&self.path, OFlags::PATH, Mode::empty())?;
         let path = PathBuf::from(format!("/proc/thread-self/fd/{}", pin.as_raw_fd()));
         let kept = Kept::at(&path)?;
-        if (kept.device, kept.file) == (self.kept.device, self.kept.file) { act(&path) } else { Ok(()) }
+        if (kept.device, kept.file) != (self.kept.device, self.kept.file) {
+            return Err(io::Error::other("the caller's path or descriptor now leads to another file"));
+        }
+        act(&path)
     }
 }
 

@@ -1,9 +1,11 @@
 //! Runs the kernel's requests as tasks, so that no thread waits for the cluster.
 //!
-//! Every request gets exactly one reply: its result, or `EINTR` if its caller is signalled first.
+//! Every request gets exactly one reply: its result, or `EINTR` if its caller is signalled first. A program
+//! repeats a call that gives `EINTR`. So a request that may take effect gets that only if its caller will not live to see it.
 
 use std::sync::Arc;
 
+use client::Liveness;
 use fuser::{Errno, LockType, ReplyEmpty, ReplyWrite, Request};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -36,7 +38,7 @@ impl Door {
     ) where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.runtime.spawn(self.answering(request, reply, work));
+        self.runtime.spawn(self.answering(request, reply, on_death(&Caller::of(request)), work));
     }
 
     /// The same for work that is brief until it first waits, and often need not wait. It starts on this
@@ -49,8 +51,28 @@ impl Door {
     ) where
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.start_here(self.answering(request, reply, on_death(&Caller::of(request)), work));
+    }
+
+    /// The same for a request that changes nothing, in a call that has changed nothing yet. If the mount cannot see
+    /// whether a signal will end the caller, any signal ends the request.
+    pub(crate) fn answer_question<T, F>(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        work: impl FnOnce(Arc<Volume>, Caller) -> F,
+    ) where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let give_up = match on_death(&Caller::of(request)) {
+            GiveUpOn::Nothing => GiveUpOn::SignalIfSlow(self.interrupts.listen(request.request_id())),
+            death => death,
+        };
+        self.start_here(self.answering(request, reply, give_up, work));
+    }
+
+    fn start_here(&self, mut answering: BoxFuture<'static, ()>) {
         let _entered = self.runtime.enter();
-        let mut answering = self.answering(request, reply, work);
         if answering.as_mut().now_or_never().is_none() {
             self.runtime.spawn(answering);
         }
@@ -60,6 +82,7 @@ impl Door {
         &self,
         request: &Request,
         reply: impl Reply<T>,
+        give_up: GiveUpOn,
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
     ) -> BoxFuture<'static, ()>
     where
@@ -70,7 +93,7 @@ impl Door {
         if caller.uid != protocol::users::ROOT {
             self.volume.recent_users.note(caller.uid);
         }
-        let (work, give_up) = (work(self.volume.clone(), caller), self.on_death(request, &caller));
+        let work = work(self.volume.clone(), caller);
         let volume = self.volume.clone();
         Box::pin(async move {
             let outcome = unless(give_up, caller.liveness().scope(work)).await;
@@ -97,28 +120,29 @@ impl Door {
         let (file, length) = (write.file.clone(), write.length as u32);
         let caller = self.volume.trails.caller(request);
         self.volume.recent_users.note(file.user);
+        if !write.is_of_mapped_pages() {
+            // The inode's lock has passed on, so whoever announced a change was killed before sending it.
+            self.volume.announcements.take(&caller, file.node());
+        }
         match self.volume.try_buffer(&write, bytes) {
             Ok(false) => {}
             Ok(true) => return reply.written(length),
-            Err(Failure(errno)) => {
-                file.note_failed_write();
-                return reply.error(errno);
-            }
+            Err(Failure(errno)) => return reply.error(errno),
         }
-        let work = caller.liveness().scope(self.volume.take_in(write, bytes));
-        let give_up = self.on_death(request, &caller);
+        let (liveness, give_up) = match write.is_of_mapped_pages() {
+            true => (Liveness::default(), GiveUpOn::Nothing),
+            false => (caller.liveness(), on_death(&caller)),
+        };
+        let work = liveness.scope(self.volume.take_in(write, bytes));
         self.runtime.spawn(async move {
             let outcome = unless(give_up, work).await;
-            reply.send(outcome.map(|()| length).inspect_err(|_| file.note_failed_write()));
+            reply.send(outcome.map(|()| length));
         });
     }
+}
 
-    fn on_death(&self, request: &Request, caller: &Caller) -> GiveUpOn {
-        match caller.thread {
-            Some(thread) => GiveUpOn::Death(thread),
-            None => GiveUpOn::SignalIfSlow(self.interrupts.listen(request.request_id())),
-        }
-    }
+fn on_death(caller: &Caller) -> GiveUpOn {
+    caller.thread.map_or(GiveUpOn::Nothing, GiveUpOn::Death)
 }
 
 async fn unless<T>(

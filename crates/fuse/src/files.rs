@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
@@ -36,7 +36,6 @@ pub(crate) struct OpenFile {
     place: Place,
     /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
-    failed_write: AtomicBool,
 }
 
 impl OpenFile {
@@ -44,19 +43,16 @@ impl OpenFile {
         self.place.node()
     }
 
+    /// False if the file cannot be measured for a reason that waiting does not cure, such as its deletion.
+    pub(crate) async fn is_only_stalled(&self) -> bool {
+        matches!(self.handle.measure().await, Err(client::Error::Unavailable) | Ok(_))
+    }
+
     pub(crate) fn allows(&self, right: Right) -> bool {
         matches!(
             (self.flags.0 & libc::O_ACCMODE, right),
             (libc::O_RDWR, _) | (libc::O_RDONLY, Right::Read) | (libc::O_WRONLY, Right::Write)
         )
-    }
-
-    pub(crate) fn note_failed_write(&self) {
-        self.failed_write.store(true, Ordering::Release);
-    }
-
-    pub(crate) fn has_failed_write(&self) -> bool {
-        self.failed_write.load(Ordering::Acquire)
     }
 }
 
@@ -90,14 +86,7 @@ impl OpenFiles {
 
     fn insert(&self, slot: Slot, handle: Handle, place: Place, flags: OpenFlags) -> FileHandle {
         let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
-        let file = OpenFile {
-            handle,
-            user: slot.user,
-            _slot: slot.permit,
-            place,
-            flags,
-            failed_write: false.into(),
-        };
+        let file = OpenFile { handle, user: slot.user, _slot: slot.permit, place, flags };
         self.files.write().insert(number, Arc::new(file));
         number
     }
@@ -123,7 +112,11 @@ impl Volume {
         } else {
             client.open_for(file, access(flags)).await
         };
-        Ok(self.files.insert(slot, opened.map_err(Failure::of_inode)?, place, flags))
+        let handle = opened.map_err(Failure::of_inode)?;
+        if has(flags, libc::O_TRUNC) {
+            self.note_truncating_open(caller, node);
+        }
+        Ok(self.files.insert(slot, handle, place, flags))
     }
 
     /// The kernel believes that the name is free, but another node may have just taken it. Unless that file

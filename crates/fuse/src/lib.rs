@@ -11,8 +11,9 @@
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
+//! - `rollbacks` keeps the kernel from truncating a file after a failed write;
 //! - `splices` keeps `sendfile` out of the page cache;
-//! - `descriptors` acts for those three on a caller's own open file;
+//! - `descriptors` acts for `sizes`, `resizes` and `splices` on a caller's own open file;
 //! - `seeks` lets a guest compare and move a file position in one step;
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
 //! - `isolation` keeps a caller from blocking the mount through any of those;
@@ -42,6 +43,7 @@ mod recent_users;
 mod replies;
 mod requests;
 mod resizes;
+mod rollbacks;
 mod routes;
 mod seeks;
 mod set_id;

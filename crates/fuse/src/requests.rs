@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use client::namespace::{Access, Cookie, Lock, LockFamily, Place};
 use fuser::*;
@@ -18,7 +19,7 @@ use crate::page_limit::max_request;
 use crate::replies::Xattr;
 use crate::told::Changing;
 use crate::trails::Caller;
-use crate::volume::Failure;
+use crate::volume::{Failure, Volume};
 
 /// Without the first two, the kernel would grant locks by itself, and they would hold on this node alone.
 /// Without the last, it would send modes of its own to clear set-id bits: see `set_id`.
@@ -28,7 +29,7 @@ const NEEDED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV);
 
-/// The most asynchronous reads and writes that the kernel sends at once.
+/// The most requests that the kernel has under way with no caller waiting: releases, and writes of mapped pages.
 const MAX_BACKGROUND: u16 = 64;
 
 /// What a directory entry with a short name takes in a reply.
@@ -53,6 +54,9 @@ impl Filesystem for Door {
         config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA).map_err(lacks)?;
         // Without this, whoever sets off read-ahead waits for it, so `splices` can see who that is.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
+        // With this, the pieces of a large append would come in any order, and one user's stalled calls would take
+        // all of the mount's background requests.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         if self.volume.options.shared_maps {
             config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(lacks)?;
         }
@@ -71,7 +75,7 @@ impl Filesystem for Door {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = owned(name);
-        self.answer_here(request, reply, async move |volume, caller| {
+        self.answer_question(request, reply, async move |volume, caller| {
             volume.lookup(&caller, parent, &name).await
         });
     }
@@ -176,9 +180,12 @@ impl Filesystem for Door {
     // Attributes.
 
     fn getattr(&self, request: &Request, node: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        self.answer_here(request, reply, async move |volume, caller| {
-            volume.attributes(&caller, node, file).await
-        });
+        let work = async move |volume: Arc<Volume>, caller| volume.attributes(&caller, node, file).await;
+        // The kernel asks about an open node also at the end of the call that has created it.
+        match self.volume.lanes.is_open(node) {
+            true => self.answer_here(request, reply, work),
+            false => self.answer_question(request, reply, work),
+        }
     }
 
     fn setattr(
@@ -193,7 +200,7 @@ impl Filesystem for Door {
     fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         let name = owned(name);
         self.answer_here(request, reply, async move |volume, caller| {
-            Ok(Xattr(volume.get_xattr(&caller, node, &name).await?, room))
+            Ok(Xattr(volume.get_xattr(&caller, node, &name, room).await?, room))
         });
     }
 
@@ -241,7 +248,7 @@ impl Filesystem for Door {
         let length = length as usize;
         // Only reads for the page cache have no owner.
         if owner.is_some() {
-            return self.answer_here(request, reply, async move |volume, _| volume.read(file, offset, length).await);
+            return self.answer_question(request, reply, async move |volume, _| volume.read(file, offset, length).await);
         }
         self.answer(request, reply, async move |volume, caller| {
             volume.read_pages(&caller, (node, file), offset..offset + length as u64).await
@@ -316,6 +323,7 @@ impl Filesystem for Door {
         let is_closed = || !self.volume.lanes.is_open(node);
         self.volume.padding.forget_if(node, is_closed);
         self.volume.resizes.forget_if(node, is_closed);
+        self.volume.announcements.forget_if(node, is_closed);
         reply.ok();
     }
 

@@ -2,7 +2,8 @@
 //!
 //! During such a call the kernel gives every `stat` of that node the size that it keeps, and takes none from us.
 //! So that size is refreshed before each resize, for a `stat` that is already under way. One that comes later
-//! is answered only when the kept size is true, or the resize is over.
+//! is answered only when the kept size is true, or the resize is over. If the mount cannot reach the resizer's file, as
+//! when it may not trace that thread, the `stat` waits until the mount has answered the resize.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -10,9 +11,10 @@ use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::time::Instant;
 
+use client::namespace::Attributes;
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::sync::watch;
 
 use crate::calls::Call;
 use crate::descriptors::{Descriptor, Lead};
@@ -26,7 +28,24 @@ const ROUNDING_TICKS: u64 = 2;
 
 /// Each thread's last resize, unless that has been seen to end. The kernel does not say when it does.
 #[derive(Default)]
-pub(crate) struct Resizes(Mutex<HashMap<Thread, Resize>>);
+pub(crate) struct Resizes {
+    threads: Mutex<HashMap<Thread, Resize>>,
+    /// The nodes with a request to resize that has not been answered. The kernel sends one at a time for each.
+    served: Mutex<HashMap<INodeNo, watch::Receiver<()>>>,
+}
+
+/// A request to resize, until it is dropped.
+pub(crate) struct Serving<'a> {
+    resizes: &'a Resizes,
+    node: INodeNo,
+    _end: watch::Sender<()>,
+}
+
+impl Drop for Serving<'_> {
+    fn drop(&mut self) {
+        self.resizes.served.lock().remove(&self.node);
+    }
+}
 
 #[derive(Clone, PartialEq)]
 struct Resize {
@@ -65,45 +84,59 @@ enum Through {
 
 impl Volume {
     /// For the kernel's probe of a file's capabilities, which is its last request before a resize.
-    pub(crate) async fn prepare_resize(&self, caller: &Caller, node: INodeNo) {
+    pub(crate) async fn prepare_resize(&self, caller: &Caller, call: Call, node: INodeNo) {
         let Some(thread) = caller.thread else { return };
-        let Some(through) = Through::of(caller).await else { return };
+        let Some(through) = Through::of(caller, call).await else { return };
         let Some(resize) = Resize::begin(thread, caller.uid, node, through).await else { return };
         let Some(resized) = self.reach(thread, resize.clone()).await else { return };
         self.resizes.note(thread, resize).await;
         refresh(resized).await;
     }
 
-    /// Holds up a `stat` that has measured `size`, for as long as the kernel might give it an older one.
-    /// Another user's resize holds it up only for a while, because that user could keep one going for ever.
-    pub(crate) async fn outlast_resizes(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
-        let known = self.resizes.known(|resize| resize.node == node);
-        if known.is_empty() || !is_programs_stat(caller).await {
+    /// Holds up a `stat` that has found `attributes`, for as long as the kernel might give it an older size.
+    pub(crate) async fn outlast_resizes(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        attributes: &mut Attributes,
+    ) -> Result<()> {
+        let is_quiet = self.resizes.known(|resize| resize.node == node).is_empty()
+            && self.resizes.end_of_served(node).is_none();
+        if is_quiet || !may_be_programs_stat(caller).await? {
             return Ok(());
         }
-        let wait = self.await_true_size(caller, node, size);
-        if known.iter().all(|(_, resize)| resize.uid == caller.uid) {
-            return wait.await;
-        }
-        timeout(JOB_TIMEOUT, wait).await.unwrap_or_else(|_| {
-            tracing::warn!("a stat gave up waiting for another user's truncate, and may show an old size");
+        let wait = async {
+            while !self.await_true_size(caller, node, attributes.size).await?
+                && let Some(mut end) = self.resizes.end_of_served(node)
+            {
+                // Nothing is ever sent, so the only change is the end.
+                let _ = end.changed().await;
+                *attributes = self.reader_for(caller).stat(file_of(node)).await?;
+            }
             Ok(())
-        })
+        };
+        self.client.servers().in_time(wait).await.map_err(Failure::of_inode)
     }
 
-    async fn await_true_size(&self, caller: &Caller, node: INodeNo, mut size: u64) -> Result<()> {
-        let Some(mut resized) = self.resized(node).await else { return Ok(()) };
+    /// False if there is no resizer through whom the kernel's size can be made true.
+    async fn await_true_size(&self, caller: &Caller, node: INodeNo, mut size: u64) -> client::Result<bool> {
+        let Some(mut resized) = self.resized(node).await else { return Ok(false) };
         let mut kept = resized.kept.size;
-        while kept != size && refresh(resized).await {
+        while kept != size {
+            if !refresh(resized).await {
+                return Ok(false);
+            }
+            let Some(now) = self.resized(node).await else { return Ok(false) };
             // A file that keeps growing may never be measured twice at one size.
-            let has_overtaken = |now: &Lead| now.kept.size > kept.max(size);
-            let Some(now) = self.resized(node).await.filter(|now| !has_overtaken(now)) else { break };
+            if now.kept.size > kept.max(size) {
+                break;
+            }
             (kept, resized) = (now.kept.size, now);
             if kept != size {
-                size = self.reader_for(caller).stat(file_of(node)).await.map_err(Failure::of_inode)?.size;
+                size = self.reader_for(caller).stat(file_of(node)).await?.size;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// A way to this node, if it may be being resized.
@@ -120,7 +153,9 @@ impl Volume {
     async fn reach(&self, thread: Thread, Resize { uid, node, through, .. }: Resize) -> Option<Lead> {
         let resizer = &Caller { thread: Some(thread), uid, gid: u32::MAX, previous: None };
         match through {
-            Through::Descriptor(number) => self.descriptor(resizer, number, node).await.map(Descriptor::lead),
+            Through::Descriptor(number) => {
+                self.descriptor(resizer, number, node).await.ok()?.map(Descriptor::lead)
+            }
             Through::Name(path) if self.lanes.is_found_by_name(node) => self.lead(resizer, path, node).await,
             Through::Name(_) => None,
         }
@@ -129,8 +164,8 @@ impl Volume {
 
 impl Through {
     /// None unless the thread is in a resize.
-    async fn of(caller: &Caller) -> Option<Self> {
-        let (thread, call) = (caller.thread?, Call::of(caller).await.filter(Call::is_resize)?);
+    async fn of(caller: &Caller, call: Call) -> Option<Self> {
+        let thread = caller.thread.filter(|_| call.is_resize())?;
         if call.number != libc::SYS_truncate {
             return Some(Self::Descriptor(call.descriptor(0)));
         }
@@ -139,18 +174,29 @@ impl Through {
 }
 
 impl Resizes {
+    pub(crate) fn serve(&self, node: INodeNo) -> Serving<'_> {
+        let (end, ended) = watch::channel(());
+        self.served.lock().insert(node, ended);
+        Serving { resizes: self, node, _end: end }
+    }
+
+    /// Closed when the request that is now resizing this node is answered.
+    fn end_of_served(&self, node: INodeNo) -> Option<watch::Receiver<()>> {
+        self.served.lock().get(&node).cloned()
+    }
+
     /// Forgets those that need a descriptor, if the node has none left.
     pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl Fn() -> bool) {
         let needs_one =
             |resize: &Resize| resize.node == node && matches!(resize.through, Through::Descriptor(_));
-        self.0.lock().retain(|_, resize| !(needs_one(resize) && is_closed()));
+        self.threads.lock().retain(|_, resize| !(needs_one(resize) && is_closed()));
     }
 
     /// Before the table grows, those of the same user's that are over make room.
     async fn note(&self, thread: Thread, resize: Resize) {
         let uid = resize.uid;
         let is_full = {
-            let mut resizes = self.0.lock();
+            let mut resizes = self.threads.lock();
             resizes.insert(thread, resize).is_none() && resizes.len() == resizes.capacity()
         };
         if is_full {
@@ -161,7 +207,7 @@ impl Resizes {
     fn known(&self, is_wanted: impl Fn(&Resize) -> bool) -> Vec<(Thread, Resize)> {
         let wanted =
             |(&thread, resize): (&Thread, &Resize)| is_wanted(resize).then(|| (thread, resize.clone()));
-        self.0.lock().iter().filter_map(wanted).collect()
+        self.threads.lock().iter().filter_map(wanted).collect()
     }
 
     /// Forgets the rest of those that are wanted.
@@ -170,7 +216,7 @@ impl Resizes {
         for (thread, resize) in self.known(is_wanted) {
             if resize.may_go_on(thread).await {
                 possible.push((thread, resize));
-            } else if let Entry::Occupied(entry) = self.0.lock().entry(thread)
+            } else if let Entry::Occupied(entry) = self.threads.lock().entry(thread)
                 && *entry.get() == resize
             {
                 entry.remove();
@@ -181,9 +227,11 @@ impl Resizes {
 }
 
 /// The mount's own are the refreshes, which must not wait for each other.
-async fn is_programs_stat(caller: &Caller) -> bool {
-    caller.thread.is_some_and(|thread| !thread.is_ours())
-        && Call::of(caller).await.is_some_and(|call| call.is_stat())
+async fn may_be_programs_stat(caller: &Caller) -> Result<bool> {
+    if caller.thread.is_some_and(Thread::is_ours) {
+        return Ok(false);
+    }
+    Ok(Call::of(caller).await?.is_none_or(|call| call.is_stat()))
 }
 
 /// False if it could not be tried.

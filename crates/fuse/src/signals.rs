@@ -70,6 +70,8 @@ pub(crate) enum GiveUpOn {
     Death(Thread),
     /// Any signal, once the request is slow: the best that can be done for a caller that we cannot see.
     SignalIfSlow(Interrupt),
+    /// The request runs until it ends by itself.
+    Nothing,
 }
 
 impl GiveUpOn {
@@ -81,10 +83,10 @@ impl GiveUpOn {
                 tokio::time::sleep(4 * PATIENCE).await;
                 drop((&mut interrupt.reported).await);
             }
+            Self::Nothing => std::future::pending().await,
             Self::Death(thread) => loop {
                 tokio::time::sleep(PATIENCE).await;
-                let status = std::fs::read_to_string(format!("/proc/{}/status", thread.0));
-                if status.is_ok_and(|status| is_doomed(&status)) {
+                if thread.status().is_ok_and(|status| is_doomed(&status)) {
                     return;
                 }
             },

@@ -4,18 +4,19 @@
 //! unlike a reply with attributes, is never dropped. Only a file's true bytes are ever stored.
 
 use std::collections::HashMap;
+use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use fuser::{FileHandle, INodeNo, PollEvents};
+use fuser::{Errno, FileHandle, INodeNo, PollEvents};
 use parking_lot::Mutex;
 use protocol::guest::Right;
 
 use crate::calls::Call;
 use crate::files::OpenFile;
-use crate::isolation::{self, JOB_TIMEOUT};
+use crate::isolation;
 use crate::trails::Caller;
-use crate::volume::{Result, Volume};
+use crate::volume::{Failure, Result, Volume};
 
 impl Volume {
     /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
@@ -28,8 +29,14 @@ impl Volume {
     ) -> Result<PollEvents> {
         let file = self.files.get(file)?;
         if wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read) {
-            // A failure is for the read to report. `io_uring` would meet it by polling again.
-            let _ = self.catch_up_size(caller, &file).await;
+            // `io_uring` cannot be told of a failure: it would poll a few more times, and then go by the old size.
+            // So it waits until the servers answer. Any other caller is told that the file is in error.
+            while let Err(failure) = self.catch_up_size(caller, &file).await {
+                if Call::of(caller).await?.is_some_and(|call| call.is_poll()) || !file.is_only_stalled().await
+                {
+                    return Err(failure);
+                }
+            }
         }
         Ok(PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM)
     }
@@ -44,7 +51,7 @@ impl Volume {
     /// another, perhaps measured earlier, or a store. So its own size must be right already.
     pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, mut size: u64) -> Result<u64> {
         loop {
-            self.lower_size(caller, file.node(), size).await;
+            self.lower_size(caller, file.node(), size).await?;
             if self.insist_on_size(caller, file, size).await? {
                 return Ok(size);
             }
@@ -53,30 +60,31 @@ impl Volume {
     }
 
     /// No message lowers the kernel's size for certain, but a `stat` can be repeated.
-    async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) {
-        let Some(seek) = Call::of(caller).await.filter(|call| call.number == libc::SYS_lseek) else { return };
+    async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+        let Some(seek) = Call::of(caller).await?.filter(|call| call.number == libc::SYS_lseek) else {
+            return Ok(());
+        };
         let look = || self.descriptor(caller, seek.descriptor(0), node);
-        if look().await.is_none() {
-            return;
+        if look().await?.is_none() {
+            return Ok(());
         }
-        self.void_replies(node);
-        if let Some(sought) = look().await.filter(|sought| sought.kept.size > size)
-            && let Some(Err(error)) =
-                isolation::run(caller.uid, JOB_TIMEOUT, move || sought.lower_size()).await
-        {
-            tracing::warn!("cannot tell the kernel of a truncate: {error}");
+        self.void_replies(node)?;
+        let sought = look().await?.ok_or(Errno::EBADF)?;
+        if sought.kept.size > size {
+            // The `stat` waits for the cluster, as the seek does.
+            let deadline = self.client.servers().options().deadline;
+            let lowered = isolation::require(caller.uid, deadline, move || sought.lower_size()).await?;
+            lowered.map_err(untold("of a truncate"))?;
         }
+        Ok(())
     }
 
     /// Has the kernel drop the attributes of every request that it has already made, the seek's own included.
     /// So it is done only if the size can be both lowered and raised without them.
-    fn void_replies(&self, node: INodeNo) {
+    fn void_replies(&self, node: INodeNo) -> Result<()> {
         const NO_PAGES: i64 = -1;
-        if let Some(kernel) = self.kernel.get().filter(|_| !self.options.shared_maps)
-            && let Err(error) = kernel.inval_inode(node, NO_PAGES, 0)
-        {
-            tracing::warn!("cannot make the kernel drop old attributes: {error}");
-        }
+        let Some(kernel) = self.kernel.get().filter(|_| !self.options.shared_maps) else { return Ok(()) };
+        kernel.inval_inode(node, NO_PAGES, 0).map_err(untold("to drop old attributes"))
     }
 
     /// False if a truncate has taken the last byte since the size was measured, so that there is none to store.
@@ -102,7 +110,7 @@ impl Volume {
         if let Some(zeros) = exposed.filter(|_| !self.options.shared_maps) {
             let bytes = file.handle.read(zeros.start, (zeros.end.min(last) - zeros.start) as usize).await?;
             let left = zeros.start + bytes.len() as u64..zeros.end;
-            self.store(caller, file.node(), zeros.start, bytes).await;
+            self.store(caller, file.node(), zeros.start, bytes).await?;
             self.padding.shrink(file.node(), &zeros, left);
         }
         let page = rustix::param::page_size() as u64;
@@ -110,17 +118,22 @@ impl Volume {
             // The kernel takes a store of all that the last page holds for the whole page, and pads it.
             self.padding.note(file.node(), last + 1..last + page);
         }
-        self.store(caller, file.node(), last, byte).await;
-        Ok(())
+        self.store(caller, file.node(), last, byte).await
     }
 
-    async fn store(&self, caller: &Caller, node: INodeNo, offset: u64, bytes: Bytes) {
-        let Some(kernel) = self.kernel.get().cloned() else { return };
+    async fn store(&self, caller: &Caller, node: INodeNo, offset: u64, bytes: Bytes) -> Result<()> {
+        let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
         // The store waits for the page, which may be waiting for a read of ours.
         let stored = isolation::notify(caller.uid, move || kernel.store(node, offset, &bytes)).await;
-        if let Some(Err(error)) = stored {
-            tracing::warn!("cannot tell the kernel a file's size: {error}");
-        }
+        stored.ok_or(Errno::EIO)?.map_err(untold("a file's size"))
+    }
+}
+
+/// The request fails, because the kernel would go by an old size or old pages.
+pub(crate) fn untold(what: &str) -> impl FnOnce(io::Error) -> Failure {
+    move |error| {
+        tracing::warn!("a call failed, because the mount cannot tell the kernel {what}: {error}");
+        Errno::EIO.into()
     }
 }
 

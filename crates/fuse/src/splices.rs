@@ -13,6 +13,7 @@ use fuser::{Errno, FileHandle, INodeNo};
 use crate::calls::Call;
 use crate::data::Loaned;
 use crate::isolation::{self, JOB_TIMEOUT};
+use crate::sizes::untold;
 use crate::trails::Caller;
 use crate::volume::{Result, Volume};
 
@@ -24,12 +25,12 @@ impl Volume {
         (node, file): (INodeNo, FileHandle),
         wanted: Range<u64>,
     ) -> Result<Loaned> {
-        if let Some(call) = Call::of(caller).await {
+        if let Some(call) = Call::of(caller).await? {
             let divert = |place| self.divert(caller, call.descriptor(place), node);
             match call.number {
-                libc::SYS_sendfile => divert(1).await,
+                libc::SYS_sendfile => divert(1).await?,
                 // A copy to another mount is made by splicing.
-                libc::SYS_splice | libc::SYS_copy_file_range => divert(0).await,
+                libc::SYS_splice | libc::SYS_copy_file_range => divert(0).await?,
                 // Advice to read ahead succeeds whatever the answer.
                 libc::SYS_readahead | libc::SYS_fadvise64 => return Err(Errno::EOPNOTSUPP.into()),
                 _ => {}
@@ -43,17 +44,15 @@ impl Volume {
     /// The eviction queues for the pages' locks. The caller will unlock the pages and take them in one go, or
     /// else ask again. A notification would evict them too, but the kernel would then drop every mode and size
     /// that is on its way, and go by the old ones.
-    async fn divert(&self, caller: &Caller, source: RawFd, node: INodeNo) {
+    async fn divert(&self, caller: &Caller, source: RawFd, node: INodeNo) -> Result<()> {
         // A splice from some other file can fault on an argument that lies in a mapping of this one.
-        let Some(source) = self.descriptor(caller, source, node).await else { return };
+        let Some(source) = self.descriptor(caller, source, node).await? else { return Ok(()) };
         // Whoever opens the node from now on empties its page cache by doing so.
         let is_shared = self.lanes.is_shared(node);
-        let diverted = isolation::run(caller.uid, JOB_TIMEOUT, move || {
+        let diverted = isolation::require(caller.uid, JOB_TIMEOUT, move || {
             source.set_direct()?;
             if is_shared { source.queue_eviction() } else { Ok(()) }
         });
-        if let Some(Err(error)) = diverted.await {
-            tracing::warn!("cannot keep a splice out of the page cache: {error}");
-        }
+        diverted.await?.map_err(untold("to keep a splice out of the page cache"))
     }
 }

@@ -5,10 +5,11 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use fuser::Request;
+use fuser::{INodeNo, Request};
 use parking_lot::Mutex;
 use protocol::guest::Shift;
 
@@ -26,6 +27,12 @@ impl Thread {
     /// Whether it belongs to the mount's own process.
     pub(crate) fn is_ours(self) -> bool {
         Path::new(&format!("/proc/self/task/{}", self.0)).exists()
+    }
+
+    /// Its `status` file. The name in it is any 15 bytes, which need not be UTF-8.
+    pub(crate) fn status(self) -> io::Result<String> {
+        fs::read(format!("/proc/{}/status", self.0))
+            .map(|status| String::from_utf8_lossy(&status).into_owned())
     }
 
     /// How long it has run outside the kernel, in ticks of 10 ms. This can block: see [`crate::isolation`].
@@ -60,8 +67,10 @@ impl Thread {
 pub(crate) enum Step {
     /// A file was made and opened. The kernel will ask for its attributes before the descriptor can be used.
     Created,
-    /// The kernel asked for a file's capabilities, as it does before any truncate that a program wants.
-    Probed,
+    /// A file was opened with `O_TRUNC`. The kernel will probe for its capabilities, but send no truncate.
+    OpenedTruncated,
+    /// The kernel is about to change this node for a program: see [`crate::rollbacks`].
+    Announced(INodeNo),
     /// A guest said what its next seek is to do.
     Proposed(Shift),
 }

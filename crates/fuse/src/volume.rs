@@ -14,6 +14,7 @@ use crate::lanes::Lanes;
 use crate::patience::Patience;
 use crate::recent_users::RecentUsers;
 use crate::resizes::Resizes;
+use crate::rollbacks::Announcements;
 use crate::routes::Routes;
 use crate::set_id::SetIdFiles;
 use crate::sizes::Padding;
@@ -43,6 +44,7 @@ pub(crate) struct Volume {
     pub lanes: Lanes,
     pub padding: Padding,
     pub resizes: Resizes,
+    pub announcements: Announcements,
     pub patience: Patience,
     pub trails: Trails,
     pub recent_users: RecentUsers,
@@ -65,6 +67,7 @@ impl Volume {
             lanes: Lanes::default(),
             padding: Padding::default(),
             resizes: Resizes::default(),
+            announcements: Announcements::default(),
             patience: Patience::default(),
             trails: Trails::default(),
             recent_users: RecentUsers::default(),

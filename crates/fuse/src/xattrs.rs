@@ -7,21 +7,28 @@ use client::namespace::XattrMode;
 use fuser::{Errno, INodeNo, XattrFlags};
 
 use crate::lanes::file_of;
+use crate::rollbacks::CAPABILITIES;
 use crate::striping;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
 impl Volume {
-    pub(crate) async fn get_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<Vec<u8>> {
+    pub(crate) async fn get_xattr(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        name: &[u8],
+        room: u32,
+    ) -> Result<Vec<u8>> {
         if name == striping::LAYOUT.as_bytes() {
             return self.describe_stripes(&self.reader_for(caller), file_of(node)).await;
         }
-        if name == b"security.capability" {
-            self.prepare_resize(caller, node).await;
-            self.trails.leave(caller, Step::Probed);
-        } else if let Some((probe @ Step::Probed, _)) = caller.previous {
-            // A security module may read its label between the kernel's probe and its truncate.
-            self.trails.leave(caller, probe);
+        if name == CAPABILITIES {
+            return self.probe_capabilities(caller, node, room).await;
+        }
+        if let Some((step @ (Step::OpenedTruncated | Step::Announced(_)), _)) = caller.previous {
+            // A security module may read its label between two steps of one call.
+            self.trails.leave(caller, step);
         }
         let name = stored(name)?;
         self.client_for(caller).get_xattr(file_of(node), name).await.map_err(Failure::of_inode)
@@ -57,6 +64,9 @@ impl Volume {
     }
 
     pub(crate) async fn remove_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<()> {
+        if name == CAPABILITIES {
+            self.note_removal_of_capabilities(caller, node);
+        }
         self.client_for(caller).remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
     }
 }

@@ -10,18 +10,21 @@ use crate::Next;
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
 const READS: [u16; 2] = [0, 7];
 
-/// Prepares for a call that reads from `*start`, or from the position if that is null. It never makes the call.
+/// Prepares for a call that reads from `*start`, or from the position if that is null. It never makes the call,
+/// but fails it if the file cannot be measured.
 ///
 /// # Safety
 /// `start` must be as the system call requires.
 pub(crate) unsafe fn prepare(fd: c_int, start: *const off64_t) -> Option<ssize_t> {
-    if fd >= 0 {
-        // SAFETY: the caller's promise, and a number that is not open gives errors.
-        unsafe {
-            direct::catch_up_size(BorrowedFd::borrow_raw(fd), start.as_ref().map(|&start| start as u64))
-        };
+    // SAFETY: the caller's promise, a number that is not open gives errors, and `errno` is this thread's own.
+    unsafe {
+        let start = start.as_ref().map(|&start| start as u64);
+        if fd < 0 || direct::catch_up_size(BorrowedFd::borrow_raw(fd), start) {
+            return None;
+        }
+        *libc::__errno_location() = libc::EIO;
     }
-    None
+    Some(-1)
 }
 
 /// libaio's function, which returns its error negated.
@@ -38,11 +41,15 @@ pub unsafe extern "C" fn io_submit(
     // SAFETY: the caller answers for the memory, and the next function has this one's signature.
     unsafe {
         let listed = 0..if requests.is_null() { 0 } else { count };
-        for request in listed.map_while(|nth| (*requests.offset(nth as isize)).as_ref()) {
-            if READS.contains(&request.aio_lio_opcode) {
-                prepare(request.aio_fildes as c_int, &request.aio_offset);
-            }
-        }
+        let failed = listed.map_while(|nth| (*requests.offset(nth as isize)).as_ref()).position(|request| {
+            READS.contains(&request.aio_lio_opcode)
+                && prepare(request.aio_fildes as c_int, &request.aio_offset).is_some()
+        });
+        // The kernel too submits those before the first that it refuses.
+        let count = match failed {
+            Some(0) => return -libc::EIO,
+            failed => failed.map_or(count, |nth| nth as c_long),
+        };
         let next: Option<unsafe extern "C" fn(*mut c_void, c_long, *const *const iocb) -> c_int> =
             std::mem::transmute(NEXT.find());
         // A libaio that came with a plug-in is hidden from us.
