@@ -64,7 +64,7 @@ It cuts the file back to its cached size, and with it other nodes' slabs. The pl
 failed write. That is wrong twice: a program may truncate after `ENOSPC`, and a write from a bad address fails inside the
 kernel, where we never see it. The two requests are alike to the bit, but a trace showed that every truncate that a
 program asks for comes just after a `getxattr` of `security.capability` from the same thread, and the kernel's own does not.
-If some kernel stops asking, `ftruncate` will fail there, loudly, and nothing will be lost.
+That was not proof enough: [D1](bugs/D1-failed-async-write-truncates.md) has what replaced it.
 
 ## Killing a process that waits
 

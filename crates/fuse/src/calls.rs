@@ -53,6 +53,13 @@ impl Call {
         Err(Errno::EIO.into())
     }
 
+    /// The same, if it can be seen in a moment.
+    pub(crate) fn at_once(caller: &Caller) -> Option<Option<Self>> {
+        let Some(thread) = caller.thread else { return Some(None) };
+        let line = isolation::run_at_once(caller.uid, move || shown(thread))?;
+        (line.as_deref() != Some(RUNNING)).then(|| line.as_deref().and_then(Self::parse))
+    }
+
     /// False if the thread is surely in no such call. Does not wait for it to sleep, but can block.
     pub(crate) fn may_be(thread: Thread, is_such: fn(&Self) -> bool) -> bool {
         shown(thread).is_some_and(|line| line == RUNNING || Self::parse(&line).as_ref().is_some_and(is_such))
@@ -78,6 +85,19 @@ impl Call {
             libc::SYS_stat | libc::SYS_lstat => true,
             _ => false,
         }
+    }
+
+    pub(crate) fn is_rename(&self) -> bool {
+        match self.number {
+            libc::SYS_renameat2 => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn argument(&self, place: usize) -> u64 {
+        self.arguments[place]
     }
 
     /// The argument at this place, as a file descriptor.

@@ -9,6 +9,7 @@ use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
+use crate::appends::Placement;
 use crate::budget::{Budget, Loan};
 use crate::files::{OpenFile, has};
 use crate::page_limit::max_request;
@@ -16,6 +17,7 @@ use crate::trails::Caller;
 use crate::volume::{Failure, Result, Volume};
 
 /// A write, without its bytes.
+#[derive(Clone)]
 pub(crate) struct Write {
     pub caller: Caller,
     pub file: Arc<OpenFile>,
@@ -23,12 +25,13 @@ pub(crate) struct Write {
     pub length: usize,
     pub write_flags: WriteFlags,
     pub open_flags: OpenFlags,
+    pub placement: Placement,
 }
 
 impl Write {
     /// The memory that it will hold until it is answered.
     pub(crate) fn cost(&self) -> usize {
-        let copied = if self.appends() || self.may_buffer() { self.length } else { 0 };
+        let copied = if self.placement != Placement::AtOffset || self.may_buffer() { self.length } else { 0 };
         copied + encoded_size(&self.file, self.offset, self.length)
     }
 
@@ -38,10 +41,6 @@ impl Write {
         !has(self.open_flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
             && !self.is_of_mapped_pages()
             && self.file.handle.buffering() != Buffering::None
-    }
-
-    fn appends(&self) -> bool {
-        has(self.open_flags, libc::O_APPEND) && !self.is_of_mapped_pages()
     }
 
     /// Such pages are the file's, and hold the stores of every process that has mapped them. The kernel does not send
@@ -54,10 +53,13 @@ impl Write {
 impl Volume {
     /// Puts a write in the file's buffer, if that needs no waiting. Returns whether it did.
     pub(crate) fn try_buffer(&self, write: &Write, bytes: &[u8]) -> Result<bool> {
-        if !write.may_buffer() || self.drops_privileges(write) {
+        if write.placement == Placement::Undecided || !write.may_buffer() || self.drops_privileges(write) {
             return Ok(false);
         }
-        Ok(write.file.handle.try_buffer((!write.appends()).then_some(write.offset), bytes)?)
+        Ok(write
+            .file
+            .handle
+            .try_buffer((write.placement == Placement::AtOffset).then_some(write.offset), bytes)?)
     }
 
     fn drops_privileges(&self, write: &Write) -> bool {
@@ -73,24 +75,29 @@ impl Volume {
     ) -> BoxFuture<'static, Result<()>> {
         let handle = &write.file.handle;
         let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
-        if !write.appends() && !drops_privileges && !may_buffer {
+        if write.placement == Placement::AtOffset && !drops_privileges && !may_buffer {
             return handle.write_through(write.offset, bytes).map(|outcome| Ok(outcome?)).boxed();
         }
 
-        let (volume, handle, bytes) = (self.clone(), handle.clone(), bytes.to_vec());
-        let caller = write.caller;
-        // The kernel's offset for an append comes from its cached size, and is ignored.
-        let offset = (!write.appends()).then_some(write.offset);
+        let (volume, write, bytes) = (self.clone(), write.clone(), Bytes::copy_from_slice(bytes));
         Box::pin(async move {
+            let handle = &write.file.handle;
             if drops_privileges {
-                volume.clear_set_id(&caller, &handle).await?;
+                volume.clear_set_id(&write.caller, handle).await?;
             }
-            match offset {
-                Some(offset) if may_buffer => Ok(handle.write_all(offset, &bytes).await?),
-                Some(offset) => Ok(handle.write_through(offset, &bytes).await?),
-                None if may_buffer => Ok(handle.append(&bytes).await.map(drop)?),
-                None => Ok(handle.append_through(&bytes).await.map(drop)?),
-            }
+            // The kernel's offset for an append comes from its cached size, and is ignored.
+            let Some(append) = volume.append_of(&write, &bytes).await? else {
+                return Ok(match may_buffer {
+                    true => handle.write_all(write.offset, &bytes).await,
+                    false => handle.write_through(write.offset, &bytes).await,
+                }?);
+            };
+            match may_buffer {
+                true => handle.append(&append.bytes).await?,
+                false => handle.append_through(&append.bytes).await?,
+            };
+            write.note_appended(append);
+            Ok(())
         })
     }
 

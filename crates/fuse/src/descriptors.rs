@@ -61,8 +61,7 @@ impl Volume {
         node: INodeNo,
     ) -> Result<Option<Descriptor>> {
         let Some(thread) = caller.thread else { return Ok(None) };
-        let kept =
-            isolation::require(caller.uid, JOB_TIMEOUT, move || Kept::at(&link(thread, number))).await?;
+        let kept = isolation::require(caller.uid, JOB_TIMEOUT, move || Kept::behind(thread, number)).await?;
         let kept = kept.ok().filter(|&kept| self.is_file_of(node, kept));
         Ok(kept.map(|kept| Descriptor { thread, uid: caller.uid, number, kept }))
     }
@@ -146,6 +145,10 @@ impl Lead {
 }
 
 impl Kept {
+    pub(crate) fn behind(thread: Thread, descriptor: RawFd) -> io::Result<Self> {
+        Self::at(&link(thread, descriptor))
+    }
+
     pub(crate) fn at(path: &Path) -> io::Result<Self> {
         let kept =
             rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::SIZE)?;

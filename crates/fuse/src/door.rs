@@ -115,7 +115,7 @@ impl Door {
     }
 
     /// Answers a write, whose bytes must leave their buffer before this thread takes another request.
-    pub(crate) fn answer_write(&self, request: &Request, reply: ReplyWrite, write: Write, bytes: &[u8]) {
+    pub(crate) fn answer_write(&self, request: &Request, reply: ReplyWrite, mut write: Write, bytes: &[u8]) {
         let _entered = self.runtime.enter();
         let (file, length) = (write.file.clone(), write.length as u32);
         let caller = self.volume.trails.caller(request);
@@ -124,6 +124,12 @@ impl Door {
             // The inode's lock has passed on, so whoever announced a change was killed before sending it.
             self.volume.announcements.take(&caller, file.node());
         }
+        if let Some(pieces) = write.take_remainder() {
+            let acknowledged = unless(GiveUpOn::Nothing, write.acknowledge(pieces));
+            self.runtime.spawn(async move { reply.send(acknowledged.await.map(|()| length)) });
+            return;
+        }
+        write.placement = write.glance_at_placement();
         match self.volume.try_buffer(&write, bytes) {
             Ok(false) => {}
             Ok(true) => return reply.written(length),

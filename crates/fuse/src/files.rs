@@ -12,6 +12,7 @@ use parking_lot::RwLock;
 use protocol::guest::Right;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::appends::Remainder;
 use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::{Place, file_of};
 use crate::locks::announce_close;
@@ -36,6 +37,7 @@ pub(crate) struct OpenFile {
     place: Place,
     /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
+    pub remainder: Remainder,
 }
 
 impl OpenFile {
@@ -86,7 +88,14 @@ impl OpenFiles {
 
     fn insert(&self, slot: Slot, handle: Handle, place: Place, flags: OpenFlags) -> FileHandle {
         let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
-        let file = OpenFile { handle, user: slot.user, _slot: slot.permit, place, flags };
+        let file = OpenFile {
+            handle,
+            user: slot.user,
+            _slot: slot.permit,
+            place,
+            flags,
+            remainder: Remainder::default(),
+        };
         self.files.write().insert(number, Arc::new(file));
         number
     }

@@ -6,17 +6,21 @@
 //! nameless local files. They are not answered until they are on the servers, so nothing is lost with those.
 //! The kernel has one queue for all users, so a reader that waits for one user's budget makes everyone wait. While
 //! several users are active, readers therefore never wait, and every write beyond its user's budget goes to such a file.
-//! Those files have a budget too, and a write that finds no room in it fails with `ENOBUFS`.
+//! Those files have a budget too, and a write that finds no room in it fails with `ENOBUFS`. So does one that
+//! finds their disk full, once its user's budget has stopped moving.
 
 use std::fs::File;
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use rustix::fs::{Mode, OFlags};
 use tokio::runtime::Handle;
 
 use crate::budget::Loan;
@@ -40,20 +44,37 @@ impl Volume {
         if let Some(loan) = at_once.or_else(after_waiting) {
             return holding(loan, self.start_write(&write, bytes));
         }
-        let Some(room) = self.parked.try_borrow(user, bytes.len().max(LEAST_PARKED)) else {
-            tracing::warn!(user, "refused a write, because too many already wait in temporary files");
+        let room = self.parked.try_borrow(user, bytes.len().max(LEAST_PARKED));
+        let has_room = room.is_some();
+        match room.map(|room| (room, self.parking.park(bytes))) {
+            Some((room, Ok(parked))) => return holding(room, self.clone().resume(write, parked).boxed()),
+            Some((_, Err(error))) => tracing::warn!("cannot park a write in a temporary file: {error}"),
+            None => {}
+        }
+        if write.is_of_mapped_pages() {
+            // A refusal would lose them, and the kernel sends only so many at once.
+            let (volume, bytes) = (self.clone(), bytes.to_vec());
+            return Box::pin(async move {
+                let _loan = volume.borrow_in_time(&volume.writes, user, cost).await?;
+                volume.start_write(&write, &bytes).await
+            });
+        }
+        // Any user can fill the directory. Only if there is none, which is the operator's doing, do others have to wait.
+        let loan = if !has_room {
+            None
+        } else if self.parking.0.is_some() || self.recent_users.are_several(SHARED_FOR) {
+            runtime.block_on(self.writes.borrow_unless_stuck(user, cost))
+        } else {
+            match runtime.block_on(self.borrow_in_time(&self.writes, user, cost)) {
+                Ok(loan) => Some(loan),
+                Err(failure) => return ready(Err(failure)).boxed(),
+            }
+        };
+        let Some(loan) = loan else {
+            tracing::warn!(user, "refused a write, because it has no room to wait in a temporary file");
             return ready(Err(Errno::ENOBUFS.into())).boxed();
         };
-        match park(bytes) {
-            Ok(parked) => holding(room, self.clone().resume(write, parked).boxed()),
-            Err(error) => {
-                tracing::warn!("cannot park a write in a temporary file, so other calls must wait: {error}");
-                match runtime.block_on(self.borrow_in_time(&self.writes, user, cost)) {
-                    Ok(loan) => holding(loan, self.start_write(&write, bytes)),
-                    Err(failure) => ready(Err(failure)).boxed(),
-                }
-            }
-        }
+        holding(loan, self.start_write(&write, bytes))
     }
 
     async fn resume(self: Arc<Self>, write: Write, parked: File) -> Result<()> {
@@ -72,8 +93,40 @@ fn holding(loan: Loan, work: BoxFuture<'static, Result<()>>) -> BoxFuture<'stati
     work.inspect(|_| drop(loan)).boxed()
 }
 
-fn park(bytes: &[u8]) -> io::Result<File> {
-    // Not /tmp, which is often in memory.
-    let file = tempfile::tempfile_in(std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into()))?;
-    file.write_all_at(bytes, 0).map(|()| file)
+/// The directory of the nameless files. It is opened before the mount is made, because a reader that parked a write on
+/// this mount, or on one that parks its own here, would wait for itself.
+pub(crate) struct Parking(Option<OwnedFd>);
+
+impl Parking {
+    pub(crate) fn outside(mount_point: &Path) -> Self {
+        let open = |directory: &Path| {
+            let opened = rustix::fs::open(
+                directory,
+                OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC,
+                Mode::empty(),
+            )?;
+            if directory.canonicalize()?.starts_with(mount_point)
+                || rustix::fs::fstatfs(&opened)?.f_type == libc::FUSE_SUPER_MAGIC
+            {
+                return Err(io::Error::other("it is under the mount point, or on FUSE"));
+            }
+            let parking = Self(Some(opened));
+            parking.park(&[]).map(|_| parking)
+        };
+        // /tmp comes last, because it is often in memory.
+        let directories = std::env::var_os("TMPDIR").into_iter().chain(["/var/tmp".into(), "/tmp".into()]);
+        let usable = directories.map(PathBuf::from).find_map(|directory| {
+            let refused =
+                |error: &_| tracing::warn!("writes cannot wait in {}: {error}", directory.display());
+            open(&directory).inspect_err(refused).ok()
+        });
+        usable.unwrap_or(Self(None))
+    }
+
+    fn park(&self, bytes: &[u8]) -> io::Result<File> {
+        let directory =
+            self.0.as_ref().ok_or(io::Error::other("set TMPDIR to a local directory, and mount again"))?;
+        let file = tempfile::tempfile_in(format!("/proc/self/fd/{}", directory.as_raw_fd()))?;
+        file.write_all_at(bytes, 0).map(|()| file)
+    }
 }

@@ -11,6 +11,7 @@
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
+//! - `appends` sees the flags and the whole length of the call behind a write;
 //! - `rollbacks` keeps the kernel from truncating a file after a failed write;
 //! - `splices` keeps `sendfile` out of the page cache;
 //! - `descriptors` acts for `sizes`, `resizes` and `splices` on a caller's own open file;
@@ -21,6 +22,7 @@
 //! - `processes` tells whether a caller has died, so that the rest of its change is not sent;
 //! - `signals` lets a waiting caller be killed, and `patience` keeps a lookup from holding others up meanwhile.
 
+mod appends;
 mod attributes;
 mod budget;
 mod calls;

@@ -30,7 +30,7 @@ impl Volume {
                 route.foresee(place, Some(inode));
                 return Ok(Found { node, attributes });
             }
-            let Some(measured) = self.patience.wait_for(self.client.measured(inode)).await else {
+            let Some(measured) = self.patience.wait_for(caller, self.client.measured(inode)).await else {
                 let Some(node) = self.lanes.fresh_lane(attributes.id) else { continue };
                 return Ok(Found { node, attributes });
             };

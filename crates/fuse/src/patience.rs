@@ -1,27 +1,55 @@
 //! How long a lookup may wait for the storage servers.
 //!
-//! The kernel holds a directory's lock through a lookup, and whoever waits for that lock cannot be killed.
+//! The kernel holds a directory's lock through a lookup, and whoever waits for that lock cannot be killed. Through the
+//! lookups of a rename between directories it holds one lock for the whole mount, which all users need.
 
+use std::collections::HashMap;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::calls::Call;
+use crate::trails::Caller;
+
 /// More than a busy cluster takes, for work that is given up must be done again.
 const LONG: Duration = Duration::from_secs(5);
-/// For a while after a long wait has run out, so that those who queued behind it do not each add another.
+/// For a rename. And for a while after a long wait has run out, so that those who queued behind it do not each add another.
 const SHORT: Duration = Duration::from_millis(250);
 
-/// Holds the time at which a long wait last ran out.
 #[derive(Default)]
-pub(crate) struct Patience(Mutex<Option<Instant>>);
+pub(crate) struct Patience {
+    /// When a long wait last ran out.
+    ran_out: Mutex<Option<Instant>>,
+    /// When a rename's wait last did, by user. For a while, that user's renames do not wait at all.
+    renames: Mutex<HashMap<u32, Instant>>,
+}
 
 impl Patience {
     /// None if `work` takes too long.
-    pub(crate) async fn wait_for<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        if self.0.lock().is_some_and(|ran_out| ran_out.elapsed() < LONG) {
-            return timeout(SHORT, work).await.ok();
+    pub(crate) async fn wait_for<T>(&self, caller: &Caller, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        let is_renaming =
+            async || Call::of(caller).await.is_ok_and(|call| call.is_some_and(|call| call.is_rename()));
+        let is_recent = |ran_out: &Instant| ran_out.elapsed() < LONG;
+        if self.renames.lock().get(&caller.uid).is_some_and(is_recent) && is_renaming().await {
+            return work.now_or_never();
         }
-        timeout(LONG, work).await.inspect_err(|_| *self.0.lock() = Some(Instant::now())).ok()
+        let is_hurried = self.ran_out.lock().as_ref().is_some_and(is_recent);
+        if let Ok(outcome) = timeout(SHORT, &mut work).await {
+            return Some(outcome);
+        }
+        if is_renaming().await {
+            let mut renames = self.renames.lock();
+            renames.retain(|_, ran_out| is_recent(ran_out));
+            renames.insert(caller.uid, Instant::now());
+            return None;
+        }
+        if is_hurried {
+            return None;
+        }
+        timeout(LONG - SHORT, work).await.inspect_err(|_| *self.ran_out.lock() = Some(Instant::now())).ok()
     }
 }

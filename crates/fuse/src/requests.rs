@@ -9,6 +9,7 @@ use std::sync::Arc;
 use client::namespace::{Access, Cookie, Lock, LockFamily, Place};
 use fuser::*;
 
+use crate::appends::Placement;
 use crate::data::Write;
 use crate::door::Door;
 use crate::guests::Ioctl;
@@ -259,8 +260,8 @@ impl Filesystem for Door {
         &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, bytes: &[u8],
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let caller = Caller::of(request);
-        let write = |file| Write { caller, file, offset, length: bytes.len(), write_flags, open_flags };
+        let (caller, placement) = (Caller::of(request), Placement::Undecided);
+        let write = |file| Write { caller, file, offset, length: bytes.len(), write_flags, open_flags, placement };
         match self.volume.files.get(file) {
             Ok(file) => self.answer_write(request, reply, write(file), bytes),
             Err(Failure(errno)) => reply.error(errno),

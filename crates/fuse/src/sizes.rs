@@ -28,7 +28,11 @@ impl Volume {
         wanted: PollEvents,
     ) -> Result<PollEvents> {
         let file = self.files.get(file)?;
-        if wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read) {
+        // A write through `io_uring` may have `RWF_APPEND`, and then goes to the kernel's size.
+        let may_append = wanted.contains(PollEvents::POLLOUT) && file.allows(Right::Write);
+        if (wanted.contains(PollEvents::POLLIN) && file.allows(Right::Read))
+            || (may_append && !Call::of(caller).await?.is_some_and(|call| call.is_poll()))
+        {
             // `io_uring` cannot be told of a failure: it would poll a few more times, and then go by the old size.
             // So it waits until the servers answer. Any other caller is told that the file is in error.
             while let Err(failure) = self.catch_up_size(caller, &file).await {

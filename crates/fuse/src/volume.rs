@@ -8,8 +8,10 @@ use fuser::{Errno, Notifier};
 use rustix::fs::Dev;
 
 use crate::Options;
+use crate::appends::WHOLE_APPEND_MAX;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
+use crate::intake::Parking;
 use crate::lanes::Lanes;
 use crate::patience::Patience;
 use crate::recent_users::RecentUsers;
@@ -54,6 +56,8 @@ pub(crate) struct Volume {
     pub writes: Budget,
     pub reads: Budget,
     pub parked: Budget,
+    pub parking: Parking,
+    pub whole_appends: Budget,
 }
 
 impl Volume {
@@ -68,6 +72,8 @@ impl Volume {
             padding: Padding::default(),
             resizes: Resizes::default(),
             announcements: Announcements::default(),
+            parking: Parking::outside(&mount_point),
+            whole_appends: Budget::new(WHOLE_APPEND_MAX, FULL_SHARES),
             patience: Patience::default(),
             trails: Trails::default(),
             recent_users: RecentUsers::default(),

@@ -1,5 +1,6 @@
 //! What programs see through FUSE mounts of a running cluster.
 
+mod appends;
 mod applications;
 mod buffers;
 mod coherence;
@@ -7,10 +8,13 @@ mod growth;
 mod hoarders;
 mod hostile_callers;
 mod locks;
+mod odd_mounts;
 mod permissions;
 mod posix;
 mod read_ahead;
+mod rollbacks;
 mod splices;
+mod stalls;
 mod syscalls;
 mod tools;
 mod trouble;

@@ -44,6 +44,62 @@ pub fn write_asynchronously_from_nowhere(file: &File, offset: i64) -> io::Result
     unsafe { submit_and_wait(WRITE, file, (8, 100), offset) }
 }
 
+/// One of the writes of an `io_submit`, with its `RWF_*` flags.
+pub struct AsyncWrite<'a> {
+    pub file: &'a File,
+    pub bytes: &'a [u8],
+    pub offset: u64,
+    pub flags: i32,
+}
+
+/// Submits the writes together, as `libaio` does. Returns their results, in the order in which they ended.
+pub fn write_asynchronously(writes: &[AsyncWrite]) -> Vec<i64> {
+    const WRITE: u16 = 1;
+    let (mut context, mut events, count) = (0u64, vec![[0i64; 4]; writes.len()], writes.len() as i64);
+    // SAFETY: an `iocb` is plain integers, and every pointer is to memory of the size that the call expects.
+    unsafe {
+        let requests = Vec::from_iter(writes.iter().map(|write| {
+            let mut request: libc::iocb = std::mem::zeroed();
+            (request.aio_lio_opcode, request.aio_rw_flags) = (WRITE, write.flags);
+            (request.aio_fildes, request.aio_offset) = (write.file.as_raw_fd() as u32, write.offset as i64);
+            (request.aio_buf, request.aio_nbytes) = (write.bytes.as_ptr() as u64, write.bytes.len() as u64);
+            request
+        }));
+        let pointers = Vec::from_iter(&requests);
+        check(libc::syscall(libc::SYS_io_setup, count, &raw mut context)).unwrap();
+        assert_eq!(libc::syscall(libc::SYS_io_submit, context, count, pointers.as_ptr()), count);
+        assert_eq!(
+            libc::syscall(libc::SYS_io_getevents, context, count, count, events.as_mut_ptr(), 0i64),
+            count
+        );
+        check(libc::syscall(libc::SYS_io_destroy, context)).unwrap();
+    }
+    events.iter().map(|event| event[2]).collect()
+}
+
+/// Writes through `io_uring`, with `RWF_*` flags.
+pub fn write_by_ring(file: &File, bytes: &[u8], offset: u64, flags: i32) {
+    let write = opcode::Write::new(Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
+    // SAFETY: the bytes outlive the write.
+    let written = unsafe { run_by_ring(&write.offset(offset).rw_flags(flags).build()) };
+    assert_eq!(written.unwrap(), bytes.len());
+}
+
+pub fn truncate_by_ring(file: &File, size: u64) -> io::Result<()> {
+    // SAFETY: no memory is involved.
+    unsafe { run_by_ring(&opcode::Ftruncate::new(Fd(file.as_raw_fd()), size).build()) }.map(drop)
+}
+
+/// The operation must be free to use the memory that it names.
+unsafe fn run_by_ring(operation: &io_uring::squeue::Entry) -> io::Result<usize> {
+    let mut ring = IoUring::new(1)?;
+    // SAFETY: the caller's promise.
+    unsafe { ring.submission().push(operation) }.unwrap();
+    ring.submit_and_wait(1)?;
+    let result = ring.completion().next().unwrap().result();
+    usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))
+}
+
 /// Reads as `libaio` does.
 pub fn read_asynchronously(file: &File, offset: i64) -> io::Result<Vec<u8>> {
     const READ: u16 = 0;

@@ -1,0 +1,32 @@
+// Callers that are signalled while they wait. Each says "ready" on stderr, and goes on at a byte on stdin.
+//
+//   callers map FILE       fills a shared mapping of 32 MiB with ones first
+//   callers append FILE    then appends a line, and fails if that is interrupted
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
+
+enum { MAPPED = 32 << 20 };
+
+static void ignore(int signal) { (void)signal; }
+
+int main(int count, char **words) {
+    CHECK(count == 3);
+    int maps = strcmp(words[1], "map") == 0, file = open(words[2], O_RDWR | O_CREAT | O_APPEND, 0644);
+    CHECK(file >= 0 && sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore, .sa_flags = SA_RESTART}, NULL) == 0);
+    if (maps) {
+        CHECK(ftruncate(file, MAPPED) == 0);
+        char *pages = mmap(NULL, MAPPED, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        CHECK(pages != MAP_FAILED);
+        memset(pages, 1, MAPPED);
+    }
+    char byte;
+    CHECK(write(2, "ready\n", 6) == 6 && read(0, &byte, 1) == 1);
+    CHECK(write(file, "line\n", 5) == 5);
+}

@@ -1,0 +1,243 @@
+//! Callers that are signalled, and mounts that are paused or short of room, while the cluster is stuck.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Barrier, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use harness::{Cluster, Node, Plan, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use super::odd_mounts::OddMount;
+use super::syscalls::{this_thread, wait_until_in};
+use super::trouble::{can_be_killed_in, freeze, servers, thaw};
+use super::{errno, launch, noise, on_both, open, shell, succeed};
+
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mounted/callers.c");
+
+/// Longer than the mount takes to give up a request whose caller has a signal.
+const STALL: Duration = Duration::from_secs(3);
+
+/// A scene of `callers.c`, once it is ready.
+fn start_caller(scene: &str, file: &Path) -> Child {
+    let workshop = TempDir::new().unwrap();
+    let program = workshop.path().join("program");
+    succeed(Command::new("cc").args(["-O", SOURCE, "-o"]).arg(&program));
+    let mut caller = Command::new(program)
+        .arg(scene)
+        .arg(file)
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    assert_eq!(BufReader::new(caller.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap(), "ready");
+    caller
+}
+
+fn go_on(caller: &mut Child) {
+    caller.stdin.as_mut().unwrap().write_all(b"!").unwrap();
+}
+
+#[test]
+fn the_mapped_pages_of_a_process_that_is_killed_in_a_stall_are_written() {
+    let cluster = launch(&["--shared-maps"]);
+    let [here, there] = on_both(&cluster, "file");
+    let mut mapper = start_caller("map", &here);
+    freeze(&cluster);
+    mapper.kill().unwrap();
+    thread::sleep(STALL);
+    thaw(&cluster);
+    mapper.wait().unwrap();
+    open(&here).sync_all().unwrap();
+    assert!(fs::read(there).unwrap() == vec![1; 32 << 20]);
+}
+
+#[test]
+fn as_root_a_caught_signal_does_not_interrupt_an_append_whose_caller_the_mount_cannot_see() {
+    let cluster = launch(&[]);
+    let mount = OddMount::blind(&cluster);
+    let mut appender = start_caller("append", &mount.join("log"));
+    freeze(&cluster);
+    go_on(&mut appender);
+    wait_until_in(libc::SYS_write, appender.id());
+    kill_process(Pid::from_child(&appender), Signal::USR1).unwrap();
+    thread::sleep(STALL);
+    thaw(&cluster);
+    assert!(appender.wait().unwrap().success());
+    assert_eq!(fs::read_to_string(mount.join("log")).unwrap(), "line\n");
+}
+
+#[test]
+fn a_waiting_process_whose_name_is_not_utf8_can_be_killed() {
+    let cluster = launch(&["--deadline", "1h"]);
+    let file = open(&on_both(&cluster, "file")[0]);
+    freeze(&cluster);
+    let writer = shell(r"printf '\377' > /proc/$$/comm; echo waits", &[]).stdout(file).spawn().unwrap();
+    assert!(can_be_killed_in(libc::SYS_write, writer));
+}
+
+#[test]
+#[should_panic(expected = "D17: a process outlived SIGKILL")]
+fn known_bug_d17_an_appender_that_waits_behind_another_cannot_be_killed() {
+    let cluster = launch(&["--deadline", "1h"]);
+    let [path, _] = on_both(&cluster, "log");
+    let [mut first, mut second] = [(); 2].map(|()| start_caller("append", &path));
+    freeze(&cluster);
+    go_on(&mut first);
+    wait_until_in(libc::SYS_write, first.id());
+    go_on(&mut second);
+    let doing = format!("/proc/{}/syscall", second.id());
+    let is_writing = || Ok(fs::read_to_string(&doing).unwrap().starts_with(&format!("{} ", libc::SYS_write)));
+    wait_until("a second append", is_writing).unwrap();
+    second.kill().unwrap();
+    thread::sleep(STALL);
+    let has_died = second.try_wait().unwrap().is_some();
+    thaw(&cluster);
+    assert!(first.wait().unwrap().success() && !second.wait().unwrap().success());
+    assert!(has_died, "D17: a process outlived SIGKILL");
+}
+
+/// Whether a thread of the mount is waiting for the mount itself to answer a `stat`.
+fn is_in_own_stat(cluster: &Cluster) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Mount(0)).unwrap())).unwrap();
+    threads.flatten().any(|thread| {
+        let [doing, place] =
+            ["syscall", "wchan"].map(|file| fs::read_to_string(thread.path().join(file)).unwrap_or_default());
+        doing.starts_with(&format!("{} ", libc::SYS_statx)) && !place.contains("signal")
+    })
+}
+
+#[test]
+fn a_seek_finds_a_truncated_end_though_the_mount_is_paused_while_it_tells_the_kernel() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (mut seeker, writer, done) = (open(&here), open(&there), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let seeks = scope.spawn(|| {
+            for size in [100, 0].into_iter().cycle().take_while(|_| !done.load(Relaxed)) {
+                writer.set_len(size).unwrap();
+                assert_eq!(seeker.seek(SeekFrom::End(0)).unwrap(), size);
+            }
+        });
+        let caught = wait_until("a pause at that step", || {
+            cluster.pause(Node::Mount(0))?;
+            let is_caught = is_in_own_stat(&cluster);
+            if is_caught {
+                // Longer than the mount waits for a look at a caller.
+                thread::sleep(Duration::from_secs(6));
+            }
+            cluster.resume(Node::Mount(0));
+            Ok(is_caught || seeks.is_finished())
+        });
+        done.store(true, Relaxed);
+        caught.unwrap();
+    });
+}
+
+#[test]
+fn as_root_a_stat_sees_another_mounts_write_during_a_truncate_whose_caller_the_mount_cannot_see() {
+    let cluster = launch(&[]);
+    let (mount, [_, there]) = (OddMount::blind(&cluster), on_both(&cluster, "file"));
+    let (here, there) = (&open(&mount.join("file")), open(&there));
+    there.write_all_at(b"x", 99).unwrap();
+    freeze(&cluster);
+    thread::scope(|scope| {
+        scope.spawn(|| here.set_len(101).unwrap());
+        thread::sleep(STALL);
+        let (started, asker) = mpsc::channel();
+        let size = scope.spawn(move || {
+            started.send(this_thread()).unwrap();
+            here.metadata().unwrap().len()
+        });
+        wait_until_in(libc::SYS_statx, asker.recv().unwrap());
+        thaw(&cluster);
+        assert!(size.join().unwrap() >= 100);
+    });
+}
+
+/// Freezes the servers, and starts more writes than the mount holds in memory. They go on after `meanwhile`.
+fn overfill(cluster: &Cluster, path: &Path, meanwhile: impl FnOnce()) -> Vec<Option<i32>> {
+    const WRITERS: usize = 64;
+    let (slab, opened, frozen) = (noise(2 << 20), Barrier::new(WRITERS + 1), Barrier::new(WRITERS + 1));
+    let (started, threads) = mpsc::channel();
+    let write = |rank: usize| {
+        let file = open(path);
+        started.send((rank, this_thread())).unwrap();
+        opened.wait();
+        frozen.wait();
+        errno(file.write_all_at(&slab, (rank * slab.len()) as u64))
+    };
+    thread::scope(|scope| {
+        let writers: Vec<_> = (0..WRITERS).map(|rank| scope.spawn(move || write(rank))).collect();
+        opened.wait();
+        freeze(cluster);
+        frozen.wait();
+        for (rank, thread) in threads.iter().take(WRITERS) {
+            let doing = || fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+            let has_begun = || {
+                Ok(writers[rank].is_finished() || doing().starts_with(&format!("{} ", libc::SYS_pwrite64)))
+            };
+            wait_until("a write to begin", has_begun).unwrap();
+        }
+        meanwhile();
+        thaw(cluster);
+        writers.into_iter().map(|writer| writer.join().unwrap()).collect()
+    })
+}
+
+/// An `fsync` with nothing to wait for is answered as soon as the mount reads it. If it never is, this ends the wait.
+fn is_answering(mount: &OddMount, idle: &File) -> bool {
+    let idle = idle.try_clone().unwrap();
+    let sync = thread::spawn(move || idle.sync_all());
+    let is_answered = wait_until("an fsync", || Ok(sync.is_finished())).is_ok();
+    if !is_answered {
+        rustix::mount::unmount(mount.join(""), rustix::mount::UnmountFlags::FORCE).unwrap_err();
+    }
+    is_answered
+}
+
+#[test]
+fn a_mount_whose_tmpdir_is_on_itself_outlasts_a_stall() {
+    let cluster = launch(&[]);
+    let mount = OddMount::start(&cluster, r#"TMPDIR="$1" exec "$2" mount "$1""#);
+    let (idle, mut was_answering) = (open(&mount.join("idle")), false);
+    let failures = overfill(&cluster, &mount.join("file"), || was_answering = is_answering(&mount, &idle));
+    assert!(was_answering && failures.iter().all(Option::is_none), "{failures:?}");
+}
+
+#[test]
+fn as_root_stuck_writes_that_find_the_tmpdir_full_hold_up_no_other_call() {
+    let (cluster, small) = (launch(&[]), TempDir::new().unwrap());
+    succeed(&mut shell(r#"mount -t tmpfs -o size=4k tmpfs "$1""#, &[small.path()]));
+    let mount =
+        OddMount::start(&cluster, &format!(r#"TMPDIR={} exec "$2" mount "$1""#, small.path().display()));
+    let (idle, mut was_answering) = (open(&mount.join("idle")), false);
+    let failures = overfill(&cluster, &mount.join("file"), || was_answering = is_answering(&mount, &idle));
+    fuse::unmount(small.path()).unwrap();
+    assert!(was_answering && failures.iter().flatten().all(|&errno| errno == libc::ENOBUFS), "{failures:?}");
+}
+
+/// The kernel holds one lock for the whole mount through such a rename. A lookup waits 5 s for a file's size.
+#[test]
+fn a_rename_between_directories_does_not_wait_for_the_size_of_its_file() {
+    const FILES: usize = 40;
+    let cluster = crate::fixture::launch(Plan { code: Some("1+2".into()), ..Plan::servers(14).mounts(1) });
+    let [from, to] = ["from", "to"].map(|name| cluster.mount_points()[0].join(name));
+    [&from, &to].into_iter().for_each(|directory| fs::create_dir(directory).unwrap());
+    (0..FILES).for_each(|file| fs::write(from.join(file.to_string()), "bytes").unwrap());
+    // Some of the files have all their servers among these, and the metadata service goes on.
+    let voters = cluster.status().unwrap()["voters"].to_string();
+    let others = servers(&cluster).filter(|&server| !voters.contains(&cluster.address(server)));
+    others.for_each(|server| cluster.pause(server).unwrap());
+    for name in (0..FILES).map(|file| file.to_string()) {
+        let began = Instant::now();
+        fs::rename(from.join(&name), to.join(&name)).unwrap();
+        assert!(began.elapsed() < Duration::from_secs(5));
+    }
+}
