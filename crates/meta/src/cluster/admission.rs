@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::ServerId;
+use protocol::meta::MIN_DOMAINS;
 use protocol::meta::Voter;
 use tokio::time::{Instant, sleep};
 
@@ -159,6 +160,9 @@ impl Service {
                 && space.is_some_and(|space| space.free > 0 && space.percent_full() < ROOMY_PERCENT)
         };
         let domains: BTreeSet<_> = survey.serving().filter(has_room).map(|server| &server.domain).collect();
-        domains.len() >= self.leader.voters().iter().filter(|voter| voter.server.is_some()).count()
+        // The voters beyond the least number can be done without.
+        let voters = self.leader.voters();
+        let metadata_nodes = voters.iter().filter(|voter| voter.server.is_none()).count();
+        domains.len() >= (voters.len() - metadata_nodes).min(metadata_nodes.max(1) + MIN_DOMAINS)
     }
 }

@@ -9,7 +9,7 @@
 //! outlives the m servers that the widest code can lose.
 //!
 //! Sitting voters are kept where they can be, and one that is silent keeps its seat until there is somebody
-//! to take it.
+//! to take it, or until 2D + 4 voters can be had without it.
 
 use std::collections::BTreeSet;
 
@@ -86,9 +86,9 @@ impl Field {
 
         let mut chosen: Vec<_> = live_metadata_nodes.iter().take(metadata_seats).cloned().collect();
         fill(&mut chosen, seats, self.storage_servers());
-        fill(&mut chosen, seats, sitting().filter(|node| self.stays(node)));
+        fill(&mut chosen, least, sitting().filter(|node| self.stays(node)));
         if metadata_seats > 0 {
-            fill(&mut chosen, seats, sitting().filter(is_metadata_node));
+            fill(&mut chosen, least, sitting().filter(is_metadata_node));
         }
         if !chosen.len().is_multiple_of(2) && chosen.len() > least {
             chosen.pop();
@@ -213,6 +213,11 @@ mod tests {
         let count = |servers, parity| Field { parity, ..field(servers, "m1", "") }.choose().len();
         assert_eq!([2, 3, 4].map(|parity| count(24, parity)), [8, 8, 10]);
         assert_eq!([4, 5, 6, 7, 8, 9].map(|servers| count(servers, 4)), [4, 6, 6, 8, 8, 10]);
+    }
+
+    #[test]
+    fn a_silent_voter_that_nobody_can_replace_is_dropped_if_six_are_left() {
+        assert_eq!(field(7, "m1 s2 s3 s4 s5 s6 s7", "s1").choose(), nodes("m1 s2 s3 s4 s5 s6"));
     }
 
     #[test]
