@@ -41,9 +41,13 @@ pub struct Mount {
     /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
     #[arg(long)]
     no_capabilities: bool,
-    /// Fetch nothing ahead of sequential reads. For virtual machines that may be paused with their clocks stopped
+    /// Fetch nothing ahead of sequential reads
     #[arg(long)]
     no_read_ahead: bool,
+    /// Answer reads from read-ahead and from write buffers without asking a server, which is faster for small calls. Not
+    /// for a virtual machine that may be paused with its clocks stopped
+    #[arg(long)]
+    trust_clocks: bool,
     #[command(flatten)]
     web: Web,
     #[command(flatten)]
@@ -82,7 +86,8 @@ impl Mount {
 
     async fn await_cluster(&self, entrance: &Entrance) -> Result<Client> {
         let (buffered, disjoint) = (self.buffered || self.disjoint, self.disjoint);
-        let mut options = client::Options { buffered, disjoint, ..Default::default() };
+        let mut options =
+            client::Options { buffered, disjoint, trusts_clocks: self.trust_clocks, ..Default::default() };
         options.deadline = self.deadline.unwrap_or(options.deadline);
         options.read_ahead_after = options.read_ahead_after.filter(|_| !self.no_read_ahead);
         let mut last_reason = None;

@@ -50,7 +50,8 @@ pub(crate) type Reply<C> = Result<(<C as Call>::Reply, Bytes), Miss>;
 pub(crate) struct Peer {
     server: ServerId,
     link: Link,
-    /// For questions about a size while `link` is busy, where they would wait for seconds behind fragments.
+    /// For questions about a size while `link` is busy, where they would wait for seconds behind fragments. Also for
+    /// the time, which a reader asks while its own read-ahead fills `link`.
     bypass: Link,
     /// A guest's.
     wallet: Option<Arc<Wallet>>,
@@ -118,6 +119,9 @@ impl Peer {
     }
 
     fn link_for(&self, request: &Request) -> &Link {
+        if matches!(request, Request::ReadClock(_)) {
+            return &self.bypass;
+        }
         let is_about_size = matches!(request, Request::Measure(_) | Request::Survey(_));
         if is_about_size && self.gauge.lock().is_awaited() {
             tracing::debug!(rare = "size asked past a busy link", server = %self.server);

@@ -50,6 +50,9 @@ pub struct Options {
     pub disjoint: bool,
     /// Read-ahead begins once a descriptor has read this many bytes in sequence. `None` switches it off.
     pub read_ahead_after: Option<u64>,
+    /// Whether this machine is never frozen with its clocks stopped, as a virtual machine can be. Only then may a read be
+    /// answered from read-ahead or from the write buffer without a word from any server.
+    pub trusts_clocks: bool,
 }
 
 impl Default for Options {
@@ -62,6 +65,7 @@ impl Default for Options {
             buffered: false,
             disjoint: false,
             read_ahead_after: Some(64 << 10),
+            trusts_clocks: false,
         }
     }
 }

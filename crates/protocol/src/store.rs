@@ -43,6 +43,7 @@ crate::calls! {
         CheckSettled => Vec<Answer<Settlement>>,
         Deliver => Vec<Answer<Standing>>,
         FindCut => Vec<Answer<Option<Cut>>>,
+        ReadClock => Clock,
     }
 }
 
@@ -213,6 +214,19 @@ pub struct Lookup {
 /// Ends all the read leases of one holder, which has dropped their bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release(pub HolderId);
+
+/// Asks the time, for a reader that cannot trust its own clock to count its read leases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadClock;
+
+/// A server's clock. Two readings can be compared only if they have the same `boot`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Clock {
+    /// Names the server's present run.
+    pub boot: crate::Boot,
+    /// Its machine's uptime, in microseconds.
+    pub micros: u64,
+}
 
 /// One member's view of a range. The bulk has the blocks that `sent` lists, in that order.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -75,6 +75,8 @@ pub struct Plan {
     pub(crate) twin_loss: bool,
     /// Whether files are buffered, except the one that is used under a lock.
     pub(crate) buffered: bool,
+    /// See [`client::Options::trusts_clocks`].
+    pub(crate) trusts_clocks: bool,
     /// The share of writes, truncates and fallocates whose caller is killed while its client lives on.
     pub(crate) kill_share: f64,
 }
@@ -98,7 +100,9 @@ impl Plan {
         };
         let plan = if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers();
         let plan = if dice.chance(MIXED_SHARE) { plan.with_other_codes(dice) } else { plan };
-        Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan }
+        let plan = Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan };
+        // Half of all plans, but not by a draw of its own, which would give every known seed another run.
+        Self { trusts_clocks: plan.bursts % 2 == 0, ..plan }
     }
 
     fn with_other_codes(mut self, dice: &Dice) -> Self {
@@ -236,6 +240,7 @@ impl Plan {
             gentle: false,
             bent: false,
             buffered: false,
+            trusts_clocks: false,
             kill_share: 0.0,
             twin_loss: dice.chance(0.2),
         }

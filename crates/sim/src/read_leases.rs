@@ -19,9 +19,10 @@ const CALL: u64 = 10;
 /// How many calls a reader makes before it is paused.
 const CALLS: u64 = 5;
 
-/// With three copies, one member that forgets a lease is enough for a write to complete.
+/// With three copies, one member that forgets a lease is enough for a write to complete. No server's clock makes up for
+/// the reader's.
 pub(crate) fn plan(dice: &Dice) -> Plan {
-    Plan::quiet(dice, "1+2", 5)
+    Plan { trusts_clocks: true, ..Plan::quiet(dice, "1+2", 5) }
 }
 
 struct Reader {
@@ -145,6 +146,20 @@ pub(crate) async fn one_reader_after_another(cluster: &Cluster, workload: &Workl
     written
 }
 
+/// The reader's clocks all stop, and it reads on before any of its timers has fired.
+#[cfg(test)]
+async fn frozen_reader(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    for (number, truncates) in [false, true].into_iter().enumerate() {
+        let writer = writer_of_a_new_file(cluster, workload).await;
+        let mut reader = Reader::new(cluster, workload, number).await;
+        reader.read_ahead().await;
+        let change = async { if truncates { writer.truncate(1).await } else { writer.write(0, SIZE).await } };
+        reader.machine.freeze(change).await.expect("it outwaits the lease");
+        reader.read_on().await;
+    }
+    Ok(())
+}
+
 async fn write_within(writer: &Worker, limit: Duration) -> Result<(), Failure> {
     let began = Instant::now();
     writer.write(0, SIZE).await.expect("all is well");
@@ -176,6 +191,16 @@ mod tests {
     fn a_paused_reader_with_a_slow_clock_sees_a_write_and_a_truncate() {
         passes(REFUSED, write);
         passes(REFUSED, truncate);
+    }
+
+    #[test]
+    fn a_reader_that_was_frozen_with_its_clocks_sees_a_write_and_a_truncate() {
+        for seed in 0..3 {
+            let plan = |dice: &Dice| Plan { trusts_clocks: false, ..plan(dice) };
+            let report = stage(seed, Tracing::Off, plan, frozen_reader);
+            assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
+            assert!(report.rare.contains_key("read from read-ahead"), "seed {seed}");
+        }
     }
 
     #[test]

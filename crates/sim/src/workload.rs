@@ -254,6 +254,7 @@ fn connect(cluster: &Cluster, host: &host::Host) -> impl Future<Output = Client>
         deadline,
         trailing_budget,
         proxy_above,
+        trusts_clocks: cluster.plan.trusts_clocks,
         read_ahead_after: if cluster.plan.shrunken {
             Some(0)
         } else {

@@ -11,8 +11,8 @@ use protocol::guest::{Need, Receipt, Visit};
 use protocol::history::Stamp;
 use protocol::quorum::Standing;
 use protocol::store::{
-    Ack, Announce, Answer, CheckSettled, Chunks, Deliver, Envelope, Extent, Fetch, FindCut, Found, Learn,
-    ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release, Request,
+    Ack, Announce, Answer, CheckSettled, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, Found,
+    Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release, Request,
     Settlement, Write, WriteMode,
 };
 use protocol::users::Limit;
@@ -165,6 +165,10 @@ impl Server {
             Request::Release(Release(holder)) => {
                 self.leases.lock().release(holder);
                 ready(reply(Ok(()))).boxed()
+            }
+            Request::ReadClock(_) => {
+                let micros = self.host.uptime().as_micros() as u64;
+                ready(reply(Ok(Clock { boot: self.boot, micros }))).boxed()
             }
             Request::Fetch(call) => {
                 async move { reply_with_bulk(self.fetch(&caller, &share, call).await) }.boxed()

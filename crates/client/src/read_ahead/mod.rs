@@ -3,13 +3,15 @@
 //! Each block is fetched under a short lease from its storage servers ([`protocol::read_lease`]), which refuse all
 //! changes to it meanwhile, even this client's own. So a read from a block is never stale. Everything else here is for
 //! speed: this file finds the runs, sizes their `window`s, and gives leases back before they can delay a writer.
-//! `memory` bounds the blocks of all files together, and `buffers` recycles the large ones.
+//! `memory` bounds the blocks of all files together, and `buffers` recycles the large ones. A `timekeeper` counts
+//! the leases for a machine whose own clocks may stop.
 //!
 //! Leases are not renewed. A window holds no more than its reader consumes in a quarter of a term, and a reader that
 //! pauses starts again with a small one.
 
 mod buffers;
 mod memory;
+mod timekeeper;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -165,7 +167,7 @@ impl Reader {
         let may_open = *writes == 0 && paused_until.is_none_or(|until| now >= until);
         run.calls = run.calls.saturating_add(1);
         if run.window.is_none() && may_open && run.calls >= CALLS_MIN && run.bytes >= threshold {
-            run.window = Some(Box::new(self.open_window(file, run.id, read.end + AHEAD_MAX > size)));
+            run.window = self.open_window(file, run.id, read.end + AHEAD_MAX > size).map(Box::new);
         }
         (run.position, run.bytes) = (read.end, run.bytes + (read.end - read.start));
 
@@ -184,7 +186,7 @@ impl Reader {
     }
 
     /// A lease beyond the end of the file would delay an appender, so a window stays below the size that is known.
-    fn open_window(&self, file: &File, run: u64, needs_size: bool) -> Window {
+    fn open_window(&self, file: &File, run: u64, needs_size: bool) -> Option<Window> {
         let (reader, file_for_task) = (self.id, file.without_descriptor());
         let idle_check = file.servers().host().spawn(async move {
             let file = file_for_task;

@@ -10,16 +10,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{Shared, join_all};
+use futures::future::{OptionFuture, Shared, join, join_all};
 use host::Task;
 use layout::Layout;
 use parking_lot::Mutex;
 use protocol::read_lease::{HolderId, READER_TERM, SERVER_TERM};
-use protocol::store::Release;
+use protocol::store::{Clock, Release};
 use protocol::{GroupId, Sabotage, sabotaged};
 use tokio::time::timeout;
 
 use super::memory::Charge;
+use super::timekeeper::{Timekeeper, is_within_term};
 use crate::{Error, File, Servers};
 
 /// A fetch is given up after this long, when its lease is long over. A read that waits for it then starts afresh, so
@@ -52,9 +53,16 @@ pub(super) struct Block {
     /// When its lease ends, by [`host::Host::uptime`].
     expires: Duration,
     /// `None` if the fetch failed or found a hole. Dropping the last clone cancels the fetch.
-    bytes: Shared<Task<Option<Bytes>>>,
+    bytes: Shared<Task<Option<Fetched>>>,
     _charge: Arc<Charge>,
-    _holder: Arc<Holder>,
+    holder: Arc<Holder>,
+}
+
+#[derive(Clone)]
+struct Fetched {
+    bytes: Bytes,
+    /// The timekeeper's clock before the lease was asked for.
+    began: Option<Clock>,
 }
 
 /// Releases the leases when it is dropped.
@@ -63,20 +71,25 @@ struct Holder {
     servers: Servers,
     /// The groups that have been asked for a lease.
     groups: Mutex<BTreeSet<GroupId>>,
+    /// `None` if this machine's own clock is enough.
+    timekeeper: Option<Arc<Timekeeper>>,
 }
 
 impl Window {
-    pub(super) fn new(file: &File, idle_check: Task) -> Self {
+    pub(super) fn new(file: &File, idle_check: Task) -> Option<Self> {
         let servers = file.servers().clone();
+        let timekeeper =
+            if servers.options().trusts_clocks { None } else { Some(Arc::new(Timekeeper::choose(file)?)) };
         let charge = servers.read_ahead_memory().add_window(file.user());
-        let holder = Holder { id: HolderId(servers.host().random()), servers, groups: Mutex::default() };
-        Self {
+        let holder =
+            Holder { id: HolderId(servers.host().random()), servers, groups: Mutex::default(), timekeeper };
+        Some(Self {
             blocks: VecDeque::new(),
             holder: Arc::new(holder),
             charge,
             last_position: 0,
             _idle_check: idle_check,
-        }
+        })
     }
 
     pub(super) fn contains(&self, offset: u64) -> bool {
@@ -141,13 +154,19 @@ impl Window {
         self.holder.groups.lock().extend(file.layout().pieces(range.clone()).map(|piece| piece.group));
         let (host, holder, offset) = (self.holder.servers.host(), self.holder.id, range.start);
         let expires = host.uptime() + READER_TERM;
-        let file = file.without_descriptor();
+        let (file, timekeeper) = (file.without_descriptor(), self.holder.timekeeper.clone());
         let fetch = host.spawn(async move {
+            let began = match timekeeper {
+                Some(timekeeper) => Some(timekeeper.lately().await?),
+                None => None,
+            };
             let (mut buffer, _fragments) = (fragments.buffer(), fragments);
             let fetched =
                 timeout(FETCH_TIME_MAX, file.read_pieces(offset, buffer.as_mut(), Some(holder))).await;
             match fetched.unwrap_or(Err(Error::Unavailable)) {
-                Ok(coverage) if coverage.holes.is_none() => return Some(Bytes::from_owner(buffer)),
+                Ok(coverage) if coverage.holes.is_none() => {
+                    return Some(Fetched { bytes: Bytes::from_owner(buffer), began });
+                }
                 // Another rank may be about to fill the hole, and should not have to wait.
                 Ok(_) => file.read_ahead().pause(SERVER_TERM),
                 Err(Error::OverLimit(_)) => file.read_ahead().pause(SERVER_TERM),
@@ -161,7 +180,7 @@ impl Window {
             expires,
             bytes: fetch.shared(),
             _charge: Arc::new(charge),
-            _holder: self.holder.clone(),
+            holder: self.holder.clone(),
         })
     }
 }
@@ -174,12 +193,21 @@ fn block_end(layout: &Layout, start: u64, length: u64) -> u64 {
     if edge > start { edge } else { end }
 }
 
-/// The bytes of a read, from [`Window::blocks_for`]. `None` if any block could not be fetched.
+/// The bytes of a read, from [`Window::blocks_for`]. `None` if any block could not be fetched, or may be stale.
 pub(super) async fn parts(blocks: Vec<Block>, read: &Range<u64>) -> Option<Vec<Bytes>> {
+    let now =
+        OptionFuture::from(blocks.first()?.holder.timekeeper.as_ref().map(|timekeeper| timekeeper.now()));
+    let (now, fetched) = join(now, join_all(blocks.iter().map(|block| block.bytes.clone()))).await;
     let mut parts = Vec::with_capacity(blocks.len());
-    for Block { range, bytes, .. } in &blocks {
+    for (Block { range, .. }, fetched) in blocks.iter().zip(fetched) {
+        let Fetched { bytes, began } = fetched?;
+        if let Some(began) = began
+            && !is_within_term(began, now??)
+        {
+            return None;
+        }
         let within = |offset: u64| (offset.clamp(range.start, range.end) - range.start) as usize;
-        parts.push(bytes.clone().await?.slice(within(read.start)..within(read.end)));
+        parts.push(bytes.slice(within(read.start)..within(read.end)));
     }
     Some(parts)
 }

@@ -9,7 +9,8 @@
 //!   may be the very fence that is meant to stop this client.
 //!
 //! The second rule needs no clock. It protects whatever goes to the servers, even from a virtual machine that was frozen
-//! with all its clocks stopped.
+//! with all its clocks stopped. So unless [`crate::Options::trusts_clocks`], every read and size goes to the servers, even
+//! if the buffer has the answer. If another node has changed it since a lapse, the servers' reply brings the new epoch.
 
 use std::time::Duration;
 
@@ -42,6 +43,12 @@ impl Session {
         let is_recent =
             self.host.monotonic() < monotonic + LEASE_TIME && self.host.uptime() < uptime + LEASE_TIME;
         state.lease.filter(|_| is_recent)
+    }
+
+    /// The lease, if it was also vouched for in every epoch that has been learnt.
+    pub(super) fn unfenced_lease(&self) -> Option<LeaseId> {
+        let state = self.state.lock();
+        self.unexpired_lease(&state).filter(|_| state.vouched.epochs_learnt >= self.servers.epochs_learnt())
     }
 
     /// Waits until `lease` is known to have lapsed, or to stand in every epoch that has been learnt so far. Returns

@@ -15,8 +15,22 @@ use crate::site::{Site, await_leader, scenario, seconds};
 const SERVERS: &str = "s0 s1 s2 s3 s4";
 
 async fn buffering_client(site: &mut Site) -> Client {
+    buffering_client_with(site, false).await
+}
+
+async fn buffering_client_with(site: &mut Site, trusts_clocks: bool) -> Client {
     site.cluster(5).await;
-    site.client_with("a", Options { buffered: true, deadline: seconds(20), ..Options::default() }).await
+    site.client_with(
+        "a",
+        Options { buffered: true, trusts_clocks, deadline: seconds(20), ..Options::default() },
+    )
+    .await
+}
+
+fn with_and_without_trust(test: impl AsyncFn(&mut Site, bool)) {
+    for trusts_clocks in [true, false] {
+        scenario(async |site| test(site, trusts_clocks).await);
+    }
 }
 
 async fn create(client: &Client, name: &str) -> Handle {
@@ -39,8 +53,8 @@ fn overwrite(model: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 fn any_series_of_calls_sees_what_it_would_on_a_local_file() {
     // Offsets lie on both sides of the edge of the first run's window.
     const NEAR_EDGE: std::ops::Range<usize> = (1 << 20) - 30_000..(1 << 20) + 30_000;
-    scenario(async |site| {
-        let client = buffering_client(site).await;
+    with_and_without_trust(async |site, trusts_clocks| {
+        let client = buffering_client_with(site, trusts_clocks).await;
         let (file, dice, mut model) = (create(&client, "f").await, site.world.dice().fork(), Vec::new());
         let mut next = 0;
         for step in 0..600 {
@@ -88,8 +102,8 @@ fn any_series_of_calls_sees_what_it_would_on_a_local_file() {
 fn a_read_never_sees_half_of_a_concurrent_write() {
     // A large read asks for this part only after earlier parts have come, and so after the write has landed.
     const FAR: usize = 40 << 20;
-    scenario(async |site| {
-        let file = create(&buffering_client(site).await, "f").await;
+    with_and_without_trust(async |site, trusts_clocks| {
+        let file = create(&buffering_client_with(site, trusts_clocks).await, "f").await;
         for is_buffered in [true, false] {
             file.write(FAR as u64, &[1; 200]).await.unwrap();
             file.sync().await.unwrap();
@@ -109,8 +123,8 @@ fn a_read_never_sees_half_of_a_concurrent_write() {
 fn a_read_that_outlasts_its_permit_does_not_pad_a_truncated_file_with_zeros() {
     // A large read asks for this part only after earlier parts have come, and so after the truncate.
     const FAR: usize = 40 << 20;
-    scenario(async |site| {
-        let file = create(&buffering_client(site).await, "f").await;
+    with_and_without_trust(async |site, trusts_clocks| {
+        let file = create(&buffering_client_with(site, trusts_clocks).await, "f").await;
         let other = site.client_with("b", Options::default()).await;
         file.write(FAR as u64, &[1; 200]).await.unwrap();
         file.sync().await.unwrap();
@@ -142,7 +156,7 @@ fn a_record_that_must_be_sent_again_does_not_undo_a_later_write() {
 #[test]
 fn the_only_opener_appends_measures_and_rewrites_without_waiting() {
     scenario(async |site| {
-        let client = buffering_client(site).await;
+        let client = buffering_client_with(site, true).await;
         let file = create(&client, "f").await;
         file.write_through(0, &vec![1; 100_000]).await.unwrap();
         let mut waits = 0;

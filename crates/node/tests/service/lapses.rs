@@ -94,16 +94,20 @@ fn a_woken_node_does_not_send_its_buffer() {
 
 #[test]
 fn a_woken_node_answers_nothing_from_its_dead_buffer() {
-    scenario(async |site| {
-        let (a, b) = clients(site, true).await;
-        let file = open(&a, "f").await;
-        file.measure().await.unwrap();
-        file.write(0, b"stale and long").await.unwrap();
-        let late = futures::future::join3(file.read(0, 5), file.measure(), a.stat(file.id()));
-        let (read, measure, stat) = halt(site, Halt::Suspend, overwrite(&b, "f"), late).await;
-        assert!(read.is_err() && measure.is_err(), "{read:?} {measure:?}");
-        assert_eq!(stat.unwrap().size, 5);
-    });
+    for (how, trusts_clocks) in [(Halt::Suspend, true), (Halt::Suspend, false), (Halt::Freeze, false)] {
+        scenario(async |site| {
+            let (_, b) = clients(site, true).await;
+            let a =
+                site.client_with("a", Options { buffered: true, trusts_clocks, ..Options::default() }).await;
+            let file = open(&a, "f").await;
+            file.measure().await.unwrap();
+            file.write(0, b"stale and long").await.unwrap();
+            let late = futures::future::join3(file.read(0, 5), file.measure(), a.stat(file.id()));
+            let (read, measure, stat) = halt(site, how, overwrite(&b, "f"), late).await;
+            assert!(read.is_err() && measure.is_err(), "{how:?}: {read:?} {measure:?}");
+            assert_eq!(stat.unwrap().size, 5);
+        });
+    }
 }
 
 #[test]

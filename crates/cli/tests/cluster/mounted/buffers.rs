@@ -21,7 +21,7 @@ fn close(file: File) -> std::io::Result<()> {
 
 #[test]
 fn the_only_opener_writes_appends_seeks_and_reads_while_the_servers_are_frozen() {
-    let cluster = launch(&["--buffered", "--deadline", "20s"]);
+    let cluster = launch(&["--buffered", "--trust-clocks", "--deadline", "20s"]);
     let [path, elsewhere] = on_both(&cluster, "file");
     let (mut file, mut log) = (open(&path), File::options().append(true).open(&path).unwrap());
     log.write_all(b"one ").unwrap();

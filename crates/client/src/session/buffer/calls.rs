@@ -181,11 +181,15 @@ impl Handle {
         }
         let (stored, len) = self.read_under(&snapshot, offset, out).await?;
         let has_stale_size = stored < len && self.may_be_truncated_since(&snapshot);
-        if snapshot.stored_len > 0 && (snapshot.is_outdated() || has_stale_size) {
+        let may_be_fenced = snapshot.len_min > 0 && self.0.watch.session.may_be_fenced();
+        if snapshot.stored_len > 0 && (snapshot.is_outdated() || has_stale_size || may_be_fenced) {
             tracing::debug!(rare = "read raced a buffered write", file = %self.id());
             return self.read_around_buffer(range, out).await;
         }
-        if stored < snapshot.stored_len && self.buffer().state.lock().can_know_size() {
+        if stored < snapshot.stored_len
+            && self.0.watch.session.trusts_clocks()
+            && self.buffer().state.lock().can_know_size()
+        {
             // The next read at the end of the file will need no round trip.
             self.measure().await?;
         }
@@ -225,8 +229,10 @@ impl Handle {
         let Watch { session, buffer, user, .. } = &*self.0.watch;
         let last = range.start + snapshot.stored_len.checked_sub(1)? as u64;
         let state = &mut *buffer.state.lock();
-        let may_cache =
-            last < MAX_FILE_SIZE && snapshot.stored_len <= CACHED_READ_MAX && state.can_know_size();
+        let may_cache = last < MAX_FILE_SIZE
+            && snapshot.stored_len <= CACHED_READ_MAX
+            && state.can_know_size()
+            && session.trusts_clocks();
         let is_wanted = may_cache && state.size.cache.note_miss(range, state.accepted) && state.has_sender;
         (is_wanted && session.buffer_memory.has_room(*user)).then(|| window(self.layout(), last))
     }
@@ -368,12 +374,13 @@ impl Handle {
         let has_lease = self.0.watch.session.standing_lease().is_some();
         let mut state = self.buffer().state.lock();
         let len_below = |end: u64| (end.clamp(range.start, range.end) - range.start) as usize;
-        let known_size = state.known_size().filter(|_| has_lease);
+        let may_answer_alone = has_lease && self.0.watch.session.trusts_clocks();
+        let known_size = state.known_size().filter(|_| may_answer_alone);
         let cached = state.size.cache.parts(range.start..range.end.min(known_size.unwrap_or(0)));
         let parts = cached.chain(state.runs.parts(range.clone()));
         let parts: Vec<_> = parts.map(|(start, bytes)| (start, bytes.to_vec())).collect();
         let stored_len = len_below(if known_size.is_some() { state.size.at_least } else { range.end });
-        let is_covered = has_lease && covers(&parts, range.start..range.start + stored_len as u64);
+        let is_covered = may_answer_alone && covers(&parts, range.start..range.start + stored_len as u64);
         let is_changing = !state.runs.is_empty() && state.is_bypassed(&range);
         Snapshot {
             buffer: self.buffer(),
@@ -478,12 +485,18 @@ impl Session {
                 let state = buffer.state.lock();
                 // With nothing buffered the servers are asked in any case, because they have the final mtime.
                 let buffered = (!state.runs.is_empty()).then(|| (state.runs.end(), state.written));
-                if let (Some(size), Some((_, written)), true) = (state.known_size(), buffered, has_lease) {
+                if let (Some(size), Some((_, written)), true) =
+                    (state.known_size(), buffered, has_lease && self.trusts_clocks())
+                {
                     return Ok(Measure { size, written });
                 }
                 (buffered, state.size.epoch)
             };
             let stored = ask_servers().await?;
+            if buffered.is_some() && self.may_be_fenced() {
+                buffer.drain().await;
+                continue;
+            }
             {
                 let mut state = buffer.state.lock();
                 let is_current = state.size.epoch == epoch;
@@ -499,6 +512,15 @@ impl Session {
             // A truncate may have cut off the bytes that were buffered.
             buffer.drain().await;
         }
+    }
+
+    fn trusts_clocks(&self) -> bool {
+        self.servers.options().trusts_clocks
+    }
+
+    /// Whether what the servers have just said may come from after a lapse that no clock here has shown.
+    fn may_be_fenced(&self) -> bool {
+        !self.trusts_clocks() && self.unfenced_lease().is_none()
     }
 
     /// The lease, if it is certain that it has not lapsed, and the client is not about to give it back.

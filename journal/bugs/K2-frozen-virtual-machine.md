@@ -1,0 +1,36 @@
+# K2. A virtual machine that was frozen with its clocks trusted its leases
+
+Status: fixed
+
+## How it showed
+
+By reasoning, and then in the simulator, whose machines can now be frozen. The woken node wrote under a lock that had passed on, sent its dead buffer, and answered reads
+from that buffer and from read-ahead.
+
+## Cause
+
+All three rested on the node's own clocks. A node that wakes from such a freeze is in exactly the state in which it would have been without one. So no answer that it gives
+without a round trip *after the call began* can be right in both cases.
+
+## Fix
+
+- **Locks and sending buffers** need no clock now. A lapse gives the files new epochs before anyone else gets them, so a client has the service confirm its lease before it goes
+  on in an epoch that it learnt since the last confirmation (`client/src/session/certainty.rs`). Having servers refuse a lapsed lease's records would do the same, but they would
+  have to store the lapsed leases and hand them on with every seat.
+- **Reads and sizes from a buffer** go to the servers too, and then take the same test. A write that another node has completed is in a new epoch, which the read cannot miss.
+- **Read-ahead** asks one server for the time at each read, and counts the lease by that clock too (`client/src/read_ahead/timekeeper.rs`). That reads no disk and no index.
+  Asking one server whether it still has the lease is not sound: the reader may have been frozen between its questions to two members, and a write needs only k + 1 of them. Asking
+  m + 1 would need no clock at all, but costs as many messages as the lookup that read-ahead is there to save.
+
+So read-ahead still assumes that one of two clocks runs: the reader's, or that of the server which it picked.
+
+## Test
+
+The `Freeze` cases of `lapses::` in `crates/node/tests/service`, and `a_reader_that_was_frozen_with_its_clocks_sees_a_write_and_a_truncate` in `sim/src/read_leases.rs`.
+
+## Cost
+
+- Each read from read-ahead waits for a round trip, and a file's only opener no longer reads its buffer or its size without the servers. `mount --trust-clocks` gives both
+  back, on a machine that is never frozen.
+- The first locked or buffered call after a new epoch waits for the metadata service, and so for an election if there is one.
+- Two new requests: `ConfirmLease` and `ReadClock`.
