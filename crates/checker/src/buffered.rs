@@ -1,14 +1,13 @@
 //! The contract of buffered writes, as changes to a history that is then judged by the strict rules.
 //!
-//! Each change is one thing that the user gives up. A descriptor that was not declared disjoint comes after every write that has returned,
-//! on any node, even before that write is synced.
+//! Each change is one thing that the user gives up. A descriptor that was not declared disjoint comes after every write that
+//! has returned, on any node, even before that write is synced, and whatever has become of its own lease.
 //!
 //! | what is given up | how the history changes |
 //! |---|---|
-//! | A write that was not synced may be lost with its node, or with an error. | The write never returned. |
+//! | A write that was not synced may be lost with its node, or with an error. | The write has no outcome, but ends when it returned. |
 //! | Another node's `stat` need not cover a write until it is synced. | The `stat` began before the write. |
 //! | Nodes that were declared disjoint may overwrite each other in any order until they sync. | The first write lasted until the second began. |
-//! | A node without its lease may miss what other nodes have not synced. | As in the two rows above. |
 
 use crate::{Call, Event, History, Outcome};
 
@@ -34,8 +33,6 @@ pub enum View {
     WriteOnly,
     /// It has not opened the file, and comes after none.
     ByName,
-    /// Its lease may have lapsed, so it comes after none.
-    CutOff,
 }
 
 impl Caller {
@@ -44,7 +41,7 @@ impl Caller {
             && match self.view {
                 View::Reading => false,
                 View::WriteOnly => writer.view != View::Reading,
-                View::ByName | View::CutOff => true,
+                View::ByName => true,
             }
     }
 }
@@ -56,7 +53,7 @@ impl Caller {
 pub(crate) enum Unsynced {
     /// It must stay. But a call that may miss it is moved back to before it, and so may miss newer writes too.
     Kept,
-    /// It counts as never having returned, and no other call is moved for its sake.
+    /// It may come and go until it is overwritten, and no other call is moved for its sake.
     Pending,
 }
 
@@ -83,14 +80,14 @@ pub(crate) fn relax(history: &History, callers: &[Caller], unsynced: Unsynced) -
             _ if unsynced == Unsynced::Kept => stored_without_own_sync(&calls, change, writer),
             _ => None,
         };
-        let Some(stored_by) = stored_by else {
-            (relaxed[index].end, relaxed[index].outcome) = (u64::MAX, Outcome::Pending);
-            continue;
-        };
+        if stored_by.is_none() {
+            relaxed[index].outcome = Outcome::Pending;
+        }
+        let (must_stay, stored_by) = (relaxed[index].is_definite(), stored_by.unwrap_or(u64::MAX));
         for (other, (event, caller)) in later().take_while(|(_, (event, _))| event.start <= stored_by) {
             match event.call {
                 _ if !caller.may_miss(writer) => {}
-                Call::Read { .. } | Call::Stat { .. } if change.is_definite() => {
+                Call::Read { .. } | Call::Stat { .. } if must_stay => {
                     relaxed[other].start = relaxed[other].start.min(change.start)
                 }
                 Call::Write { .. } if overlap(&change.call, &event.call) => {
@@ -105,20 +102,26 @@ pub(crate) fn relax(history: &History, callers: &[Caller], unsynced: Unsynced) -
 
 /// The time by which a write was on the servers, though its own descriptor did not sync it. `None` if it may be lost.
 ///
-/// A sync through any descriptor covers all of the node's writes to the file. It shows nothing once the node has
-/// reported an error, because a descriptor that is opened after that is not told again.
+/// A sync through any descriptor covers all of the node's writes to the file. It shows nothing once a sync on that node
+/// has failed, or the node has emptied the file, because a descriptor that is opened after that is not told of the loss.
 fn stored_without_own_sync(calls: &[(&Event, Caller)], write: &Event, writer: Caller) -> Option<u64> {
     let on_file = || calls.iter().filter(|(event, _)| event.call.file() == write.call.file());
-    let first_error = on_file()
-        .filter(|(event, caller)| caller.node == writer.node && event.end > write.start)
-        .filter(|(event, _)| {
-            matches!(event.call, Call::Write { .. } | Call::Sync { .. } | Call::Allocate { .. })
-        })
-        .find(|(event, _)| matches!(event.outcome, Outcome::Failed(_)))
-        .map(|(event, _)| event.start);
-    let is_safe = !writer.may_lose_buffer && first_error.is_none();
+    let own = || {
+        let own = on_file().filter(|(event, caller)| caller.node == writer.node && event.end > write.start);
+        own.map(|&(event, _)| event)
+    };
+    let has_failed = |event: &Event| matches!(event.outcome, Outcome::Failed(_));
+    let ends_report = |event: &&Event| match event.call {
+        Call::Sync { .. } => has_failed(event),
+        Call::Truncate { size, .. } => size == 0,
+        _ => false,
+    };
+    let forgotten = own().find(ends_report).map(|event| event.start);
+    let reports_losses =
+        |event: &&Event| matches!(event.call, Call::Write { .. } | Call::Sync { .. } | Call::Allocate { .. });
+    let is_safe = !writer.may_lose_buffer && !own().filter(reports_losses).any(has_failed);
     let shows_it_stored = |(event, caller): &&(&Event, Caller)| match event.call {
-        Call::Sync { .. } => caller.node == writer.node && first_error.is_none_or(|error| event.end < error),
+        Call::Sync { .. } => caller.node == writer.node && forgotten.is_none_or(|time| event.end < time),
         Call::Read { .. } => is_safe && caller.node != writer.node && caller.view == View::Reading,
         _ => false,
     };

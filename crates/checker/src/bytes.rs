@@ -62,6 +62,11 @@ impl<'a> Source<'a> {
         self.fill == Fill::Zeros && !self.succeeded()
     }
 
+    /// A buffered write that its own node has read may be lost afterwards: see [`crate::buffered`].
+    fn may_vanish(&self) -> bool {
+        self.event.is_some_and(|event| event.outcome == Outcome::Pending)
+    }
+
     fn precedes(&self, other: &Event) -> bool {
         self.event.is_none_or(|event| event.precedes(other))
     }
@@ -179,7 +184,8 @@ impl<'a> Candidates<'a> {
             source.succeeded() && if is_whole { source.fill != fill } else { !source.gives(at, fill) }
         };
         // A truncate beside the read cannot be where its data came from.
-        let mut under_way = beside().chain(open().filter(|source| source.is_failed_truncate()));
+        let mut under_way =
+            beside().chain(open().filter(|source| source.is_failed_truncate() || source.may_vanish()));
         let is_quiet = under_way.all(|source| source.fill == Fill::Zeros && fill != Fill::Zeros);
         drop(under_way);
         if is_quiet && open_here().any(loses) {

@@ -302,7 +302,7 @@ fn a_write_that_was_never_synced_may_be_lost_only_with_its_node_or_with_an_error
 }
 
 #[test]
-fn a_sync_through_another_descriptor_covers_a_write_unless_an_error_came_first() {
+fn a_sync_through_another_descriptor_covers_a_write_unless_a_failed_sync_came_first() {
     let with = |first| {
         let calls = [
             (0, View::Reading, write(1..2, 0..100, 1)),
@@ -313,7 +313,8 @@ fn a_sync_through_another_descriptor_covers_a_write_unless_an_error_came_first()
         buffered_verdict_with(&calls, |nth, caller| Caller { descriptor: nth as u64, ..caller })
     };
     assert_eq!(with(write(3..4, 0..1, 2)), Some(Kind::TooShort));
-    assert_eq!(with(failed(write(3..4, 0..1, 2))), None);
+    assert_eq!(with(failed(write(3..4, 0..1, 2))), Some(Kind::TooShort));
+    assert_eq!(with(sync(3..4, Outcome::Failed("no space".into()))), None);
 }
 
 #[test]
@@ -348,17 +349,26 @@ fn only_another_node_that_cannot_read_may_miss_a_write_before_its_sync() {
 }
 
 #[test]
-fn a_node_without_its_lease_may_miss_unsynced_writes_but_no_reader_may_miss_its_own() {
-    let with = |writer, view, time| {
+fn a_write_that_may_be_lost_can_vanish_but_not_land_over_a_later_one_unless_both_are_disjoint() {
+    let with = |first, second| {
         buffered_verdict(&[
-            (0, writer, write(1..2, 0..100, 1)),
-            (1, view, stat(time, 0)),
-            (0, writer, sync(5..6, Outcome::Done)),
+            (0, first, write(1..2, 0..100, 1)),
+            (1, second, write(3..4, 0..100, 2)),
+            (1, second, sync(5..6, Outcome::Done)),
+            (2, View::Reading, read(7..8, &[(1, 100)])),
         ])
     };
-    assert_eq!(with(View::Reading, View::CutOff, 3..4), None);
-    assert_eq!(with(View::Reading, View::CutOff, 7..8), Some(Kind::TooShort));
-    assert_eq!(with(View::CutOff, View::Reading, 3..4), Some(Kind::TooShort));
+    assert_eq!(with(View::WriteOnly, View::WriteOnly), None);
+    assert_eq!(with(View::WriteOnly, View::Reading), Some(Kind::Stale));
+    assert_eq!(with(View::Reading, View::WriteOnly), Some(Kind::Stale));
+    let vanishes = [
+        (0, View::Reading, write(1..2, 0..100, 1)),
+        (0, View::Reading, sync(3..4, Outcome::Done)),
+        (0, View::Reading, write(5..6, 0..100, 2)),
+        (0, View::Reading, read(7..8, &[(2, 100)])),
+        (1, View::Reading, read(9..10, &[(1, 100)])),
+    ];
+    assert_eq!(buffered_verdict(&vanishes), None);
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl Excuses {
                 may_have_lapsed() && history.events().iter().any(may_remove_a_name)
             }
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
-            Error::Lost(file) => first_write(history, call.client, file.0).is_some_and(|since| {
+            Error::Lost(file) => first_write(history, call.client, file.0, 0).is_some_and(|since| {
                 plan.buffered && self.may_have_failed_a_write(call.machine, since, plan)
             }),
             _ => false,
@@ -172,9 +172,9 @@ impl Excuses {
     }
 }
 
-/// When a client first wrote to a file.
-pub(crate) fn first_write(history: &History, client: u32, file: u64) -> Option<Duration> {
-    let mut own = history.events().iter().filter(|event| event.client == client);
+/// When a client began its first write to a file, among those that had not ended by `since`.
+pub(crate) fn first_write(history: &History, client: u32, file: u64, since: u64) -> Option<Duration> {
+    let mut own = history.events().iter().filter(|event| event.client == client && event.end >= since);
     let first =
         own.find(|event| matches!(event.call, Call::Write { file: written, .. } if written == file))?;
     Some(Duration::from_nanos(first.start))

@@ -501,10 +501,10 @@ impl Worker {
     ) -> Option<T> {
         let workload = &self.workload;
         tracing::debug!("{call} ...");
-        let (ticket, index) = {
+        let ticket = {
             let ledger = &mut *workload.0.ledger.lock();
-            ledger.callers.push(self.caller(&ledger.clients[self.number as usize]));
-            (ledger.history.begin(self.number, workload.now(), call.clone()), ledger.callers.len() - 1)
+            ledger.callers.push(self.caller());
+            ledger.history.begin(self.number, workload.now(), call.clone())
         };
         let (began, _under_way) =
             (workload.0.world.elapsed(), workload.0.ledger.lock().under_way.subscribe());
@@ -540,7 +540,6 @@ impl Worker {
             }
         };
         tracing::debug!("{call}: {outcome}");
-        ledger.callers[index] = self.caller(&ledger.clients[self.number as usize]);
         ledger.history.finish(ticket, workload.now(), outcome);
         result.ok()
     }

@@ -19,13 +19,7 @@ pub fn check_buffered(
     cut_off: Option<&[RangeInclusive<u64>]>,
 ) -> Result<Summary, Violation> {
     let caller = |event: &Event| {
-        let view = if cut_off
-            .into_iter()
-            .flatten()
-            .any(|window| event.start <= *window.end() && *window.start() <= event.end)
-        {
-            View::CutOff
-        } else if is_write_only(event.client) && !matches!(event.call, Call::Read { .. }) {
+        let view = if is_write_only(event.client) && !matches!(event.call, Call::Read { .. }) {
             View::WriteOnly
         } else {
             View::Reading

@@ -1,18 +1,14 @@
 //! What workers do differently when files are buffered: they often open them only to write, mostly declared disjoint,
-//! they sync, and they close
-//! them soon, so that permits are granted and recalled all the time.
+//! they sync, and they close them soon, so that permits are granted and recalled all the time.
 
 use std::time::Duration;
 
-use checker::{Call, Caller, Event, History, Summary, View, Violation};
+use checker::{Call, Caller, Event, History, Outcome, Summary, View, Violation};
 use client::namespace::Access;
 use simhost::Dice;
 
 use super::{Deed, Worker, Workload, done};
 use crate::excuses::first_write;
-
-/// A node may still be without a lease this long after it was cut off, because the service may be down too.
-const LEASELESS_MAX: Duration = Duration::from_secs(60);
 
 impl Workload {
     /// Judges the history by the contract that the plan's files have.
@@ -26,7 +22,7 @@ impl Workload {
                 ledger.clients[caller.node as usize..].split_first().expect("it is enrolled");
             let (has_died, since) = (later.contains(machine), Duration::from_nanos(event.start));
             let may_have_failed = self.excuses().may_have_failed_a_write(machine, since, &self.0.plan);
-            Caller { may_lose_buffer: caller.may_lose_buffer || has_died || may_have_failed, ..*caller }
+            Caller { may_lose_buffer: has_died || may_have_failed, ..*caller }
         };
         let callers = ledger.history.events().iter().zip(&ledger.callers).map(with_hindsight);
         checker::check_buffered(&ledger.history, &Vec::from_iter(callers))
@@ -85,24 +81,23 @@ impl Worker {
         Some(reader)
     }
 
-    /// When this node first wrote to the file, if the call is one that reports the loss of earlier buffered writes.
+    /// When this node began the oldest write whose loss the call could report. A sync that succeeded before this descriptor
+    /// was opened shows that nothing older was left to report.
     pub(super) fn first_buffered_write(&self, history: &History, call: &Call) -> Option<Duration> {
-        let (Call::Write { file, .. } | Call::Sync { file } | Call::Allocate { file, .. }) = call else {
+        let (Call::Write { file, .. } | Call::Sync { file } | Call::Allocate { file, .. }) = *call else {
             return None;
         };
-        first_write(history, self.number, *file).filter(|_| self.workload.0.plan.buffered)
+        let is_earlier_sync = |event: &&Event| {
+            (event.client, &event.call, &event.outcome) == (self.number, &Call::Sync { file }, &Outcome::Done)
+                && Duration::from_nanos(event.end) < self.opened
+        };
+        let synced = history.events().iter().rfind(is_earlier_sync).map_or(0, |sync| sync.start);
+        first_write(history, self.number, file, synced).filter(|_| self.workload.0.plan.buffered)
     }
 
-    /// Who this worker is, for a call that is beginning or has just ended.
-    pub(super) fn caller(&self, machine: &std::sync::Arc<str>) -> Caller {
-        let view =
-            if self.workload.excuses().may_have_lapsed(machine, self.opened.saturating_sub(LEASELESS_MAX)) {
-                View::CutOff
-            } else if self.is_disjoint {
-                View::WriteOnly
-            } else {
-                View::Reading
-            };
-        Caller { node: self.number, descriptor: self.descriptor, view, may_lose_buffer: view == View::CutOff }
+    /// Who this worker is. Whether its node may lose its buffer is known only with hindsight.
+    pub(super) fn caller(&self) -> Caller {
+        let view = if self.is_disjoint { View::WriteOnly } else { View::Reading };
+        Caller { node: self.number, descriptor: self.descriptor, view, may_lose_buffer: false }
     }
 }
