@@ -76,7 +76,9 @@ fn a_lock_excludes_others_until_it_is_weakened_unlocked_or_closed() {
 #[test]
 fn the_last_close_passes_a_lock_on_without_waiting_for_a_tick() {
     scenario(async |site| {
-        let [holder, next, _] = shared_file(site).await;
+        let [_, next, _] = shared_file(site).await;
+        let client = site.client("holder").await;
+        let holder = client.open_path("f").await.unwrap();
         holder.lock(everything()).await.unwrap();
         drop(holder);
         timeout(seconds(1) / 20, next.lock(everything())).await.expect("it is prompt").unwrap();
