@@ -70,7 +70,8 @@ impl Client {
         changes: Changes,
         open_for_writing: bool,
     ) -> Result<Attributes> {
-        let change = self.set_now(under_lock, id, changes, open_for_writing);
+        // This future is large, and each that wraps it would hold another copy.
+        let change = Box::pin(self.set_now(under_lock, id, changes, open_for_writing));
         let needs_writes_first = changes.size.is_some() || changes.mtime.is_some() || changes.atime.is_some();
         let change = change.inspect_ok(|_| {
             changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
