@@ -101,8 +101,8 @@ impl Plan {
         let plan = if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers();
         let plan = if dice.chance(MIXED_SHARE) { plan.with_other_codes(dice) } else { plan };
         let plan = Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan };
-        // Half of all plans, but not by a draw of its own, which would give every known seed another run.
-        Self { trusts_clocks: plan.bursts % 2 == 0, ..plan }
+        // About half of all plans. A draw of its own would change the run of every seed.
+        Self { trusts_clocks: plan.bursts.is_multiple_of(2), ..plan }
     }
 
     fn with_other_codes(mut self, dice: &Dice) -> Self {
