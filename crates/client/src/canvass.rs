@@ -221,6 +221,20 @@ impl Servers {
         Ok(())
     }
 
+    /// The files for which [`Self::await_settled`] would have to wait now. This is only a hint, and changes nothing.
+    pub async fn unsettled_files(&self, items: &[(GroupId, FileId, Epoch)]) -> BTreeSet<FileId> {
+        let mut files = BTreeSet::new();
+        for batch in items.chunks(MAX_ITEMS) {
+            let open =
+                match batch.iter().map(|(group, ..)| self.roster(*group)).collect::<Result<Vec<_>, _>>() {
+                    Ok(rosters) => self.sweep(&AreSettled(batch), &rosters).await,
+                    Err(_) => (0..batch.len()).collect(),
+                };
+            files.extend(open.into_iter().map(|item| batch[item].1));
+        }
+        files
+    }
+
     /// Returns once each fact is complete in its group.
     pub async fn announce(&self, facts: Vec<(GroupId, FileId, Fact)>) -> Result<(), Error> {
         for batch in facts.chunks(MAX_ITEMS) {

@@ -181,6 +181,11 @@ impl Evidence {
         [self.holders, self.inherited_waiting, self.inherited_blank].iter().any(|seats| seats.contains(seat))
     }
 
+    /// How many members know the record, with or without its fragment.
+    pub fn knowers(&self) -> usize {
+        self.holders.len() + self.inherited.len() + self.inherited_blank.len() + self.inherited_waiting.len()
+    }
+
     /// Whether no member can have taken a record beneath this compacted one. So all must know it. One that is waiting
     /// keeps it from being absent, and so must be the only one that lacks it. But if m is 1, a record beneath it needs
     /// every member too, and any one that holds the compaction refuses that. Likewise m holders leave too few for it.

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use client::namespace::{Lock, LockFamily, LockMode};
+use client::namespace::{Lock, LockFamily, LockMode, OpenOptions, Permissions, ROOT, Striping};
 use futures::future::join;
 use protocol::cluster::{Retire, Retirement};
 use protocol::status::Health;
@@ -40,10 +40,14 @@ async fn cut_power_during_a_write(cluster: &Cluster, workload: &Workload) -> Rc<
     let (all, writers) = (members_then_spares(cluster, &writer), [machine]);
     set_paths(cluster, false, &all[cluster.plan.code.k()..], &writers);
     assert!(timeout(SECOND / 2, writer.write(SIZE, IN_DOUBT)).await.is_err(), "it reaches only k members");
-    writers[0].power_off();
-    writers[0].reset_connections(1.0);
+    cut_power(cluster, &writers[0], &all[0])
+}
+
+fn cut_power(cluster: &Cluster, writer: &Node, absent: &Node) -> Rc<Daemon> {
+    writer.power_off();
+    writer.reset_connections(1.0);
     servers(cluster).iter().for_each(Node::power_off);
-    cluster.daemons().into_iter().find(|daemon| daemon.node == all[0]).expect("it is a server")
+    cluster.daemons().into_iter().find(|daemon| daemon.node == *absent).expect("it is a server")
 }
 
 /// The servers that `status` names as awaited, by address.
@@ -182,6 +186,98 @@ fn a_write_in_doubt_does_not_hold_up_stat_where_no_server_is_spare() {
             worker.read(0, SIZE).await.expect("these bytes are not in doubt");
         };
         join(cluster.hold_down(&silent, SECOND * 300), calls).await;
+        Ok(())
+    });
+}
+
+/// No server is spare, so no seat has a former that could pass for a source.
+#[test]
+fn a_fallocate_in_doubt_is_filled_in_with_no_operator() {
+    for (code, count) in [("2+2", 4), ("4+2", 6)] {
+        passes(2, plan(code, count), async |cluster, workload| {
+            let machines = [cluster.world.node("writer")];
+            let mut writer = workload.worker_on(cluster, &machines[0]).await;
+            writer.create("a", false).await.expect("all is well");
+            writer.write(0, SIZE).await.expect("all is well");
+            sleep(SECOND * 30).await;
+
+            // Its question about the size gets through, as an intent would.
+            let all = members_then_spares(cluster, &writer);
+            let (unreached, call) = (&all[cluster.plan.code.k()..], writer.allocate(SIZE + IN_DOUBT));
+            let call = after_intent(cluster, &machines[0], call, || {
+                unreached.iter().for_each(|server| cluster.world.cut(&machines[0], server))
+            });
+            assert!(timeout(SECOND / 2, call).await.is_err(), "it reaches only k members");
+            let silent = cut_power(cluster, &machines[0], &all[0]);
+
+            let calls = async {
+                sleep(SECOND * 120).await;
+                let mut worker = workload.worker(cluster).await;
+                worker.create("a", false).await.expect("it opens");
+                assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT));
+                worker.read(0, SIZE + IN_DOUBT).await.expect("no byte is in doubt");
+            };
+            join(cluster.hold_down(&silent, SECOND * 300), calls).await;
+            Ok(())
+        });
+    }
+}
+
+/// A dead client has a write in doubt in one file. It was also buffering a second, and had a shared lock on a third.
+#[test]
+fn a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer() {
+    passes(2, plan("2+2", 6), async |cluster, workload| {
+        let machine = cluster.world.node("writer");
+        let mut writer = workload.worker_on(cluster, &machine).await;
+        writer.create("a", false).await.expect("all is well");
+        writer.write(0, SIZE).await.expect("all is well");
+        sleep(SECOND * 30).await;
+        let create = async |client: &client::Client, name: &str| {
+            let striping = Striping { buffered: Some(name == "buffered"), ..Striping::default() };
+            let options = OpenOptions { striping, ..OpenOptions::default() };
+            client.create(ROOT, name.as_bytes(), Permissions::default(), options).await.map(|it| it.handle)
+        };
+        let buffered = create(&writer.client, "buffered").await.expect("all is well");
+        buffered.write(0, b"saved").await.expect("all is well");
+        buffered.sync().await.expect("all is well");
+        let (shared, guard) = (create(&writer.client, "shared").await, create(&writer.client, "guard").await);
+        let (shared, guard) = (shared.expect("all is well"), guard.expect("all is well"));
+        let lock = |worker: &Worker, mode| worker.new_lock(LockFamily::Whole, mode, Lock::EVERYTHING);
+        shared.lock(lock(&writer, LockMode::Shared)).await.expect("all is well");
+        guard.lock(lock(&writer, LockMode::Exclusive)).await.expect("all is well");
+
+        // One member restarts and another is lost. The leader stays, and so knows the locks.
+        let (all, writers) = (members_then_spares(cluster, &writer), [machine]);
+        set_paths(cluster, false, &all[2..], &writers);
+        assert!(
+            timeout(SECOND / 2, writer.write(SIZE, IN_DOUBT)).await.is_err(),
+            "it reaches only k members"
+        );
+        writers[0].power_off();
+        writers[0].reset_connections(1.0);
+        let silent = cluster.daemons().into_iter().find(|it| it.node == all[0]).expect("it is a server");
+        [&all[0], &all[2]].into_iter().for_each(Node::power_off);
+
+        let next = workload.worker(cluster).await;
+        let locks = async |name| {
+            let file = create(&next.client, name).await.expect("it opens");
+            timeout(SECOND * 20, file.lock(lock(&next, LockMode::Exclusive))).await.is_ok_and(|it| it.is_ok())
+        };
+        let calls = async {
+            sleep(SECOND * 120).await;
+            assert_eq!(awaited(cluster).await, [silent.address()]);
+            let file = timeout(SECOND * 20, create(&next.client, "buffered")).await.expect("the open waits");
+            assert_eq!(file.expect("it opens").read(0, 9).await.expect("it is readable"), "saved");
+            assert!(locks("shared").await);
+            assert!(!locks("guard").await, "this lock may have guarded the write in doubt");
+        };
+        join(cluster.hold_down(&silent, SECOND * 300), calls).await;
+        inspection::await_health(cluster).await?;
+        assert!(locks("guard").await);
+        for name in ["buffered", "shared", "guard"] {
+            next.client.unlink(ROOT, name.as_bytes()).await.expect("all is well");
+        }
+        next.client.shutdown().await;
         Ok(())
     });
 }

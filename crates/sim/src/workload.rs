@@ -430,7 +430,7 @@ impl Worker {
         self.record(Call::Truncate { file, size }, self.client.truncate(handle.id(), size), done).await
     }
 
-    async fn allocate(&self, size: u64) -> Option<()> {
+    pub(crate) async fn allocate(&self, size: u64) -> Option<()> {
         let (handle, file) = self.file()?;
         self.record(Call::Allocate { file, size }, handle.extend(size), done).await
     }

@@ -63,6 +63,15 @@ impl Service {
         self.end_epochs(files, before).await
     }
 
+    /// Those of the files that [`Self::fence`] would have to wait for, as far as one question to each server shows.
+    pub async fn unsettled_files(&self, files: &[(FileId, GroupId)]) -> Result<BTreeSet<FileId>, Deposed> {
+        let roster = self.roster()?;
+        let ids = BTreeSet::from_iter(files.iter().map(|&(_, group)| group));
+        ids.iter().filter_map(|&id| roster.group(id)).for_each(|group| self.servers.learn(group.clone()));
+        let earlier = |&(file, id)| Some((id, file, Epoch(roster.group(id)?.epoch.0.saturating_sub(1))));
+        Ok(self.servers.unsettled_files(&Vec::from_iter(files.iter().filter_map(earlier))).await)
+    }
+
     /// Ends the epochs that the groups were in `before`, unless they have ended, and waits until they are settled.
     async fn end_epochs(&self, files: &[(FileId, GroupId)], before: Survey) -> Result<(), Deposed> {
         let ids = BTreeSet::from_iter(files.iter().map(|&(_, group)| group));

@@ -18,7 +18,7 @@ use crate::cluster;
 
 pub fn begin_lease(edit: &mut Edit, call: BeginLease) -> Result<LeaseId, Stop> {
     let lease = super::ids::take_lease(edit.tables)?;
-    edit.tables.put(LEASES, &lease.0, &());
+    edit.tables.put(LEASES, &lease.0, &true);
     retake(edit, Retake { lease, holds: call.holds })?;
     Ok(lease)
 }
@@ -44,6 +44,31 @@ pub fn lapse(edit: &mut Edit, lease: LeaseId) -> Result<(), Stop> {
         permits::abandon(edit.tables, file, Hold { lease, id: HoldId(id) })?;
     }
     end_lease(edit, lease)
+}
+
+/// Takes from a lease its permits on the `settled` files, and its holds too but for the `kept` ones. No leader can take
+/// its client back after this, so it ends with [`lapse`].
+pub fn lapse_in_part(
+    edit: &mut Edit,
+    lease: LeaseId,
+    settled: &BTreeSet<FileId>,
+    kept: &BTreeSet<FileId>,
+) -> Result<(), Stop> {
+    require(edit.tables.get(LEASES, &lease.0)?.is_some(), Refusal::Lapsed)?;
+    let rows: Vec<_> =
+        edit.tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).collect::<Result<_, _>>()?;
+    edit.tables.put(LEASES, &lease.0, &false);
+    for ((_, id), file) in rows {
+        let Some(file) = file.filter(|file| settled.contains(file)) else { continue };
+        let hold = Hold { lease, id: HoldId(id) };
+        permits::abandon(edit.tables, file, hold)?;
+        if kept.contains(&file) {
+            permits::end(edit.tables, file, hold)?;
+        } else {
+            release(edit.tables, hold, Some(file))?;
+        }
+    }
+    Ok(())
 }
 
 /// The holds on a deleted file, if it would be buried without them. Otherwise none.
@@ -120,13 +145,14 @@ pub fn check(tables: &Tables, hold: Hold) -> Result<(), Stop> {
     Ok(require(is_unused(tables, hold)?, Refusal::Invalid)?)
 }
 
+/// Whether the lease has neither ended nor lapsed in part.
 pub fn exists(tables: &Tables, lease: LeaseId) -> Result<bool, vault::Error> {
-    Ok(tables.get(LEASES, &lease.0)?.is_some())
+    Ok(tables.get(LEASES, &lease.0)? == Some(true))
 }
 
 /// Adds a lease of the era before, which stands for those that the service has forgotten. Nobody renews it.
 pub fn begin_era(tables: &mut Tables, era: protocol::history::Era) {
-    tables.put(LEASES, &(era.base() - 1), &());
+    tables.put(LEASES, &(era.base() - 1), &true);
 }
 
 pub fn has_lease_below(tables: &Tables, id: u64) -> Result<bool, vault::Error> {

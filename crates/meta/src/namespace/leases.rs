@@ -9,6 +9,9 @@
 //!
 //! An exclusive lock may be a lock file's, so its holder has every file that it holds open fenced.
 //!
+//! One file's fence can wait for a silent server. The other files then go through the same steps by themselves, and the
+//! first such commit ends the lease for its client. Only the exclusive locks wait for the last file.
+//!
 //! A truncate under a lock is either committed before the lock passes on, or refused: it names a hold, which ends
 //! with the lease, and which a client that gives up on the truncate closes. A committed one cannot be stopped, so no
 //! grant is told to its client until the file's committed truncates are complete.
@@ -39,6 +42,8 @@ const TICK: Duration = Duration::from_secs(1);
 const LAPSE_TICKS: u64 = LEASE_TIME.as_secs() / TICK.as_secs() + 1;
 /// How long a renewal waits for its reply. At least 2, so that a whole proof of leadership follows it.
 const RENEWAL_TICKS: u64 = 3;
+/// A lapse that has taken this long looks for files that can go ahead of the rest, and so on at this interval.
+const PARTIAL_LAPSE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Files, each listed once with each of its groups.
 type ToFence = Vec<(FileId, GroupId)>;
@@ -239,12 +244,40 @@ impl Leases {
                 biased;
                 fenced = self.cluster.fence(&groups) => fenced?,
                 deposed = self.bury_deleted(&groups) => return deposed,
+                deposed = self.release_settled(groups.clone(), &leases) => return deposed,
             }
         }
         let end = |&lease| self.leader.propose(None, Command::new(&self.leader, Change::LapseLease(lease)));
         try_join_all(leases.iter().map(end)).await?;
         leases.into_iter().for_each(|lease| self.forget(lease));
         Ok(())
+    }
+
+    /// Fences by themselves the files that look settled, and takes them from the leases. Returns only when this node has
+    /// ceased to lead.
+    async fn release_settled(&self, mut waiting: ToFence, leases: &[LeaseId]) -> Result<(), Deposed> {
+        loop {
+            tokio::time::sleep(PARTIAL_LAPSE_INTERVAL).await;
+            let unsettled = self.cluster.unsettled_files(&waiting).await?;
+            let (stuck, ready): (ToFence, ToFence) =
+                waiting.iter().partition(|(file, _)| unsettled.contains(file));
+            if ready.is_empty() {
+                continue;
+            }
+            // One of them may get stuck yet, and the next look then leaves it out.
+            let Ok(fenced) = tokio::time::timeout(LEASE_TIME, self.cluster.fence(&ready)).await else {
+                continue;
+            };
+            fenced?;
+            let settled = BTreeSet::from_iter(ready.iter().map(|&(file, _)| file));
+            let release = |&lease| {
+                let kept = self.memory.lock().guarding_files(lease, &settled);
+                let change = Change::LapseInPart { lease, settled: settled.clone(), kept };
+                self.leader.propose(None, Command::new(&self.leader, change))
+            };
+            try_join_all(leases.iter().map(release)).await?;
+            waiting = stuck;
+        }
     }
 
     /// A fence can wait for an operator, beside a write in doubt. Deleting the file must end that wait, though the leases
@@ -278,6 +311,12 @@ impl Memory {
         }
         self.files.retain(|_, locks| locks.clients().next().is_some());
         Ok(())
+    }
+
+    /// Those of `files` on which a lease may have a lock that guards other files too.
+    fn guarding_files(&self, lease: LeaseId, files: &BTreeSet<FileId>) -> BTreeSet<FileId> {
+        let guards = |file: &FileId| self.files.get(file).is_some_and(|it| it.may_guard_others_for(lease));
+        files.iter().copied().filter(guards).collect()
     }
 
     /// A lease that is new to this leader starts with its full time.

@@ -81,6 +81,12 @@ enum Change {
     Exchange(Exchange),
     /// Buries a deleted file that only these lapsing leases hold open.
     BuryAbandoned(FileId, BTreeSet<protocol::namespace::LeaseId>),
+    /// Lets a lapsing lease's other files go, while some wait for a write in doubt: see [`holds::lapse_in_part`].
+    LapseInPart {
+        lease: protocol::namespace::LeaseId,
+        settled: BTreeSet<FileId>,
+        kept: BTreeSet<FileId>,
+    },
 }
 
 impl Change {
@@ -163,6 +169,9 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         Change::Retake(call) => encode(holds::retake(edit, call)),
         Change::EndLease(call) => encode(holds::end_lease(edit, call.0)),
         Change::LapseLease(lease) => encode(holds::lapse(edit, lease)),
+        Change::LapseInPart { lease, settled, kept } => {
+            encode(holds::lapse_in_part(edit, lease, &settled, &kept))
+        }
         Change::BuryAbandoned(file, lapsing) => encode(holds::bury_abandoned(edit, file, &lapsing)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
         Change::LinkOrphan(call) => encode(salvage::link(edit, call)),

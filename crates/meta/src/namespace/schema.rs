@@ -21,8 +21,8 @@ pub const ENTRIES: Table<(u64, Vec<u8>), Child> = Table::new(50);
 pub const LISTINGS: Table<(u64, u64), Entry> = Table::new(51);
 /// By inode and attribute name.
 pub const XATTRS: Table<(u64, Vec<u8>), Vec<u8>> = Table::new(52);
-/// By lease.
-pub const LEASES: Table<u64, ()> = Table::new(53);
+/// By lease: whether it still stands. One that does not has lapsed, and keeps the files whose writes are not settled yet.
+pub const LEASES: Table<u64, bool> = Table::new(53);
 /// By lease and hold: the file, or `None` for a close that came before its open.
 pub const HOLDS: Table<(u64, u64), Option<FileId>> = Table::new(54);
 /// By file, whether the hold is write-only, lease and hold.

@@ -112,7 +112,10 @@ fn decide(
     Finding { header, evidence, verdict, may_fill, .. }: &Finding,
 ) -> Answer<Option<Decision>> {
     let is_source = |&seat: &Seat| evidence.may_supply(seat) || !post.group.member(seat).formers.is_empty();
-    let sources = post.group.code.seats().filter(is_source).count();
+    // A record with no bytes, as from `fallocate`, needs no fragment to be filled in. But k members must know of it, or
+    // the other m + 1 could report its file as settled, and let a lock pass on, while the fills are on their way.
+    let knowers = if header.range().is_empty() { evidence.knowers() } else { 0 };
+    let sources = post.group.code.seats().filter(is_source).count().max(knowers);
     let fitting = match verdict {
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
