@@ -38,7 +38,8 @@ with its sabotage `WriteUnderBar`, and `model/check truncates-`. Drawn seeds kil
 - A file's writes wait while it is truncated: about 2 s if the caller dies, up to 10 s if one of its groups is down, and until the metadata service
   is back if that goes down between the bar and the cut.
 - After a restore, a file that was being truncated takes no writes until each of its servers is up, replaced or removed. That can need an operator.
-- Truncates of one file to different lengths take turns, where they used to merge. Those to one length share a cut.
+- Truncates of one file to different lengths take turns, where they used to merge. Those to one length share a cut. On simulated
+  machines, 512 ranks that open one file with `O_TRUNC` take one bar and under 50 ms, and 512 different lengths take 20 s.
 - Each open file pays one more round for its first write after another node's truncate. An append and a `fallocate` ask one group twice, at once.
 - A lifted bar leaves one row and its log entry on each member. The next bar or cut replaces them, so they do not add up.
 - The wire and disk formats change.

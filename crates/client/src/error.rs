@@ -9,6 +9,9 @@ pub enum Error {
     /// The deadline passed.
     #[error("too few storage servers answered before the deadline; see `stripeline status`")]
     Unavailable,
+    /// An append was held up while the file was truncated and compacted, and can no longer be stored where it belongs.
+    #[error("the file was truncated during the append")]
+    Overtaken,
     /// The file has a tombstone.
     #[error("the file was deleted")]
     Stale,
@@ -45,7 +48,11 @@ impl Error {
     /// What a system call reports.
     pub fn errno(&self) -> i32 {
         match self {
-            Self::Unavailable | Self::UnknownGroup(_) | Self::Meta(_) | Self::CallerGone => libc::EIO,
+            Self::Unavailable
+            | Self::Overtaken
+            | Self::UnknownGroup(_)
+            | Self::Meta(_)
+            | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
             Self::Lost(_) => libc::EIO,
             Self::Stale => libc::ESTALE,

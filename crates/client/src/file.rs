@@ -208,12 +208,28 @@ impl File {
 
     /// Like [`Self::write`], for any number of bytes: they are encoded and sent a few chunks at a time.
     pub async fn write_all(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_pinned(offset, bytes, None).await
+    }
+
+    /// Writes at the end of the file, and returns that offset. The caller must keep other appends out.
+    ///
+    /// The records stay in the generation that was measured. So a truncate that comes between the two steps is ordered
+    /// after the append, and cuts it off. If they moved on, they would lie beyond the new end, after a hole.
+    pub(crate) async fn write_at_end(&self, bytes: &[u8]) -> Result<u64> {
+        let Reach { generation, end } = self.reach_past_bars().await?;
+        match self.write_pinned(end, bytes, Some(generation)).await {
+            Err(Error::Overtaken) if self.measure().await?.size <= end => Ok(end),
+            outcome => outcome.map(|()| end),
+        }
+    }
+
+    async fn write_pinned(&self, offset: u64, bytes: &[u8], pinned: Option<Generation>) -> Result<()> {
         let pieces = stream::iter(self.shared.layout.pieces(span(offset, bytes.len())?)).map(Ok);
         let change = self.begin_change()?;
         pieces
             .try_for_each_concurrent(PIPELINE, |piece| {
                 let draft = self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity);
-                self.store(draft, change.as_ref())
+                self.store(Draft { pinned, ..draft }, change.as_ref())
             })
             .await?;
         change.into_iter().for_each(Change::conclude);
@@ -237,7 +253,7 @@ impl File {
     }
 
     /// The size, for a change that depends on it. No truncate whose caller had gone before this call can still alter it.
-    pub(crate) async fn reach_past_bars(&self) -> Result<Reach> {
+    async fn reach_past_bars(&self) -> Result<Reach> {
         let Shared { servers, id, layout, .. } = &*self.shared;
         let unbarred = READER.scope(self.user, servers.outlast_bars(*id, layout.first_group())).boxed();
         let (generation, mut outline) = futures::try_join!(unbarred, self.survey(Route::Direct).boxed())?;
@@ -337,7 +353,14 @@ impl File {
         let code = self.shared.layout.code_at(piece.chunk.start);
         let stripe = Stripe { code, chunk: piece.chunk, range: piece.range.clone(), salt };
         let fragments = stripe.encode_in(bytes, allocate);
-        Draft { user: self.user, group: piece.group, fragments, stripe, held_back: Default::default() }
+        Draft {
+            user: self.user,
+            group: piece.group,
+            fragments,
+            stripe,
+            held_back: Default::default(),
+            pinned: None,
+        }
     }
 
     /// Has the first group note that the file goes beyond it, unless it has already.

@@ -73,6 +73,8 @@ pub(crate) struct Draft {
     pub(crate) stripe: Stripe,
     pub(crate) fragments: Vec<Bytes>,
     pub(crate) held_back: HeldBack,
+    /// The generation that it must stay in, because its offset is a size that was measured then.
+    pub(crate) pinned: Option<Generation>,
 }
 
 /// Why members have refused a record for the time being.
@@ -88,8 +90,14 @@ impl Draft {
         !self.stripe.range.is_empty() && !sabotaged(Sabotage::SkipIntent)
     }
 
-    /// Runs the record's write until the deadline. Waiting for a reader's lease or a truncate is no fault, so a write that has met
-    /// one gets that much longer. A write that ran out of time while it waited at a limit names the limit.
+    /// Whether a version comes after a truncate that this record must come before.
+    fn precedes(&self, version: Version) -> bool {
+        self.pinned.is_some_and(|pinned| pinned < version.generation)
+    }
+
+    /// Runs the record's write until the deadline. Waiting for a reader's lease or a truncate is no fault, so a write
+    /// that has met one gets that much longer. A write that ran out of time while it waited at a limit names
+    /// the limit.
     pub(crate) async fn in_time(
         &self,
         servers: &Servers,
@@ -160,7 +168,15 @@ impl Writer {
             if !sabotaged(Sabotage::WriteForDeadCaller) {
                 Liveness::check()?;
             }
-            send(servers, roster, header, &draft.fragments, &draft.held_back, mode, holders).await
+            let mut heard =
+                send(servers, roster, header, &draft.fragments, &draft.held_back, mode, holders).await?;
+            if draft.precedes(heard.floor) {
+                return Err(Error::Overtaken.into());
+            }
+            if draft.precedes(heard.highest) {
+                heard.highest = Version::default();
+            }
+            Ok::<_, Stop>(heard)
         };
         let mut header = self.header(servers, roster, draft, Version::default());
         let first = attempt(&header, self.first_mode(draft), Acks::new()).await?;
@@ -213,7 +229,11 @@ impl Writer {
         let mut header = Header {
             file: self.file,
             user: draft.user,
-            version: Version { epoch: roster.group.epoch, ..*last },
+            version: Version {
+                generation: draft.pinned.unwrap_or(last.generation),
+                epoch: roster.group.epoch,
+                ..*last
+            },
             epoch: roster.group.epoch,
             time,
             stripe: draft.stripe.clone(),

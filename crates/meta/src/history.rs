@@ -93,7 +93,9 @@ pub(crate) fn apply(tables: &mut Tables, command: Command) -> Result<Stamp, Erro
             let recovered = (recovery != before.recovery).then_some(before.stamp.era);
             let announced = (announced > before.stamp.era).then_some(announced);
             let forgotten = forgotten_era(tables, &stamps)?.max(recovered).max(announced);
-            tables.put(LEADERSHIPS, &before.stamp.leadership, &before.stamp.position);
+            // This command has been counted already, and is not the old leadership's. Counting it would hide the loss
+            // of exactly one command, such as the commit of a truncate.
+            tables.put(LEADERSHIPS, &before.stamp.leadership, &before.stamp.position.saturating_sub(1));
             tables.put(PRESENT, &(), &Present { stamp: Stamp { leadership, ..before.stamp }, recovery });
             move_past(tables, forgotten)?;
         }

@@ -100,7 +100,7 @@ impl Excuses {
         };
         match call.error {
             Error::Full | Error::Refused(Refusal::NoSpace) => call.needs_space && met(&Target::Space),
-            // Only a truncate that would make its file longer gets this.
+            // Only a truncate that frees nothing gets this.
             Error::Refused(Refusal::ServersFull) => met(&Target::Space),
             Error::Unavailable | Error::Meta(_) => was_delayed() || awaited_a_peer(),
             // It is also the error of a call under a lock that waited in vain for a renewal.

@@ -42,6 +42,29 @@ pub(crate) async fn flush_after_lapse(cluster: &Cluster, workload: &Workload) ->
         .map_or(Ok(()), |()| Err(Failure::Error("a lost write was synced without an error".into())))
 }
 
+/// A node that does not have the file open truncates it, while another has a write in its buffer.
+pub(crate) async fn truncate_by_name(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let options = client::Options { buffered: true, ..client::Options::default() };
+    let connect = async |name| {
+        let (host, key) = (cluster.world.node(name).boot(), cluster.key.clone());
+        let meta = [format!("{}:1", cluster.with_role(Role::Meta)[0].node.name())];
+        client::Client::connect(&host, &meta, key, options.clone()).await.expect("all is well")
+    };
+    let (holder, other) = (connect("holder").await, workload.worker(cluster).await);
+    let file = holder.create_path("log", Default::default()).await.expect("all is well");
+    file.write(0, b"buffered").await.expect("all is well");
+    other.client.truncate(file.id(), 0).await.expect("all is well");
+    file.sync().await.expect("all is well");
+    let left = file.read(0, 100).await.expect("all is well");
+    holder.unlink(client::namespace::ROOT, b"log").await.expect("all is well");
+    holder.shutdown().await;
+    if left.is_empty() {
+        Ok(())
+    } else {
+        Err(Failure::Error("a buffered write outlived a later truncate".into()))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -95,10 +95,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::FlushAfterLapse | Sabotage::FenceNoBuffers => {
             stage(seed, Tracing::Off, permits::plan, permits::flush_after_lapse)
         }
-        Sabotage::OpenWithoutRecall
-        | Sabotage::BufferBesideReader
-        | Sabotage::ReopenSilently
-        | Sabotage::TruncateUnderBuffers => simulate(seed, Tracing::Off, Plan::draw_buffered),
+        Sabotage::OpenWithoutRecall | Sabotage::BufferBesideReader | Sabotage::ReopenSilently => {
+            simulate(seed, Tracing::Off, Plan::draw_buffered)
+        }
+        Sabotage::TruncateUnderBuffers => stage(seed, Tracing::Off, permits::plan, permits::truncate_by_name),
         _ => simulate(seed, Tracing::Off, Plan::draw),
     }
 }

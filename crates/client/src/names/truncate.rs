@@ -3,13 +3,18 @@
 //! The request that commits is sent only after the bar is complete, and only for a caller that still lives. So if the
 //! caller dies, either nothing was sent, or every later write waits for the outcome. See [`RaiseBar`].
 
+use std::time::Duration;
+
 use protocol::FileId;
 use protocol::namespace::{AwaitCut, Bar, Body, Inode, RaiseBar, Refusal};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Client;
 use super::open::Committed;
 use crate::{Error, Liveness, Result};
+
+/// How long to try to find out whether a file on full servers is empty already.
+const MEASURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a request truncates.
 pub(super) struct Truncate {
@@ -73,11 +78,18 @@ impl Client {
             match self.meta().call(call).await? {
                 Ok(Some(bar)) => return Ok(bar),
                 Ok(None) => {}
-                Err(Refusal::ServersFull) if !shortens && Box::pin(self.stat(id)).await?.size >= size => {
-                    shortens = true
-                }
+                Err(Refusal::ServersFull) if !shortens && self.shortens(id, size).await? => shortens = true,
                 Err(refusal) => return Err(refusal.into()),
             }
+        }
+    }
+
+    /// A write in doubt can keep a file from being measured, and must not keep it from being emptied.
+    async fn shortens(&self, id: FileId, size: u64) -> Result<bool> {
+        let is_long_enough = Box::pin(async { Ok(self.stat(id).await?.size >= size.max(1)) });
+        match size {
+            0 => timeout(MEASURE_TIMEOUT, is_long_enough).await.unwrap_or(Ok(true)),
+            _ => is_long_enough.await,
         }
     }
 

@@ -42,10 +42,6 @@ impl Handle {
     }
 
     async fn write_at_end(self, bytes: &[u8], _change: Option<Change>) -> Result<u64> {
-        let append = async {
-            let end = self.file().reach_past_bars().await?.end;
-            self.file().write_all(end, bytes).await.map(|()| end)
-        };
-        self.around_buffer(WHOLE_FILE, append).await
+        self.around_buffer(WHOLE_FILE, self.file().write_at_end(bytes)).await
     }
 }

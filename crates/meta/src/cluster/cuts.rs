@@ -86,6 +86,11 @@ pub fn generation(tables: &Tables, file: FileId) -> Result<Generation, Error> {
     Ok(tables.get(GENERATIONS, &file.0)?.unwrap_or_default())
 }
 
+/// Whether a cut to this length would take the place of the file's last one on the members, and so add no row there.
+pub fn replaces_last_cut(tables: &Tables, file: FileId, size: u64) -> Result<bool, Error> {
+    Ok(numbers(tables, file)?.used.is_some_and(|cut| size <= cut.size))
+}
+
 /// Commits a bar, unless the file has a step under way.
 pub fn raise(
     tables: &mut Tables,

@@ -48,7 +48,7 @@ use std::time::Duration;
 
 pub use capacity::Capacity;
 pub use command::{Command, apply};
-pub use cuts::{generation, pending as pending_cut, shared_cut, truncate};
+pub use cuts::{generation, pending as pending_cut, replaces_last_cut, shared_cut, truncate};
 pub use graves::{bury, is_buried};
 pub use layouts::{choose_layout, groups_fit_layout};
 pub use restore::{addresses, begin_era, forgotten_era, in_use_again, learn};

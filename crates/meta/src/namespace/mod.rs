@@ -144,6 +144,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
     if let Some(lease) = command.caller.locks_under
         && !command.change.only_opens_to_read()
         && !holds::exists(tables, lease)?
+        && !(command.change.truncates() && sabotaged(Sabotage::AcceptLateTruncate))
     {
         return encode::<()>(Err(Refusal::LockLost.into()));
     }

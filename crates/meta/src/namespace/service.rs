@@ -143,8 +143,8 @@ impl Service {
         }
     }
 
-    /// Each truncate that makes a file longer leaves a row on every member, which a member cannot refuse once the
-    /// cut is committed. So this is where full servers stop it.
+    /// A file's first cut, and each that lies beyond the last, leaves a row on every member. A member cannot refuse a cut
+    /// that is committed, so this is where full servers stop those that free nothing.
     async fn raise_bar(&self, sender: &Credentials, call: RaiseBar) -> Result<Answer<Option<Bar>>, Deposed> {
         if !sender.is_root() {
             return Ok(Err(Refusal::NotPermitted));
@@ -153,7 +153,9 @@ impl Service {
             Ok(groups) => groups,
             Err(refusal) => return Ok(Err(refusal)),
         };
-        if call.size > 0 && !call.shortens && self.cluster.are_full(&groups)? {
+        let adds_no_row =
+            self.leader.peek(|tables| cluster::replaces_last_cut(tables, call.id, call.size))?;
+        if !adds_no_row && !call.shortens && self.cluster.are_full(&groups)? {
             return Ok(Err(Refusal::ServersFull));
         }
         self.cluster.raise_bar(&call, &groups).await.map(Ok)

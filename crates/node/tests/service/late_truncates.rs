@@ -53,7 +53,7 @@ impl Scene {
     }
 
     /// The caller dies with its request to commit held up on the way to the leader.
-    async fn kill_with_request_held_up(&self, site: &Site, way: usize) {
+    pub async fn kill_with_request_held_up(&self, site: &Site, way: usize) {
         let hold_up = async {
             site.world.next_rare("bar complete").await;
             site.world.cut(&self.machine, &self.leader);
@@ -245,5 +245,58 @@ fn a_client_that_is_slower_than_a_bar_stands_still_truncates() {
         }
         assert_eq!(site.world.count_rare("truncate missed its bar"), 1);
         assert_eq!(scene.contents().await, b"");
+    });
+}
+
+#[test]
+fn an_append_beside_a_truncate_lands_before_it_or_after_it_and_leaves_no_hole() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        // The truncate fits between the append's look at the size and its write.
+        site.world.node("b").set_link_latency(Some(Latency { usual: 30, slow_share: 0.0, slow: 0 }));
+        for (millis, size) in
+            (0..400).step_by(10).flat_map(|millis| [0, 10, 28, 40].map(|size| (millis, size)))
+        {
+            let truncate = async {
+                sleep(seconds(millis) / 1000).await;
+                scene.client.truncate(scene.dying.id(), size as u64).await.unwrap();
+            };
+            join(scene.next.append(b"line"), truncate).await.0.unwrap();
+            let resized = |bytes: &[u8]| [bytes, &[0; 40]].concat()[..size].to_vec();
+            let orders = [resized(&[OLD, b"line"].concat()), [&resized(OLD), &b"line"[..]].concat()];
+            let bytes = scene.contents().await;
+            assert!(orders.contains(&bytes), "to {size} after {millis} ms: {bytes:?}");
+            scene.empty(0).await.unwrap();
+            scene.next.write(0, OLD).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn on_full_servers_a_file_can_be_shortened_but_truncates_that_free_nothing_are_refused() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let empty = scene.client.create_path("empty", OpenOptions::default()).await.unwrap();
+        let big = scene.client.create_path("big", OpenOptions::default()).await.unwrap();
+        big.write_all(0, &vec![1; 16 << 20]).await.unwrap();
+        sleep(seconds(5)).await;
+        for server in ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name)) {
+            // That is less than the reserve.
+            server.set_capacity(server.used() + (400 << 10));
+        }
+        sleep(seconds(5)).await;
+        let errno = async |file: &Handle, size| {
+            scene
+                .client
+                .truncate(file.id(), size)
+                .await
+                .err()
+                .map(|error| std::io::Error::from_raw_os_error(error.errno()).kind())
+        };
+        let no_space = Some(std::io::ErrorKind::StorageFull);
+        assert_eq!([errno(&scene.dying, 100).await, errno(&empty, 0).await], [no_space; 2]);
+        assert_eq!([errno(&scene.dying, 20).await, errno(&scene.dying, 21).await], [None, no_space]);
+        assert_eq!(scene.contents().await, OLD[..20]);
+        assert_eq!([errno(&scene.dying, 0).await, errno(&scene.dying, 0).await], [None; 2]);
     });
 }

@@ -16,6 +16,7 @@ mod locks;
 mod losses;
 mod opens;
 mod permits;
+mod restored_truncates;
 mod site;
 mod truncates;
 mod voters;

@@ -336,7 +336,7 @@ pub struct RaiseBar {
     pub lease: Option<LeaseId>,
     /// How many bars this call has had that were lifted before it could use them. Each makes the next stand longer.
     pub missed: u8,
-    /// Whether the client has found the file to be at least this long. Otherwise full servers refuse the truncate.
+    /// Whether the client has found the file to be at least this long, and not empty. Otherwise full servers may refuse.
     pub shortens: bool,
 }
 
