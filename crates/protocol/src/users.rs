@@ -21,6 +21,9 @@ pub enum Limit {
     /// The port dropped a connection.
     #[error("connections that send or read too slowly")]
     SlowPeer,
+    /// A mount sends the user's requests again, so that they wait there and not in memory that all users share.
+    #[error("too many requests that wait for the user's turn")]
+    Backlog,
     /// A guest asked for something that its capability does not allow.
     #[error("requests that its capability does not allow")]
     Denied,

@@ -45,7 +45,7 @@ impl Handler for Server {
             return ready(refuse(Refusal::NotReady)).boxed();
         }
         if let Some(user) = caller.user() {
-            let share = self.shares.of(user);
+            let share = self.shares.of_guest(user);
             return self.serve_guest(caller.clone(), share, message).boxed();
         }
         let opened = self.open(&message.head).and_then(|(user, request)| Ok((user, within_limits(request)?)));
@@ -55,12 +55,20 @@ impl Handler for Server {
             Err(refusal) => return ready(refuse(refusal)).boxed(),
         };
         let (share, file) = (self.shares.of(user), file_of_user_request(&request));
-        let reply = self.dispatch(caller.clone(), share.clone(), request, message.into_bulk());
+        let (head, bulk) = (message.head.len(), message.into_bulk());
+        let bytes = head + bulk.len();
+        let reply = self.dispatch(caller.clone(), share.clone(), request, bulk);
         if file.is_none() {
             return reply;
         }
         share.note_file(file);
-        async move { share.run(reply).await }.boxed()
+        async move {
+            share.run_unless_backlogged(bytes, reply).await.unwrap_or_else(|| {
+                share.count_refusal(Limit::Backlog, file);
+                refuse(Refusal::OverLimit(Limit::Backlog))
+            })
+        }
+        .boxed()
     }
 
     fn over_limit(&self, user: u32, limit: transport::Limit) {
@@ -295,14 +303,28 @@ impl Server {
         if lookup.floor.is_none() {
             share.note_active();
         }
-        let seen = self.on_file(lookup.at, lookup.file, |member, book| {
-            if let Some(holder) = lookup.lease
-                && let Err(refusal) = self.leases.lock().grant(holder, share.user, &lookup)
-            {
-                return Ok(Err(refusal));
-            }
-            Ok(book.look_up(&lookup, member.word())?.map(|found| (member.tenure, found)))
+        let read_book = || {
+            self.on_file(lookup.at, lookup.file, |member, book| {
+                if let Some(holder) = lookup.lease
+                    && let Err(refusal) = self.leases.lock().grant(holder, share.user, &lookup)
+                {
+                    return Ok(Err(refusal));
+                }
+                Ok(book.look_up(&lookup, member.word())?.map(|found| (member.tenure, found)))
+            })
+        };
+        let listed = share.list(|| {
+            let seen = read_book();
+            let records = match &seen {
+                // A compaction's lookups wait for the pace, and are few.
+                Ok(Seen { value: Ok((_, (found, _))), .. }) if lookup.floor.is_none() => {
+                    found.records.len() + found.cuts.len()
+                }
+                _ => 0,
+            };
+            (seen, records)
         });
+        let (seen, _listed) = listed.await;
         let (tenure, (mut found, wanted)) = self.answer(seen).await?;
         if found.records.len() > LONG_ANSWER {
             share.await_turn().await;
@@ -353,8 +375,15 @@ impl Server {
 
     async fn measure(&self, share: &Share, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
-        let extents =
-            join_all(groups.into_iter().map(|at| self.answer(self.extent(at, file, &mut room)))).await;
+        let listed = share.list(|| {
+            let seen = Vec::from_iter(groups.into_iter().map(|at| self.extent(at, file, &mut room)));
+            let beyond = seen.iter().flatten().flat_map(|seen| &seen.value).map(|extent| extent.beyond.len());
+            // Each group's answer takes memory too.
+            let records = beyond.sum::<usize>() + 4 * seen.len();
+            (seen, records)
+        });
+        let (seen, _listed) = listed.await;
+        let extents = join_all(seen.into_iter().map(|seen| self.answer(seen))).await;
         if extents.iter().flatten().map(|extent| extent.beyond.len()).sum::<usize>() > LONG_ANSWER {
             share.await_turn().await;
         }

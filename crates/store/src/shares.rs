@@ -9,6 +9,9 @@
 //! thread, even if the rest is idle. Such a flood also loads the index and the disk, which a request is not charged for.
 //!
 //! **The disk** serves its queue in order. So while another user is active, each user may have only so many bytes in it.
+//!
+//! **Memory** for a request from a mount comes out of budgets that all users share. So such a request never stands in a
+//! line behind its user's guests, and one that would wait long for its turn is refused.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,14 +20,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use protocol::FileId;
 use protocol::cluster::Traffic;
 use protocol::users::{Limit, LimitHit, UserLoad};
+use protocol::{FileId, Sighting};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A user counts as active for this long after a read or a write.
 const ACTIVE_FOR: Duration = Duration::from_secs(2);
@@ -48,6 +52,12 @@ const THROTTLED_REST_FACTOR: u32 = 9;
 const DISK_WINDOW: usize = 4 << 20;
 /// The least that one write or read counts for in that window.
 const DISK_COST_MIN: usize = 4 << 10;
+/// The memory that the lists of records in one user's answers may take, until they are encoded.
+const LISTS_BUDGET: usize = 16 << 20;
+/// A request from a mount that has waited this long for its turn is *late*.
+const LATE_AFTER: Duration = Duration::from_millis(500);
+/// The bytes of one user's late requests that may go on waiting. Each counts for at least [`DISK_COST_MIN`].
+const LATE_BUDGET: usize = 2 << 20;
 /// `status` names a user once the server has been healing that user's new writes for this long, with no gap as long.
 const WITHHELD_NOTABLE_AFTER: Duration = Duration::from_secs(10);
 /// The most users that one heartbeat names.
@@ -56,7 +66,7 @@ const MOST_REPORTED: usize = 64;
 /// Every user that has lately used this server.
 #[derive(Default)]
 pub(crate) struct Shares {
-    by_user: Mutex<BTreeMap<u32, Arc<Share>>>,
+    by_user: Mutex<BTreeMap<u32, Halves>>,
     activity: Arc<Mutex<Activity>>,
 }
 
@@ -68,14 +78,26 @@ struct Activity {
     onset: Arc<Notify>,
 }
 
+/// One user's share, as it serves mounts and as it serves guests. They have one account, and lines of their own.
+struct Halves {
+    mounts: Arc<Share>,
+    guests: Arc<Share>,
+}
+
 /// One user's share.
 pub(crate) struct Share {
     pub(crate) user: u32,
     activity: Arc<Mutex<Activity>>,
     /// The user's requests wait for their turn here, in order of arrival.
-    queue: tokio::sync::Mutex<()>,
+    queue: Arc<tokio::sync::Mutex<()>>,
+    /// A guest's requests wait here first, so that only one of them is in `queue`.
+    guest_line: Option<tokio::sync::Mutex<()>>,
     disk_window: Semaphore,
-    account: Mutex<Account>,
+    /// Held from before a list of records is built until it has been charged to `lists`.
+    listing: tokio::sync::Mutex<()>,
+    lists: Semaphore,
+    late: Semaphore,
+    account: Arc<Mutex<Account>>,
 }
 
 #[derive(Default)]
@@ -126,13 +148,31 @@ impl Activity {
 }
 
 impl Shares {
+    /// For requests that come from mounts and daemons.
     pub(crate) fn of(&self, user: u32) -> Arc<Share> {
-        let new = || {
-            let (queue, account) = Default::default();
-            let (activity, disk_window) = (self.activity.clone(), Semaphore::new(DISK_WINDOW));
-            Arc::new(Share { user, activity, queue, disk_window, account })
-        };
-        self.by_user.lock().entry(user).or_insert_with(new).clone()
+        self.by_user.lock().entry(user).or_insert_with(|| self.new_halves(user)).mounts.clone()
+    }
+
+    pub(crate) fn of_guest(&self, user: u32) -> Arc<Share> {
+        self.by_user.lock().entry(user).or_insert_with(|| self.new_halves(user)).guests.clone()
+    }
+
+    fn new_halves(&self, user: u32) -> Halves {
+        let (queue, account) = <(Arc<_>, Arc<_>)>::default();
+        let [mounts, guests] = [None, Some(Default::default())].map(|guest_line| {
+            Arc::new(Share {
+                user,
+                activity: self.activity.clone(),
+                queue: Arc::clone(&queue),
+                guest_line,
+                disk_window: Semaphore::new(DISK_WINDOW),
+                listing: Default::default(),
+                lists: Semaphore::new(LISTS_BUDGET),
+                late: Semaphore::new(LATE_BUDGET),
+                account: Arc::clone(&account),
+            })
+        });
+        Halves { mounts, guests }
     }
 
     /// Whether somebody other than `user` is reading or writing on this server.
@@ -156,11 +196,12 @@ impl Shares {
     /// The users who ran into a limit, and the busiest. Counting then starts again, and idle users are forgotten.
     pub(crate) fn take_loads(&self) -> Vec<(u32, UserLoad)> {
         let mut loads = Vec::new();
-        self.by_user.lock().retain(|&user, share| {
+        self.by_user.lock().retain(|&user, Halves { mounts: share, guests }| {
             let load =
                 Some(std::mem::take(&mut share.account.lock().load)).filter(|it| *it != UserLoad::default());
             loads.extend(load.map(|load| (user, load)));
-            load.is_some() || Arc::strong_count(share) > 1 || share.account.lock().is_worth_keeping()
+            let is_in_use = Arc::strong_count(share) > 1 || Arc::strong_count(guests) > 1;
+            load.is_some() || is_in_use || share.account.lock().is_worth_keeping()
         });
         loads.sort_by_key(|(_, load)| Reverse((load.hit.is_some(), load.busy_micros)));
         loads.truncate(MOST_REPORTED);
@@ -172,6 +213,43 @@ impl Share {
     /// Runs a request in the user's turn, and charges the user for the time that it takes.
     pub(crate) async fn run<T>(&self, request: impl Future<Output = T>) -> T {
         self.await_turn().await;
+        self.run_charged(request).await
+    }
+
+    /// The same for a request of `bytes` from a mount. `None` if it is late while another user is active, and too
+    /// much of this user's is late already. The mount sends it again.
+    pub(crate) async fn run_unless_backlogged<T>(
+        &self,
+        bytes: usize,
+        request: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (mut turn, mut late) = (pin!(self.await_turn()), None);
+        while timeout(LATE_AFTER, &mut turn).await.is_err() {
+            if late.is_none() && self.is_contended() {
+                late = Some(self.late.try_acquire_many(bytes.clamp(DISK_COST_MIN, LATE_BUDGET) as u32).ok()?);
+            }
+        }
+        drop(late);
+        Some(self.run_charged(request).await)
+    }
+
+    /// Calls `build`, which returns lists of records and their length. They count against the user until the permit is
+    /// dropped. Their length is not known beforehand, so while one waits for room, no other is built.
+    pub(crate) async fn list<T>(&self, build: impl FnOnce() -> (T, usize)) -> (T, SemaphorePermit<'_>) {
+        let _listing = match self.listing.try_lock() {
+            Ok(listing) => listing,
+            Err(_) => {
+                let listing = self.listing.lock().await;
+                self.await_turn().await;
+                listing
+            }
+        };
+        let (lists, records) = build();
+        let bytes = records.saturating_mul(size_of::<Sighting>()).min(LISTS_BUDGET);
+        (lists, self.lists.acquire_many(bytes as u32).await.expect("the budget is never closed"))
+    }
+
+    async fn run_charged<T>(&self, request: impl Future<Output = T>) -> T {
         let (mut request, mut overhead) = (pin!(request), REQUEST_OVERHEAD);
         poll_fn(|context| {
             let began = Instant::now();
@@ -184,6 +262,7 @@ impl Share {
 
     /// Waits until the user has paid for the time spent so far.
     pub(crate) async fn await_turn(&self) {
+        let _first_in_line = OptionFuture::from(self.guest_line.as_ref().map(|line| line.lock())).await;
         let _first_in_queue = self.queue.lock().await;
         if let Some(rest) = self.take_rest()
             && self.is_contended()
@@ -278,5 +357,49 @@ impl Share {
             account.rest += time * THROTTLED_REST_FACTOR;
         }
         account.load.busy_micros += micros;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+    use futures::future::join_all;
+    use futures::stream::FuturesUnordered;
+
+    use super::*;
+
+    /// Has a user's guest queue requests that each earn the longest rest, beside another user who is active.
+    async fn beside_a_backlog<T>(shares: &Shares, work: impl Future<Output = T>) -> T {
+        let guest = shares.of_guest(1);
+        guest.charge(REST_MAX);
+        let backlog =
+            FuturesUnordered::from_iter((0..1000).map(|_| guest.run(async { guest.charge(REST_MAX) })));
+        let neighbour = async {
+            loop {
+                shares.of(2).note_active();
+                sleep(ACTIVE_FOR / 2).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = neighbour => unreachable!(),
+            _ = backlog.count() => panic!("the work waited for the whole backlog"),
+            done = async { sleep(REST_MAX).await; work.await } => done,
+        }
+    }
+
+    /// S6.
+    #[tokio::test(start_paused = true)]
+    async fn requests_from_mounts_do_not_wait_for_a_guests_backlog_and_few_wait_at_all() {
+        let (shares, began) = (Shares::default(), Instant::now());
+        let share = shares.of(1);
+        let writes =
+            join_all((0..64).map(|_| share.run_unless_backlogged(1 << 20, async { share.charge(REST_MAX) })));
+        let served = beside_a_backlog(&shares, writes).await.into_iter().flatten().count();
+        assert!(
+            (2..=4).contains(&served) && began.elapsed() < REST_MAX * 8,
+            "{served} in {:?}",
+            began.elapsed()
+        );
     }
 }

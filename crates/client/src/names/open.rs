@@ -3,8 +3,8 @@
 
 use protocol::FileId;
 use protocol::namespace::{
-    Access, Attributes, Body, Contents, Create, Credentials, Grant, Hold, Intent, Open, OpenOptions, Opened,
-    Permissions, Place, Refusal,
+    Access, Attributes, Body, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
+    OpenOptions, Opened, Permissions, Place, Refusal,
 };
 
 use super::Client;
@@ -39,7 +39,11 @@ impl Client {
     pub async fn open_for(&self, id: FileId, access: Access) -> Result<Handle> {
         loop {
             if let Some(handle) = Handle::reopen(self, id) {
-                self.check_access(id, access).await?;
+                if !self.credentials().is_root() {
+                    let inode = self.ask(Describe(id)).await?;
+                    self.credentials().may_access(&inode.attributes, access)?;
+                    handle.note_only_owner(&inode);
+                }
                 return handle.declare_access(access).await.map(|()| handle);
             }
             let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent, bar: None });
@@ -176,6 +180,7 @@ impl Client {
         else {
             return Ok(None);
         };
+        handle.note_only_owner(&inode);
         handle.declare_access(access).await.map(|()| Some(handle))
     }
 

@@ -1,11 +1,12 @@
 //! An open file, and the guard that stops its I/O once a lock taken through it may have gone to someone else.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
-use protocol::namespace::{Attributes, Changes, Credentials, LeaseId, Refusal};
+use protocol::namespace::{Attributes, Body, Changes, Contents, Credentials, Inode, LeaseId, Refusal};
+use protocol::users::ROOT;
 use protocol::{FileId, Timestamp, wire};
 use transport::Credential;
 
@@ -24,6 +25,8 @@ pub(super) struct Opened {
     pub client: Client,
     pub watch: Arc<Watch>,
     file: File,
+    /// See [`protocol::namespace::Contents::only_owner`]. It is as of this open.
+    only_owner: OnceLock<u32>,
 }
 
 /// Watches over the locks of one descriptor.
@@ -63,9 +66,12 @@ impl Handle {
     ///
     /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
     /// to write while this client holds any lock on the file, or the user an exclusive one on any file.
-    /// Nor is there any while this client may buffer the file.
+    /// Nor is there any while this client may buffer the file. Only root and the file's only owner get one to read.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
-        let Opened { client, watch, file } = &*self.0;
+        let Opened { client, watch, file, only_owner } = &*self.0;
+        if right == Right::Read && user != ROOT && only_owner.get() != Some(&user) {
+            return None;
+        }
         let (key, patron) =
             client.patron().filter(|_| watch.allows_guests(right) && watch.buffer.is_empty())?;
         if right == Right::Write {
@@ -81,6 +87,13 @@ impl Handle {
         let capability = Capability { signature: key.mac(Terms::CONTEXT, &terms.for_guest(claim)), terms };
         let deadline = client.servers().options().deadline;
         Some(Pass { credential, capability, after, era: file.era()?, deadline })
+    }
+
+    /// Takes note of the inode by which this open was judged.
+    pub(crate) fn note_only_owner(&self, inode: &Inode) {
+        if let Body::File(Contents { only_owner: Some(owner), .. }) = inode.body {
+            self.0.only_owner.get_or_init(|| owner);
+        }
     }
 
     /// Another descriptor on a file that the client has open already.
@@ -129,7 +142,7 @@ impl Handle {
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
         let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened });
         let file = file.guarded(watch.clone()).for_user(user);
-        Self(Arc::new(Opened { client: client.clone(), file, watch }))
+        Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
     }
 }
 

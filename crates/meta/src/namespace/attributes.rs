@@ -22,6 +22,9 @@ pub fn set(edit: &mut Edit, call: SetAttributes) -> Result<Inode, Stop> {
     let cut = size.map(|size| truncate(edit, &node, &call, size)).transpose()?;
 
     let attributes = &mut node.attributes;
+    if let Detail::File { has_changed_owner, .. } = &mut node.detail {
+        *has_changed_owner |= uid != attributes.uid;
+    }
     (attributes.mode, attributes.uid, attributes.gid) = (mode, uid, gid);
     attributes.atime = atime.unwrap_or(attributes.atime);
     attributes.mtime = mtime.unwrap_or(attributes.mtime);

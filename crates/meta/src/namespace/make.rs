@@ -96,7 +96,11 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32,
             let striping = striping.or(inherited);
             let (layout, buffered) = (choose_layout(edit.tables, striping)?, striping.buffered == Some(true));
             let disjoint = striping.disjoint == Some(true);
-            Ok((Kind::File, 0, Detail::File { layout, mtime_order: edit.now, buffered, disjoint }))
+            Ok((
+                Kind::File,
+                0,
+                Detail::File { layout, mtime_order: edit.now, buffered, disjoint, has_changed_owner: false },
+            ))
         }
         Blueprint::Directory => {
             let parent = parent.attributes.id;

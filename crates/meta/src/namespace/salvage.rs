@@ -33,7 +33,13 @@ pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<St
     require(entries::child(edit.tables, &place)?.is_none(), Refusal::Exists)?;
     schema::count(edit.tables, |counts| counts.live_inodes += 1)?;
     // With no order of its own, the inode's mtime yields to that of the file's last write.
-    let detail = Detail::File { layout, mtime_order: Default::default(), buffered: false, disjoint: false };
+    let detail = Detail::File {
+        layout,
+        mtime_order: Default::default(),
+        buffered: false,
+        disjoint: false,
+        has_changed_owner: true,
+    };
     make::put_inode(edit, id, Kind::File, 0, FILE, detail);
     edit.attach(&place, id, Kind::File, None)?;
     Ok(format!("/{path}/{id}"))

@@ -64,7 +64,7 @@ pub struct Node {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Detail {
-    File { layout: Layout, mtime_order: Timestamp, buffered: bool, disjoint: bool },
+    File { layout: Layout, mtime_order: Timestamp, buffered: bool, disjoint: bool, has_changed_owner: bool },
     Directory(Directory),
     Symlink(Vec<u8>),
     Special,
@@ -115,9 +115,10 @@ impl Node {
     /// The inode as a client sees it.
     pub fn report(self, tables: &Tables) -> Result<Inode, Stop> {
         let body = match self.detail {
-            Detail::File { layout, mtime_order, buffered, disjoint } => {
+            Detail::File { layout, mtime_order, buffered, disjoint, has_changed_owner } => {
+                let only_owner = (!has_changed_owner).then_some(self.attributes.uid);
                 let generation = cluster::generation(tables, self.attributes.id)?;
-                Body::File(Contents { layout, generation, mtime_order, buffered, disjoint })
+                Body::File(Contents { layout, generation, mtime_order, buffered, disjoint, only_owner })
             }
             Detail::Directory(directory) => Body::Directory(directory.striping),
             Detail::Symlink(_) | Detail::Special => Body::Other,

@@ -179,6 +179,9 @@ pub struct Contents {
     pub buffered: bool,
     /// See [`Striping::disjoint`].
     pub disjoint: bool,
+    /// Its owner, if it has never had another. No other user but root may read its records, because they can
+    /// hold bytes that were overwritten or cut off before that user could read the file.
+    pub only_owner: Option<u32>,
 }
 
 impl Contents {

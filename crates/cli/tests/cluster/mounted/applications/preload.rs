@@ -226,8 +226,14 @@ fn as_root_another_user_takes_the_shortcut_to_what_is_theirs_and_to_nothing_else
         dd.args([format!("if={from}"), format!("of={to}"), "bs=1M".into()]).output().unwrap().status.success()
     };
     assert!(!copy("secret", "shared") && !copy("shared", "public"));
-    assert!(site.through_mounts(|| assert!(copy("public", "shared"))) < CHATTER);
+    // Another user's file is read through the kernel, and written around it.
+    let passed = site.through_mounts(|| assert!(copy("public", "shared")));
+    assert!((3 << 20..(3 << 20) + CHATTER).contains(&passed), "{passed} bytes went through the mounts");
     assert!(fs::read(site.mount(1).join("shared")).unwrap() == bytes);
+    fs::set_permissions(&mount, Permissions::from_mode(0o777)).unwrap();
+    assert!(copy("public", "own"));
+    assert!(site.through_mounts(|| assert!(copy("own", "own-too"))) < CHATTER);
+    assert!(fs::read(site.mount(1).join("own-too")).unwrap() == bytes);
 }
 
 #[test]

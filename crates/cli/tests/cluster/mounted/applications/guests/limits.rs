@@ -1,12 +1,11 @@
 //! A hostile user tries to take more than a share of the servers, or to hide space, beside an honest one.
 
-use std::cell::Cell;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use harness::Node;
 use protocol::WriterId;
 use protocol::users::Limit;
@@ -45,6 +44,11 @@ impl User {
     /// Opens a file that anyone may write, and takes aim at its first group.
     fn new(site: &Site, uid: u32, name: &str, right: Right) -> User {
         let path = site.mount(0).join(name);
+        if right == Right::Read {
+            // Only the user who made it gets such a capability.
+            fs::set_permissions(site.mount(0), std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+            as_user(uid, || open(&path));
+        }
         open(&path).set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o666)).unwrap();
         let file = as_user(uid, || File::options().read(true).write(true).open(&path).unwrap());
         let Ok(Told::Pass(pass)) = as_user(uid, || ask(&file, Question::Pass(right))) else {
@@ -257,27 +261,47 @@ async fn a_write_through_a_mount_waits_at_its_users_limit_and_then_succeeds() {
     assert!(user.group.epoch > epoch, "the write did not wait for the pile to be settled");
 }
 
+/// A reader of a file of its own that has a pile of records, in a group with the given server, and that server's seat.
+async fn reader_of_pile(site: &Site, uid: u32, server: Option<protocol::ServerId>) -> (User, Seat) {
+    for nth in 0.. {
+        let name = format!("pile-{uid}-{nth}");
+        let reader = User::new(site, uid, &name, Right::Read);
+        let is_wanted = |seat: &Seat| server.is_none_or(|server| reader.group.member(*seat).server == server);
+        if let Some(seat) = reader.group.code.seats().find(is_wanted) {
+            User::new(site, uid, &name, Right::Write).pile(seat, std::iter::repeat_n(0, 1000)).await;
+            return (reader, seat);
+        }
+    }
+    unreachable!("some group has that server")
+}
+
+fn lookup(user: &User, range: std::ops::Range<u32>) -> Lookup {
+    let (at, columns) = (user.group.at(), Default::default());
+    Lookup { at, file: user.id(), chunk: 0, range, columns, floor: None, lease: None }
+}
+
 #[tokio::test]
 async fn a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_one() {
+    const COUNTED: usize = 4000;
     let site = Site::new();
-    let owner = User::new(&site, ATTACKER + 2, "pile", Right::Write);
-    let [many, one] = [ATTACKER, VICTIM].map(|uid| User::new(&site, uid, "pile", Right::Read));
-    owner.pile(Seat(0), std::iter::repeat_n(0, 1000)).await;
-    // This reads the whole pile and returns none of it, so the server is the bottleneck.
-    let (at, columns) = (owner.group.at(), Default::default());
-    let lookup = Lookup { at, file: owner.id(), chunk: 0, range: 20..21, columns, floor: None, lease: None };
+    let many = reader_of_pile(&site, ATTACKER, None).await;
+    let one = reader_of_pile(&site, VICTIM, Some(many.0.group.member(many.1).server)).await;
 
-    let served = [Cell::new(0), Cell::new(0)];
-    let flood = async |user: &User, link: &Link, count: &Cell<usize>| {
-        while served[0].get() + served[1].get() < 4000 {
-            user.call_on(link, Seat(0), lookup.clone(), Bytes::new()).await.unwrap();
-            count.set(count.get() + 1);
-        }
+    // Each user sends at once more than is counted, so the server has a queue of both however slow this client is.
+    let call = |nth: usize, link| {
+        let (user, seat) = [&many, &one][nth];
+        // This reads the whole pile and returns none of it, so the server is the bottleneck.
+        user.call_on(link, *seat, lookup(user, 20..21), Bytes::new()).map(move |found| found.map(|_| nth))
     };
-    let links = Vec::from_iter((0..32).map(|_| many.connect(Seat(0))));
-    let floods = links.iter().cycle().take(32 * 16).map(|link| flood(&many, link, &served[0]));
-    join_all(floods.chain((0..32).map(|_| flood(&one, &one.links[0], &served[1])))).await;
-    assert!(served[1].get() * 3 > served[0].get(), "{served:?}");
+    let links = Vec::from_iter((0..32).map(|_| many.0.connect(many.1)));
+    let of_many = links.iter().cycle().take(4 * COUNTED).map(|link| call(0, link));
+    let of_one = (0..COUNTED).map(|_| call(1, &one.0.links[one.1.index()]));
+    let mut calls = stream::FuturesUnordered::from_iter(of_one.chain(of_many));
+    let mut served = [0, 0];
+    for _ in 0..COUNTED {
+        served[calls.next().await.unwrap().unwrap()] += 1;
+    }
+    assert!(served[1] * 3 > served[0], "{served:?}");
 }
 
 #[test]
@@ -477,4 +501,48 @@ fn top_names_the_user_and_the_file_behind_calls_through_a_mount() {
         };
         harness::wait_until("top to list both users", is_listed).unwrap();
     });
+}
+
+/// S4.
+#[test]
+fn only_root_and_a_files_only_owner_may_fetch_its_records() {
+    let (site, runtime) = (Site::new(), runtime());
+    let _entered = runtime.enter();
+    // It stays open, so that later opens on this mount share its hold.
+    let _owner = User::new(&site, VICTIM, "report", Right::Read);
+    let may_fetch = |uid| {
+        [0, 1].map(|mount| {
+            as_user(uid, || {
+                let file = open(&site.mount(mount).join("report"));
+                file.read_at(&mut [0], 0).unwrap();
+                ask(&file, Question::Pass(Right::Read)).is_ok()
+            })
+        })
+    };
+    assert_eq!([0, VICTIM, ATTACKER].map(may_fetch), [[true; 2], [true; 2], [false; 2]]);
+    for owner in [ATTACKER, VICTIM] {
+        std::os::unix::fs::chown(site.mount(1).join("report"), Some(owner), None).unwrap();
+        assert_eq!([0, VICTIM, ATTACKER].map(may_fetch), [[true; 2], [false; 2], [false; 2]]);
+    }
+}
+
+/// S5.
+#[tokio::test]
+async fn lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory() {
+    let site = Site::new();
+    let (user, seat) = reader_of_pile(&site, ATTACKER, None).await;
+    let address = &user.group.member(seat).address;
+    let server = (0..5).map(Node::Store).find(|&node| site.cluster.address(node) == *address).unwrap();
+    let peak_mebibytes = || {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", site.cluster.pid(server).unwrap())).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let before = peak_mebibytes();
+    let everything = Lookup { columns: user.group.code.seats().collect(), ..lookup(&user, 0..10) };
+    let calls = (0..14_000).map(|_| user.call(seat, everything.clone(), Bytes::new()));
+    // Without a bound, nearly all the lists are built before these few are answered.
+    stream::FuturesUnordered::from_iter(calls).take(1000).count().await;
+    assert!(peak_mebibytes() < before + 200, "it went from {before} to {} MiB", peak_mebibytes());
 }

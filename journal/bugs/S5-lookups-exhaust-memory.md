@@ -1,0 +1,24 @@
+# S5. A guest's lookups took a server's memory without bound
+
+Status: fixed
+
+## How it showed
+
+One connection sent 14,000 small lookups of a chunk with 2,000 records, and read the answers slowly. The server grew from 22 MiB to 1 GiB in 7 s.
+
+## Cause
+
+Each lookup built its list of records first, and then waited with it for a turn and for room. Only file data was reserved. Measures had the same shape.
+
+## Fix
+
+The lists of one user's lookups and measures are charged to a budget of 16 MiB until they are encoded (`Share::list`). A list's length is known only once it is built,
+so while one waits for room no other is begun. A user's guests and mounts have a budget each.
+
+## Test
+
+`lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory`.
+
+## Cost
+
+A lock and a semaphore for each lookup.
