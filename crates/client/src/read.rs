@@ -217,7 +217,7 @@ impl Reading<'_> {
                     break Err(Stop::Undecided(header));
                 }
                 // Enough have answered, but too few of them had caught up.
-                Err(Doubt::TooFew) if impatient && all_asked && answers.len() > code.m() => {
+                Err(Doubt::TooFew) if impatient && all_asked && answers.len() >= read_quorum(code) => {
                     break Err(Stop::Again);
                 }
                 Err(_) => {}

@@ -19,6 +19,11 @@ async fn identify(host: &Host, key: &ClusterKey, address: &str) -> Option<Proces
     wire::decode(&answer.reply).ok().filter(|_| answer.verdict == Verdict::Answered)
 }
 
+/// Whether this node answers at `address`.
+pub async fn is_running(host: &Host, key: &ClusterKey, node: ServerId, address: &str) -> bool {
+    identify(host, key, address).await.is_some_and(|process| process.node == node)
+}
+
 /// The check of a node that is about to listen. `previous` is the address at which its directory last ran.
 pub async fn check_vacant(
     host: &Host,

@@ -27,7 +27,7 @@ mod rendezvous;
 mod service;
 mod voters;
 
-pub use addresses::check_vacant;
+pub use addresses::{check_vacant, is_running};
 pub use cluster::Tuning;
 pub use command::apply;
 pub use greeter::WrongCluster;

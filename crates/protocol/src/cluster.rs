@@ -203,7 +203,7 @@ pub struct SeatReport {
     pub stranded: bool,
     /// Whether one of those can be neither filled in nor ruled out without the word of a former.
     pub needs_a_former: bool,
-    /// Whether it has marked every write of an earlier epoch that it knows of. It looks only while the group has formers.
+    /// Whether it has marked every write of an earlier epoch that it knows of.
     pub has_marked_earlier: bool,
     /// Whether it has a complete record that follows a truncate of which it has no cut.
     pub lacks_cut: bool,
@@ -305,6 +305,8 @@ pub struct Orders {
     pub stamp: Stamp,
     /// See [`SwitchCapabilities`].
     pub capabilities_off: bool,
+    /// The groups that no longer name the server, and that can do without the shard that it has kept.
+    pub free: Vec<At>,
 }
 
 /// The tombstones of a run of file ids.
@@ -369,10 +371,17 @@ pub struct Retire {
 pub enum Retirement {
     /// It is up: move everything off it, and give it no more.
     Drain,
-    /// It is down, and its data is lost: stop waiting for it, rebuild what it held, and then forget it.
+    /// It is down, and no acknowledged write needs it: stop waiting for it, rebuild what it held, and then forget it.
     Remove,
     /// Use it again.
     Cancel,
+    /// As `Remove`, whatever is lost by it. Its groups go on from what their other members have.
+    Force,
+}
+
+impl Retirement {
+    /// How long a server must have been silent before it is forced out.
+    pub const FORCE_SILENCE: std::time::Duration = std::time::Duration::from_secs(5);
 }
 
 /// Why a server cannot be retired.
@@ -422,5 +431,22 @@ pub enum Objection {
         needed: u64,
         /// The bytes that are free elsewhere.
         room: u64,
+    },
+    /// The other members cannot show that they have every write that it may have acknowledged.
+    #[error(
+        "that would lose data if it has the last copy of a write: in {groups} of its groups, the other members cannot \
+         show that they have every acknowledged write (in group {group}, {sound} can, and it takes {needed})"
+    )]
+    MayHoldLastCopy {
+        /// How many groups may need it.
+        groups: usize,
+        /// Those of them that have too few other members up to decode anything.
+        undecodable: usize,
+        /// The first of the groups.
+        group: GroupId,
+        /// How many of its members vouch for every write.
+        sound: usize,
+        /// How many it takes.
+        needed: usize,
     },
 }

@@ -30,7 +30,7 @@ pub struct Group {
 pub struct Member {
     /// Who it is.
     pub server: ServerId,
-    /// Where it listens. Empty once it is known to be lost: see [`Former::is_lost`].
+    /// Where it listens. Empty once an operator has removed it.
     pub address: String,
     /// The run that last registered. No other run of that server may act in this seat.
     pub boot: Boot,
@@ -40,6 +40,21 @@ pub struct Member {
     pub joined: Epoch,
     /// Those that had the seat before. They stay sources of its fragments until it is healed.
     pub formers: Vec<Former>,
+    /// See [`Former::forced`]. Such a member never acts in the seat again, and waits to be replaced.
+    pub forced: bool,
+}
+
+impl Member {
+    /// Whether the seat is empty: an operator has removed the member and all its formers.
+    pub fn is_vacant(&self) -> bool {
+        (self.forced || self.address.is_empty()) && self.formers.iter().all(Former::is_lost)
+    }
+
+    /// Whether the operator's word stands in for that of the seat's earlier holders, who can no longer be asked
+    /// whether they have left their epochs.
+    pub fn follows_forced_removal(&self) -> bool {
+        self.formers.iter().all(Former::is_lost) && self.formers.iter().any(|former| former.forced)
+    }
 }
 
 /// A server that has left a seat, and keeps what it held there.
@@ -47,14 +62,18 @@ pub struct Member {
 pub struct Former {
     /// Who it is.
     pub server: ServerId,
-    /// Where it listens.
+    /// Where it listens. Empty once an operator has removed it.
     pub address: String,
+    /// Whether an operator removed it by force, though the group may have needed it. The group has gone on without
+    /// the writes that only it knew of. So if it returns, its fragments are used but its word is not.
+    pub forced: bool,
 }
 
 impl Former {
-    /// Whether an administrator has removed it, or a new server has taken its address. Silence, however long, is no loss.
+    /// Whether an operator has removed it. Nothing else is a loss: not silence, however long, and not an empty
+    /// directory at its address, which may only mean that its disk is not mounted.
     pub fn is_lost(&self) -> bool {
-        self.address.is_empty()
+        self.forced || self.address.is_empty()
     }
 }
 
@@ -91,6 +110,22 @@ impl Group {
     /// Whether a server is still wanted as a source for a seat that it has left.
     pub fn has_former(&self, server: ServerId) -> bool {
         self.members.iter().flat_map(|member| &member.formers).any(|former| former.server == server)
+    }
+
+    /// Whether it has yet to recover from a forced removal.
+    pub fn has_forced_removal(&self) -> bool {
+        self.members.iter().any(|member| member.forced || member.formers.iter().any(|former| former.forced))
+    }
+
+    /// The seats that are [vacant](Member::is_vacant).
+    pub fn vacant_seats(&self) -> Seats {
+        self.code.seats().filter(|&seat| self.member(seat).is_vacant()).collect()
+    }
+
+    /// The vacant seats whose holders were removed by force. They count toward a fence, as having left every epoch.
+    pub fn forced_vacancies(&self) -> Seats {
+        let is_forced = |member: &Member| member.forced || member.follows_forced_removal();
+        self.vacant_seats().iter().filter(|&seat| is_forced(self.member(seat))).collect()
     }
 
     /// Whether it has a member for each seat, and a settler among them.

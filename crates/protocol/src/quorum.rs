@@ -63,6 +63,18 @@ impl Tally {
         self.has_witnesses(code.m())
     }
 
+    /// Whether a member that has inherited what these members know is caught up. None of them may be in a vacant seat.
+    ///
+    /// A vacant seat counts as the blank member that would fill it. After a forced removal there may be no witness set
+    /// any more, and then it is enough to have heard all that is left. Somebody must be left, though: with only blank
+    /// members, every file would read as a hole.
+    pub fn lets_catch_up(mut self, group: &Group) -> bool {
+        self.blank += group.vacant_seats().len();
+        let is_all_that_is_left =
+            self.size() >= group.code.n() && self.waiting == 0 && self.joining + self.caught_up > 0;
+        self.has_witness_set(group.code) || group.has_forced_removal() && is_all_that_is_left
+    }
+
     /// Whether one of them must know of a record that all but `m` - 1 members have held.
     fn has_witnesses(&self, m: usize) -> bool {
         self.caught_up >= m || self.caught_up + self.joining + self.blank.min(1) > m

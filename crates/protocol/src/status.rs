@@ -97,7 +97,7 @@ pub struct ServerStatus {
     pub seats: usize,
     /// The groups that it has left, and is still a source for.
     pub former_seats: usize,
-    /// Whether it is down, and some group cannot recover until it returns or `server remove` declares it lost.
+    /// Whether it is down, and some group cannot recover until it returns or `server remove --force` declares it lost.
     pub awaited: bool,
     /// Whether it votes in the metadata service.
     pub votes: bool,
@@ -119,6 +119,8 @@ pub struct ServerStatus {
     pub rates: Rates,
     /// What it has done since it started.
     pub traffic: Traffic,
+    /// The address that it had, if another directory has been started there in its place.
+    pub displaced_from: Option<String>,
 }
 
 /// What `status`, `fsck` and the log say of an [awaited](ServerStatus::awaited) server.
@@ -126,7 +128,7 @@ pub fn awaited_advice(id: ServerId, address: &str) -> String {
     format!(
         "server {id} ({address}) is awaited: it may have the only proof that a write was acknowledged, so some calls or \
          repairs wait for it. Start it again with its disk, or if that is lost for good run `stripeline server remove \
-         {id}`. Removing it can lose acknowledged writes if another server's disk was also lost or put back to an older copy"
+         {id} --force`. That can lose acknowledged writes if another server's disk was also lost or put back to an older copy"
     )
 }
 
@@ -226,6 +228,11 @@ impl Space {
     /// How much the server has taken of what it can have. What others keep on the disk counts as neither.
     pub fn percent_full(&self) -> u64 {
         (u128::from(self.used) * 100 / (u128::from(self.used) + u128::from(self.free)).max(1)) as u64
+    }
+
+    /// Whether a rebuild may put so many more bytes on the disk. The last twentieth is left to applications.
+    pub fn has_room_to_rebuild(&self, bytes: u64) -> bool {
+        self.free.saturating_sub(bytes) >= self.used.saturating_add(self.free) / 20 && bytes <= self.free
     }
 }
 

@@ -400,7 +400,7 @@ pub enum News {
 /// Part of what a member knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
-    /// The member's standing.
+    /// The member's standing. A former says `CaughtUp` only if it was so, and unfenced, when it left the seat in this run.
     pub standing: Standing,
     /// Whether it is a replacement that may not acknowledge writes yet.
     pub fenced: bool,

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use client::MetaLink;
 use host::Host;
+use protocol::ServerId;
 use protocol::meta::MIN_DOMAINS;
+use protocol::status::ServerStatus;
 use simhost::{Node, World};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -55,6 +57,8 @@ pub(crate) struct Cluster {
     made: Cell<usize>,
     /// The addresses of those that were taken away for good.
     pub(crate) scrapped: RefCell<Vec<String>>,
+    /// The servers whose disks are intact, but not mounted.
+    pub(crate) unmounted: RefCell<Vec<ServerId>>,
     /// Whether [`crate::operator`] acts.
     pub(crate) has_operator: Cell<bool>,
 }
@@ -72,6 +76,7 @@ impl Cluster {
             daemons,
             made,
             scrapped,
+            unmounted: RefCell::default(),
             has_operator,
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
@@ -103,6 +108,33 @@ impl Cluster {
         self.daemons.borrow_mut().retain(|other| !Rc::ptr_eq(other, daemon));
     }
 
+    /// Restarts a server without its disk, and again with it once `meanwhile` is over. What it has stored on the bare
+    /// mount point is then gone. Nothing happens unless the service lists the server as the one at its address.
+    pub(crate) async fn unmount_while(&self, daemon: &Daemon, meanwhile: impl Future<Output = ()>) {
+        let Ok(status) = crate::inspection::status(self).await else { return };
+        let Some(server) = status.servers.iter().find(|it| it.address == daemon.address()) else { return };
+        tracing::debug!("starts {} without its disk", daemon.node.name());
+        self.unmounted.borrow_mut().push(server.id);
+        daemon.node.power_off();
+        let disk = daemon.node.snapshot();
+        daemon.node.wipe();
+        meanwhile.await;
+        tracing::debug!("mounts the disk of {} again", daemon.node.name());
+        daemon.node.restore(disk);
+        // Until it has registered, the service still lists it as displaced.
+        let is_back = |it: &ServerStatus| it.id != server.id || it.displaced_from.is_none();
+        let registration = async {
+            while !crate::inspection::status(self).await.is_ok_and(|it| it.servers.iter().all(is_back)) {
+                sleep(SUPERVISOR_PAUSE).await;
+            }
+        };
+        // If it never does, the cluster's health will show that.
+        if tokio::time::timeout(crate::scenario::PATIENCE, registration).await.is_err() {
+            return;
+        }
+        self.unmounted.borrow_mut().retain(|&id| id != server.id);
+    }
+
     pub(crate) fn daemons(&self) -> Vec<Rc<Daemon>> {
         self.daemons.borrow().clone()
     }
@@ -125,9 +157,17 @@ impl Cluster {
 
     /// Keeps the supervisor from restarting a daemon for a while.
     pub(crate) async fn hold_down(&self, daemon: &Daemon, time: Duration) {
+        /// A scenario that ends in the middle of this must not keep the daemon down for good.
+        struct Hold<'a>(&'a Daemon);
+        impl Drop for Hold<'_> {
+            fn drop(&mut self) {
+                self.0.holds.update(|holds| holds - 1);
+            }
+        }
         daemon.holds.update(|holds| holds + 1);
+        let hold = Hold(daemon);
         sleep(time).await;
-        daemon.holds.update(|holds| holds - 1);
+        drop(hold);
         self.restart_if_stopped(daemon);
     }
 
@@ -142,7 +182,7 @@ impl Cluster {
             biased;
             never = restart => never,
             never = self.replace_rotten_disks() => never,
-            never = crate::operator::run(self) => never,
+            never = Box::pin(crate::operator::run(self)) => never,
         }
     }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use client::namespace::{Lock, LockFamily, LockMode, OpenOptions, Permissions, ROOT, Striping};
 use futures::future::join;
-use protocol::cluster::{Retire, Retirement};
+use protocol::cluster::{Objection, Retire, Retirement};
 use protocol::status::Health;
 use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
@@ -96,7 +96,9 @@ fn a_write_in_doubt_holds_up_only_its_bytes_and_its_lock_and_is_dropped_once_its
 
             let status = inspection::status(cluster).await.expect("the service is up");
             let server = status.servers.iter().find(|server| server.awaited).expect("it is awaited").id;
-            assert_eq!(cluster.service().call(Retire { server, how: Retirement::Remove }).await, Ok(Ok(())));
+            let retire = async |how| cluster.service().call(Retire { server, how }).await;
+            assert!(matches!(retire(Retirement::Remove).await, Ok(Err(Objection::MayHoldLastCopy { .. }))));
+            assert_eq!(retire(Retirement::Force).await, Ok(Ok(())));
             inspection::await_health(cluster).await?;
             assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT), "a size does not shrink");
             worker.read(0, SIZE + IN_DOUBT).await.expect("the write is ruled out");

@@ -36,6 +36,8 @@ mod plan;
 mod read_leases;
 #[cfg(test)]
 mod regressions;
+#[cfg(test)]
+mod removals;
 mod restores;
 mod scenario;
 #[cfg(test)]

@@ -1,7 +1,8 @@
-//! An operator who removes a server, as a careful one would: only if it has really been destroyed, and only once
-//! `status` has named it as awaited for a while.
+//! An operator who removes a server, as a careful one would: only if its disk has really been destroyed. Force is used
+//! only once `status` has named the server as awaited for a while.
 //!
-//! A run with one fault at a time has no operator, nor has a staged scenario unless it asks. Those must heal unaided.
+//! A run with one fault at a time has no operator while a fault lasts, nor has a staged scenario unless it asks. Those
+//! must heal unaided. Afterwards, a server that came back wiped is taken off the list, as `status` advises.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use client::VoterState;
 use protocol::cluster::{Retire, Retirement};
+use protocol::status::ServerStatus;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -53,17 +55,35 @@ async fn remove_servers(cluster: &Cluster) -> Infallible {
     let mut named_before = BTreeSet::new();
     loop {
         sleep(LOOK_EVERY).await;
-        if !cluster.has_operator.get() || cluster.scrapped.borrow().is_empty() {
+        if !cluster.has_operator.get() {
             continue;
         }
         let Ok(status) = inspection::status(cluster).await else { continue };
-        let awaited =
-            status.servers.iter().filter(|it| it.awaited && cluster.scrapped.borrow().contains(&it.address));
+        let is_destroyed =
+            |it: &ServerStatus| is_wiped(cluster, it) || cluster.scrapped.borrow().contains(&it.address);
+        let awaited = status.servers.iter().filter(|it| it.awaited && is_destroyed(it));
         let named: BTreeSet<_> = awaited.map(|server| server.id).collect();
         for &server in named.intersection(&named_before) {
-            let answer = cluster.service().call(Retire { server, how: Retirement::Remove }).await;
+            let answer = cluster.service().call(Retire { server, how: Retirement::Force }).await;
             tracing::debug!(rare = "awaited server removed", %server, ?answer);
         }
         named_before = named;
+        if status.servers.iter().any(|it| is_wiped(cluster, it)) {
+            remove_wiped(cluster).await;
+        }
     }
+}
+
+/// Asks, without force, for the removal of each server whose directory has been wiped.
+pub(crate) async fn remove_wiped(cluster: &Cluster) {
+    let Ok(status) = inspection::status(cluster).await else { return };
+    for server in status.servers.iter().filter(|it| is_wiped(cluster, it)) {
+        let answer = cluster.service().call(Retire { server: server.id, how: Retirement::Remove }).await;
+        tracing::debug!(server = %server.id, ?answer, "removes a server that was wiped");
+    }
+}
+
+/// Whether another directory runs in a server's place, and its own disk is not merely unmounted.
+fn is_wiped(cluster: &Cluster, server: &ServerStatus) -> bool {
+    server.displaced_from.is_some() && !cluster.unmounted.borrow().contains(&server.id)
 }

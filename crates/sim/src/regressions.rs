@@ -237,6 +237,7 @@ fn a_write_that_two_losses_leave_in_doubt_is_reported_and_unreadable_until_it_is
         let (servers, span) = (servers(cluster), cluster.plan.span);
         abandon_a_write(cluster, workload, &servers[4..]).await;
         servers[3..5].iter().for_each(Node::wipe);
+        cluster.has_operator.set(true);
         sleep(SECOND * 120).await;
 
         let mut worker = workload.worker(cluster).await;
@@ -273,6 +274,7 @@ fn a_truncate_that_two_losses_take_away_is_reported_until_the_file_is_truncated_
         worker.truncate(span).await.expect("one server may be silent");
         all[1].restore(image);
         all[2].wipe();
+        cluster.has_operator.set(true);
         all.iter().for_each(|server| server.reset_connections(1.0));
         traps::set_paths(cluster, true, &all[..1], &informers);
         traps::set_paths(cluster, true, &all[1..2], &all[3..]);
@@ -357,6 +359,7 @@ fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
             servers[4].kill();
             sleep(SECOND * 3).await;
             servers[3].wipe();
+            cluster.has_operator.set(true);
             sleep(SECOND * 10).await;
             servers[4].pause();
             servers[5].resume();
@@ -391,6 +394,7 @@ fn two_servers_lost_in_the_middle_of_a_compaction_lose_nothing() {
         others[4..].iter().for_each(|unreached| cluster.world.mend(&compactor, unreached));
         compactor.wipe();
         others[0].wipe();
+        cluster.has_operator.set(true);
         Ok(())
     });
 }
@@ -500,8 +504,6 @@ fn a_move_that_begins_as_another_member_is_lost_leaves_the_group_available() {
             6,
             |dice| Plan::quiet(dice, code, 3),
             async |cluster, workload| {
-                // At 1+2, a successor that has yet to catch up and one that is waiting leave no witness set.
-                cluster.has_operator.set(code == "1+2");
                 fill(workload).await;
                 cluster.add(Role::Store);
                 sleep(SECOND * 2).await;

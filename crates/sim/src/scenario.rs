@@ -78,7 +78,7 @@ fn play(
     plan: impl FnOnce(&Dice) -> Plan,
     trouble: impl AsyncFnOnce(&Cluster, &Workload) -> Result<(), Failure>,
 ) -> Report {
-    let scenario = async |world: World| run(&world, plan(world.dice()), trouble).await;
+    let scenario = async |world: World| Box::pin(run(&world, plan(world.dice()), trouble)).await;
     let simhost::Run { outcome, rare, fingerprint, elapsed } = simhost::run(seed, tracing, scenario);
     // The store survives this by opening its records again, so no other check might notice.
     let outcome = match rare.contains_key("broken invariant") {
@@ -96,9 +96,9 @@ async fn run(
     tracing::debug!("{plan:?}");
     let (cluster, workload) = (Cluster::start(world, &plan), Workload::new(world, &plan));
     let life = async {
-        begin(&cluster, &workload).await?;
-        trouble(&cluster, &workload).await?;
-        calm(&cluster, &workload).await
+        Box::pin(begin(&cluster, &workload)).await?;
+        Box::pin(trouble(&cluster, &workload)).await?;
+        Box::pin(calm(&cluster, &workload)).await
     };
     let ended = tokio::select! {
         biased;

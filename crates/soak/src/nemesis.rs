@@ -106,7 +106,12 @@ impl Fault {
         match self {
             Fault::Kill(node) => outage(trial, &[node]),
             Fault::Freeze(node) => freeze(trial, node),
-            Fault::Wipe(node) => trial.wipe(node).and_then(|()| outage(trial, &[node])),
+            Fault::Wipe(node) => {
+                trial.wipe(node).and_then(|()| outage(trial, &[node]))?;
+                // It must heal unaided. The operator then confirms the loss, so that the next one can too.
+                trial.await_recovery()?;
+                Ok(trial.cluster.remove_displaced(&[])?)
+            }
             Fault::OldDisk(node) => {
                 trial.copy_disk(node)?;
                 trial.await_recovery()?;

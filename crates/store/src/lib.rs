@@ -121,7 +121,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _chores: [Task; 7],
+    _chores: [Task; 8],
 }
 
 impl Store {

@@ -2,7 +2,8 @@
 //!
 //! A server that starts is in no epoch until the service gives it new ones. But it keeps each group's latest
 //! descriptor on disk, because the service may have been restored from an old copy. It never enters an older one, and
-//! it frees a shard only for a descriptor that descends from its own and gives it no part in the group.
+//! it frees a shard only for a descriptor that descends from its own and gives it no part in the group. Even then it
+//! waits for the service to say that the group can do without the shard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use host::Task;
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Refusal};
-use protocol::{At, Epoch, Former, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
+use protocol::{At, Epoch, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use vault::Tables;
@@ -33,6 +34,9 @@ pub(crate) struct Seats {
     /// The books on disk: those of the members, and those kept as a former.
     tenures: BTreeMap<GroupId, Tenure>,
     members: BTreeMap<GroupId, Member>,
+    /// The books of the seats that it left while caught up and unfenced. This is never stored, because after a restart
+    /// the disk may be an old one.
+    left_caught_up: BTreeSet<Tenure>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,7 +82,7 @@ pub(crate) struct Member {
 pub(crate) struct Term {
     /// The peers from which a joiner has inherited everything.
     pub(crate) witnesses: BTreeMap<Seat, Standing>,
-    /// The peers that have entered this epoch and are not fenced.
+    /// The seats that serve no read in an earlier epoch: mostly peers that have entered this one and are not fenced.
     pub(crate) unfenced: protocol::Seats,
     /// The peers that did not answer when they were last followed.
     pub(crate) silent: protocol::Seats,
@@ -115,6 +119,7 @@ impl Seats {
             disputed: BTreeSet::new(),
             tenures,
             members: BTreeMap::new(),
+            left_caught_up: BTreeSet::new(),
         })
     }
 
@@ -193,6 +198,11 @@ impl Seats {
         Ok(self.tenure(at.group).filter(|tenure| tenure.seat == seat).unwrap_or(empty))
     }
 
+    /// Whether it was caught up and unfenced when it left this seat, and has not restarted since.
+    pub(crate) fn has_left_caught_up(&self, tenure: Tenure) -> bool {
+        self.left_caught_up.contains(&tenure)
+    }
+
     /// The trust that `own` would have begun with, in a seat that it lost before it heard of it. Nobody had the seat
     /// before a founder of the group, so its empty book is all that the seat ever knew.
     pub(crate) fn unheard_trust(&self, group: GroupId, seat: Seat, own: ServerId) -> Trust {
@@ -261,13 +271,12 @@ impl Member {
         }
     }
 
-    /// Whether a former may still have something that this member lacks. Only evidence ends the wait, never time: a
-    /// former is lost, or all have handed over what they have.
+    /// Whether a former may still have something that this member lacks. Only evidence ends the wait, never time: each
+    /// former is lost, or has handed over what it has.
     pub(crate) fn awaits_formers(&self) -> bool {
         let formers = &self.group.member(self.tenure.seat).formers;
         self.heir
-            && !formers.iter().any(Former::is_lost)
-            && formers.iter().any(|former| !self.formers_copied.contains(&former.server))
+            && formers.iter().any(|former| !former.is_lost() && !self.formers_copied.contains(&former.server))
             && !sabotaged(Sabotage::WaitForNoFormer)
     }
 
@@ -333,12 +342,13 @@ impl Server {
         }
         let before = seats.members.remove(&group.id);
         match group.seat_of(self.config.server) {
-            Some(seat) if group.member(seat).boot == self.boot => {
+            Some(seat) if group.member(seat).boot == self.boot && !group.member(seat).forced => {
                 let tenure = Tenure { group: group.id, since: group.member(seat).since, seat };
                 if seats.tenure(group.id) != Some(tenure) {
                     self.give_up(seats, tables, group.id);
                 }
                 seats.tenures.insert(group.id, tenure);
+                seats.left_caught_up.remove(&tenure);
                 let term = self.begin_term(&group, seat, book::head(tables, tenure)?);
                 let member = match before.filter(|before| before.tenure == tenure) {
                     Some(before) => Member { group, term, ..before },
@@ -346,23 +356,36 @@ impl Server {
                 };
                 seats.members.insert(tenure.group, member);
             }
-            // The seat is another run's. The next heartbeat will be told to register again.
+            // The seat is another run's. The next heartbeat will be told to register again. Or else it was forced out.
             Some(_) => {}
             None if group.has_former(self.config.server) => {
+                let sound = before.filter(|before| before.standing == Standing::CaughtUp && !before.fenced);
+                seats.left_caught_up.extend(sound.map(|before| before.tenure));
                 if !book::has_registered(tables)? {
                     self.note_lost_book(seats, tables, &group)?;
                 }
             }
-            None => self.give_up(seats, tables, group.id),
+            // Its shard stays until the service orders it freed.
+            None => {}
         }
         Ok(())
+    }
+
+    /// Frees the shard of a group that has no part for this server in that epoch, unless it knows a later one.
+    pub(crate) fn free_shard(&self, at: At) {
+        let (mut seats, own) = (self.seats.lock(), self.config.server);
+        let is_left_out =
+            |group: &Arc<Group>| group.at() == at && group.seat_of(own).is_none() && !group.has_former(own);
+        if seats.groups.get(&at.group).is_some_and(is_left_out) {
+            self.give_up(&mut seats, &mut self.vault.lock(), at.group);
+        }
     }
 
     fn begin_term(self: &Arc<Self>, group: &Arc<Group>, seat: Seat, head: Cursor) -> Term {
         let post = Post { server: self.clone(), group: group.clone(), seat, bells: Arc::default() };
         Term {
             witnesses: BTreeMap::new(),
-            unfenced: protocol::Seats::default(),
+            unfenced: group.forced_vacancies(),
             silent: protocol::Seats::default(),
             news: group.code.seats().map(|_| watch::Sender::new(head)).collect(),
             owed: vec![head; group.code.n()],
@@ -394,6 +417,7 @@ impl Server {
     fn give_up(&self, seats: &mut Seats, tables: &mut Tables, group: GroupId) {
         if let Some(tenure) = seats.tenures.remove(&group) {
             tracing::debug!(rare = "seat given up", %group);
+            seats.left_caught_up.remove(&tenure);
             book::close(tables, tenure);
             self.garbage.notify_one();
         }
@@ -462,6 +486,7 @@ mod tests {
             since: Epoch::FIRST,
             joined: Epoch::FIRST,
             formers: Vec::new(),
+            forced: false,
         };
         let mut lineage = Lineage::default();
         changes.iter().for_each(|&(era, epoch)| lineage.record(era, epoch));
@@ -480,6 +505,7 @@ mod tests {
             disputed: BTreeSet::new(),
             tenures: [(id, Tenure { group: id, since: Epoch::FIRST, seat: Seat(0) })].into(),
             members: BTreeMap::new(),
+            left_caught_up: BTreeSet::new(),
         };
         assert!(!seats.accepts(&group(restored.1, &[backed_up, restored], ServerId(4)), own));
         assert!(seats.accepts(&group(restored.1, &[backed_up, restored], own), own), "it keeps its seat");

@@ -44,6 +44,16 @@ impl Handler for Server {
         if self.vault.is_hung() {
             return ready(refuse(Refusal::NotReady)).boxed();
         }
+        if self.has_just_woken() {
+            let caller = caller.clone();
+            return async move {
+                match self.await_bearings().await {
+                    true => self.handle(&caller, message).await,
+                    false => refuse(Refusal::NotReady),
+                }
+            }
+            .boxed();
+        }
         if let Some(user) = caller.user() {
             let share = self.shares.of_guest(user);
             return self.serve_guest(caller.clone(), share, message).boxed();

@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use protocol::cluster::Traffic;
 use protocol::store::{Answer, Priority, Refusal};
 use protocol::{At, Boot, GroupId, Sabotage, sabotaged};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::Instant;
 use vault::{Lsn, Vault};
 
 use crate::Config;
@@ -54,6 +55,8 @@ pub(crate) struct Server {
     pub(crate) untidy: Notify,
     /// Wakes the chore that reclaims in crowded chunks.
     pub(crate) unreclaimed: Notify,
+    /// When it last found that it had not been paused.
+    pub(crate) awake: watch::Sender<Instant>,
 }
 
 impl Server {
@@ -82,6 +85,7 @@ impl Server {
             garbage: Notify::new(),
             untidy: Notify::new(),
             unreclaimed: Notify::new(),
+            awake: watch::Sender::new(Instant::now()),
             config,
         })
     }

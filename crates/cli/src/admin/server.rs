@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use client::MetaLink;
+use host::Host;
 use protocol::ServerId;
-use protocol::cluster::{GetStatus, Retire, Retirement};
+use protocol::cluster::{GetStatus, Objection, Retire, Retirement};
 use protocol::status::{ServerState, ServerStatus, Status};
 use serde_json::json;
 
@@ -27,14 +28,17 @@ pub enum Server {
         #[arg(long)]
         cancel: bool,
     },
-    /// Declare a dead server's data lost, so that nothing waits for it; `status` shows the rebuild
+    /// Give up on a server that is down, and rebuild its share now; `status` shows the rebuild
     #[command(
-        after_help = "If the server can be started again with its disk, do that instead. Removing it can lose \
-                            acknowledged writes if another server's disk was also lost or put back to an older copy."
+        after_help = "It is refused unless the other servers have every acknowledged write. If the server can be \
+                            started again with its disk, do that rather than use --force."
     )]
     Remove {
         #[command(flatten)]
         target: Target,
+        /// Remove it even if acknowledged writes are lost with it. Switch it off first
+        #[arg(long)]
+        force: bool,
     },
     /// Let the metadata service go on without lost voters, when `status` says that it waits for them
     #[command(
@@ -65,7 +69,8 @@ impl Server {
                 Self::GiveUp { voters, admin } => give_up(&voters, &admin).await,
                 Self::Drain { target, cancel: false } => target.retire(Retirement::Drain).await,
                 Self::Drain { target, cancel: true } => target.retire(Retirement::Cancel).await,
-                Self::Remove { target } => target.retire(Retirement::Remove).await,
+                Self::Remove { target, force: false } => target.retire(Retirement::Remove).await,
+                Self::Remove { target, force: true } => target.retire(Retirement::Force).await,
             }
         })
     }
@@ -75,19 +80,38 @@ impl Target {
     async fn retire(&self, how: Retirement) -> Result<()> {
         let (verb, result, sequel) = match how {
             Retirement::Drain => ("drain", "drained", "It can be switched off."),
-            Retirement::Remove => {
+            Retirement::Remove | Retirement::Force => {
                 ("remove", "removed", "Whatever it held is being rebuilt on other servers.")
             }
             Retirement::Cancel => ("restore", "back in service", "Its share will be moved back to it."),
         };
         let link = self.admin.link()?;
         let ServerStatus { id, address, .. } = self.find(&link.call(GetStatus).await?)?.clone();
-        let answer = link.call(Retire { server: id, how }).await?;
+        // A server that only the service cannot reach would go on serving old bytes to the clients that can.
+        let key = self.admin.access.resolve()?.key;
+        if how == Retirement::Force && meta::is_running(&Host::real(), &key, id, &address).await {
+            bail!("cannot remove server {id} ({address}): it is running; switch it off first");
+        }
+        // Force is used only if it is needed, and the objection says what it may cost.
+        let gently = if how == Retirement::Force { Retirement::Remove } else { how };
+        let mut answer = link.call(Retire { server: id, how: gently }).await?;
+        let risk = answer.as_ref().err().filter(|_| gently == Retirement::Remove).and_then(risk_of_force);
+        match (&answer, &risk) {
+            (_, Some(_)) if how == Retirement::Force => {
+                answer = link.call(Retire { server: id, how }).await?
+            }
+            (Err(objection), Some(risk)) => bail!(
+                "cannot remove server {id} ({address}): {objection}.\nBring back the servers that are down, or wait for \
+                 the rebuild. If its disk is lost for good, switch it off and add --force. {risk}"
+            ),
+            _ => {}
+        }
         answer.with_context(|| format!("cannot {verb} server {id} ({address})"))?;
         if how == Retirement::Drain {
             await_drained(&link.with_deadline(None), id).await?;
         }
-        let json = || json!({ "id": id.to_string(), "address": address, "result": result });
+        let json = || json!({ "id": id.to_string(), "address": address, "result": result, "risk": risk });
+        let sequel = risk.as_deref().unwrap_or(sequel);
         self.admin.print(json, || format!("Server {id} ({address}) is {result}. {sequel}\n"))
     }
 
@@ -110,6 +134,29 @@ async fn give_up(voters: &[String], admin: &Admin) -> Result<()> {
         || json!({ "given_up": voters }),
         || format!("The metadata service has gone on without {}.\n", voters.join(", ")),
     )
+}
+
+/// What it may cost to override an objection. `None` if it cannot be overridden.
+fn risk_of_force(objection: &Objection) -> Option<String> {
+    match *objection {
+        Objection::MayHoldLastCopy { groups, undecodable, .. } => {
+            let mut risk = format!(
+                "In {groups} groups, acknowledged writes that the remaining servers never got may be lost: those \
+                 ranges read as they were before, with no error."
+            );
+            if undecodable > 0 {
+                risk += &format!(
+                    " In {undecodable} of them too few servers are up to decode any data, and reads fail."
+                );
+            }
+            Some(risk + " `stripeline fsck` names what cannot be read.")
+        }
+        Objection::NoSpare { .. } | Objection::NoRoom { .. } => Some(
+            "No write is lost, but its groups stay short of a member until there is a server with room."
+                .into(),
+        ),
+        _ => None,
+    }
 }
 
 async fn await_drained(link: &MetaLink, id: ServerId) -> Result<()> {

@@ -65,6 +65,17 @@ impl Storm<'_> {
             PowerLoss => trial.cut_power(&Vec::from_iter(cluster.plan().daemons()))?,
         }
         cluster.plan().daemons().try_for_each(|node| cluster.start(node))?;
+        if let Wipe | WipeWithMetadata = upheaval {
+            // Beside the restarts that follow, the loss may have to be vouched for.
+            let is_displaced = |server: &serde_json::Value| server["displaced_from"].is_string();
+            let is_listed = |status: serde_json::Value| {
+                status["servers"].as_array().is_some_and(|it| it.iter().any(is_displaced))
+            };
+            harness::wait_until("the new directory to register", || {
+                Ok(cluster.status().is_ok_and(is_listed))
+            })?;
+            cluster.remove_displaced(&["--force"])?;
+        }
         (0..2).try_for_each(|_| self.volley())?;
         if let Some(draining) = draining {
             cancel_drain(cluster, leaver, draining)?;

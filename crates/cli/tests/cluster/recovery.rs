@@ -381,7 +381,11 @@ fn a_late_servers_tombstone_does_not_free_a_file_that_was_rewritten_after_the_re
     wiped.iter().for_each(|&node| cluster.wipe(node).unwrap());
     succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
     start_all(&cluster, daemons(6).into_iter().filter(|&node| node != late));
-    await_status(&cluster, "a leader", |it| it["leader"].is_string());
+    await_status(&cluster, "both new directories", |it| {
+        let servers = it["servers"].as_array().into_iter().flatten();
+        servers.filter(|server| server["displaced_from"].is_string()).count() == wiped.len()
+    });
+    cluster.remove_displaced(&["--force"]).unwrap();
     write(&cluster, "file", 0, &bytes(2, MIB));
 
     cluster.start(late).unwrap();

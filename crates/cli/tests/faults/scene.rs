@@ -127,7 +127,7 @@ pub fn remove_if_awaited(trial: &Trial, node: Node) -> Result<()> {
         is_awaited || status["health"] == "ok" && server(trial, status, node)["seats"] == 0
     })?;
     if is_awaited {
-        trial.cluster.run(&["server", "remove", &trial.cluster.address(node)])?;
+        trial.cluster.run(&["server", "remove", &trial.cluster.address(node), "--force"])?;
     }
     Ok(())
 }

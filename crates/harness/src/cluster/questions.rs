@@ -35,6 +35,15 @@ impl Cluster {
         })
     }
 
+    /// Takes the operator's step after a change of disk: removes each server in whose place a new directory runs.
+    pub fn remove_displaced(&self, flags: &[&str]) -> Result<()> {
+        let status = self.status()?;
+        let servers = status["servers"].as_array().into_iter().flatten();
+        let mut ids =
+            servers.filter(|it| it["displaced_from"].is_string()).filter_map(|it| it["id"].as_str());
+        ids.try_for_each(|id| self.run(&[&["server", "remove", id], flags].concat()).map(drop))
+    }
+
     /// Fails if any node has ended that was not told to.
     pub fn check_alive(&self) -> Result<()> {
         let died = |&(node, process): &(Node, Process)| {

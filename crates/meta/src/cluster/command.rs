@@ -2,7 +2,7 @@
 //!
 //! The leader decides from reports that may be stale, so each command checks again what must never break:
 //! a group's members are distinct servers, none of them is also its former, and a change of member never
-//! makes the loss of one failure domain cost the group more than it did.
+//! makes the loss of one failure domain cost the group more than it did, nor seats a stand-in too many.
 
 use layout::{Code, GroupId, Seat};
 use protocol::cluster::{Objection, Register};
@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 use vault::{Error, Tables};
 
 use super::placement::most_in_one_domain;
-use super::tables::{self, CHARTER, Charter, Duty, SERVERS, Server};
+use super::tables::{self, CHARTER, Charter, Duty, SERVERS, STAND_INS_MAX, Server};
 use super::{cuts, restore};
 use crate::history;
 
-/// The address of a server whose place another known server has taken, until it registers again. It has no port, so
+/// The address of a server whose place another server has taken, until it registers again. It has no port, so
 /// a call to it fails at once.
-const UNKNOWN_ADDRESS: &str = "(unknown)";
+pub(super) const UNKNOWN_ADDRESS: &str = "(unknown)";
 
 /// A change to the cluster's tables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +51,8 @@ pub enum Command {
     LiftBars(Vec<(FileId, Generation)>),
     /// The servers know a bar that the service does not, so no other may get its number.
     SkipBar(FileId, Generation),
+    /// Removes a server, and has these groups go on without what only it knew.
+    Force(ServerId, Vec<GroupId>),
 }
 
 /// A group's code, and its members by seat.
@@ -103,14 +105,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
             }
         }
         Command::Amend(amendments) => amendments.iter().try_for_each(|amendment| amend(tables, amendment))?,
-        Command::Assign(id, duty) => {
-            if let Some(server) = tables.get(SERVERS, &id.0)? {
-                tables.put(SERVERS, &id.0, &Server { duty, ..server });
-                if duty == Duty::Gone {
-                    declare_lost(tables, id)?;
-                }
-            }
-        }
+        Command::Assign(id, duty) => assign(tables, id, duty, &[])?,
+        Command::Force(id, groups) => assign(tables, id, Duty::Gone, &groups)?,
         Command::SwitchCapabilities { off: true } => tables.put(tables::CAPABILITIES_OFF, &(), &()),
         Command::SwitchCapabilities { off: false } => tables.delete(tables::CAPABILITIES_OFF, &()),
         Command::Forget(ids) => forget(tables, &ids)?,
@@ -123,24 +119,29 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
 fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {
     let groups = tables::all_groups(tables)?;
     let is_new = tables.get(SERVERS, &request.server.0)?.is_none();
-    let server = admit(tables, request)?;
-    tables.put(SERVERS, &server.id.0, &server);
+    let mut server = admit(tables, request)?;
 
-    // A new server replaces the one that had its address. A known server has only moved, and so may the other have.
-    let mut ousted = tables::all_servers(tables)?;
-    ousted.retain(|other| other.address == server.address && other.id != server.id);
-    for other in ousted {
-        let other = match is_new {
-            true => Server { duty: Duty::Gone, ..other },
-            false => Server { address: UNKNOWN_ADDRESS.into(), ..other },
-        };
-        tables.put(SERVERS, &other.id.0, &other);
+    // The server that had the address is silent from now on, and no more than that: an empty directory proves no loss.
+    // Two known servers have only moved, unless one of them is the other's stand-in.
+    for mut other in tables::all_servers(tables)?.into_iter().filter(|other| other.id != server.id) {
+        if other.address == server.address {
+            let is_same_place = is_new
+                || server.stands_in_for.contains(&other.id)
+                || other.stands_in_for.contains(&server.id);
+            other.displaced_from = is_same_place.then(|| server.address.clone());
+            other.address = UNKNOWN_ADDRESS.into();
+            tables.put(SERVERS, &other.id.0, &other);
+        }
+        if is_new && other.displaced_from.as_ref() == Some(&server.address) {
+            server.stands_in_for.push(other.id);
+        }
     }
+    tables.put(SERVERS, &server.id.0, &server);
 
     for before in groups {
         let mut group = before.clone();
-        readdress(&mut group, &server, if is_new { "" } else { UNKNOWN_ADDRESS });
-        if let Some(seat) = group.seat_of(server.id) {
+        readdress(&mut group, &server);
+        if let Some(seat) = group.seat_of(server.id).filter(|&seat| !group.member(seat).forced) {
             let member = &mut group.members[seat.index()];
             (member.boot, member.joined) = (server.boot, before.epoch.next());
         }
@@ -158,7 +159,8 @@ fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]
 /// domain: the steward then moves one of them.
 fn admit(tables: &Tables, request: Register) -> Result<Server, Error> {
     let Register { server: id, boot, build, address, domain, space, .. } = request;
-    let draining = tables.get(SERVERS, &id.0)?.is_some_and(|known| known.duty == Duty::Drain);
+    let known = tables.get(SERVERS, &id.0)?;
+    let draining = known.as_ref().is_some_and(|known| known.duty == Duty::Drain);
     let duty = if draining { Duty::Drain } else { Duty::Serve };
     Ok(Server {
         id,
@@ -169,17 +171,19 @@ fn admit(tables: &Tables, request: Register) -> Result<Server, Error> {
         domain,
         capacity: space.total,
         duty,
+        displaced_from: None,
+        stands_in_for: known.map(|known| known.stands_in_for).unwrap_or_default(),
     })
 }
 
 /// Leaves `server` as the only one at its address. Requests name no server, so one process that was listed
-/// twice would be counted as two members. Any other gets `vacated`: an empty address says that it is gone for good.
-fn readdress(group: &mut Group, server: &Server, vacated: &str) {
+/// twice would be counted as two members.
+fn readdress(group: &mut Group, server: &Server) {
     let update = |id: ServerId, address: &mut String| {
         if id == server.id {
             address.clone_from(&server.address);
         } else if *address == server.address {
-            *address = vacated.into();
+            *address = UNKNOWN_ADDRESS.into();
         }
     };
     for member in &mut group.members {
@@ -188,15 +192,25 @@ fn readdress(group: &mut Group, server: &Server, vacated: &str) {
     }
 }
 
+fn assign(tables: &mut Tables, id: ServerId, duty: Duty, forced: &[GroupId]) -> Result<(), Error> {
+    let Some(server) = tables.get(SERVERS, &id.0)? else { return Ok(()) };
+    tables.put(SERVERS, &id.0, &Server { duty, ..server });
+    if duty == Duty::Gone { declare_lost(tables, id, forced) } else { Ok(()) }
+}
+
 /// Tells a server's groups that it is gone for good, so that its successors stop waiting for it.
-fn declare_lost(tables: &mut Tables, id: ServerId) -> Result<(), Error> {
+fn declare_lost(tables: &mut Tables, id: ServerId, forced: &[GroupId]) -> Result<(), Error> {
     for before in tables::all_groups(tables)? {
         let mut group = before.clone();
-        for member in &mut group.members {
-            if member.server == id {
-                member.address.clear();
+        let lose = |server: ServerId, address: &mut String, is_forced: &mut bool| {
+            if server == id {
+                address.clear();
+                *is_forced |= forced.contains(&before.id);
             }
-            member.formers.iter_mut().filter(|it| it.server == id).for_each(|former| former.address.clear());
+        };
+        for member in &mut group.members {
+            lose(member.server, &mut member.address, &mut member.forced);
+            member.formers.iter_mut().for_each(|it| lose(it.server, &mut it.address, &mut it.forced));
         }
         if group != before {
             tables::put_group(tables, Group { epoch: group.epoch.next(), ..group });
@@ -257,9 +271,12 @@ fn amend(tables: &mut Tables, amendment: &Amendment) -> Result<(), Error> {
         {
             return Ok(());
         }
-        let Member { server: leaver, address, mut formers, .. } = group.member(seat).clone();
-        formers.push(Former { server: leaver, address });
+        let Member { server: leaver, address, mut formers, forced, .. } = group.member(seat).clone();
+        formers.push(Former { server: leaver, address, forced });
         group.members[seat.index()] = seated(&server, group.epoch, formers);
+        if seats_a_stand_in_too_many(tables, &group, &server)? {
+            return Ok(());
+        }
     }
     tables::put_group(tables, group);
     Ok(())
@@ -288,6 +305,16 @@ fn keeps_domains_apart(tables: &Tables, group: &Group, seat: Seat, server: &Serv
     Ok(most_in_one_domain(domains.iter().flatten()) <= before)
 }
 
+fn seats_a_stand_in_too_many(tables: &Tables, group: &Group, newcomer: &Server) -> Result<bool, Error> {
+    if newcomer.stands_in_for.is_empty() {
+        return Ok(false);
+    }
+    let servers = tables::all_servers(tables)?;
+    let is_displaced = |id| servers.iter().any(|server| server.id == id && server.is_displaced());
+    let seated = servers.iter().filter(|it| group.seat_of(it.id).is_some() && it.is_stand_in(is_displaced));
+    Ok(newcomer.is_stand_in(is_displaced) && seated.count() > STAND_INS_MAX)
+}
+
 fn serving(tables: &Tables, id: ServerId) -> Result<Option<Server>, Error> {
     Ok(tables.get(SERVERS, &id.0)?.filter(|server| server.duty == Duty::Serve))
 }
@@ -300,5 +327,6 @@ fn seated(server: &Server, since: Epoch, formers: Vec<Former>) -> Member {
         since,
         joined: since,
         formers,
+        forced: false,
     }
 }

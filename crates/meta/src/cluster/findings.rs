@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use protocol::ServerId;
 use protocol::meta::MIN_DOMAINS;
 use protocol::status::{Rates, ServerState, ServerStatus, Status, awaited_advice};
+use protocol::{Group, ServerId};
 use tokio::time::Instant;
 
 use super::misconfiguration::crowded_groups;
 use super::pulse::Pulse;
 use super::survey::{Survey, median};
+use super::{retire, steward};
 
 /// A server is slow if its writes take this many times the median, and at least [`NOTICEABLE_MICROS`].
 const LATENCY_FACTOR: u64 = 4;
@@ -114,15 +115,19 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
     if status.unavailable_groups > 0 {
         let (count, groups) = (status.unavailable_groups, status.groups);
         findings.push(format!(
-            "{count} of {groups} groups have too few members up: calls wait until servers return"
+            "{count} of {groups} groups have too few members up: calls wait until servers return; \
+             if they are gone for good, `stripeline server remove --force` them and add others"
         ));
     }
     findings.extend(stranded(survey));
     findings.extend(uncut(survey));
     findings.extend(super::lost_bars::finding(survey));
     findings.extend(crowded_groups(survey));
+    let cramped = steward::unreplaced_for_lack_of_room(survey);
     let remarks: &[Remark] = &[
-        &|server| down(server, survey),
+        &|server| displaced(server, survey),
+        &|server| forced_out(server, survey),
+        &|server| down(server, survey, cramped.contains(&server.id)),
         &|server| (server.state == ServerState::Unreachable).then(|| UNREACHABLE.to_owned()),
         &|server| survey.is_failing(server.id).then(|| FAILING.to_owned()),
         &damage,
@@ -152,7 +157,7 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
 }
 
 /// What is amiss with the metadata service itself.
-pub fn of_voters(status: &Status) -> Option<String> {
+pub fn of_voters(status: &Status, survey: &Survey) -> Option<String> {
     let voting_servers = status.servers.iter().filter(|server| server.votes).count();
     // Where only four storage servers vote, no metadata node is meant to.
     let standing_in =
@@ -161,8 +166,9 @@ pub fn of_voters(status: &Status) -> Option<String> {
     if let Some(dead) = status.servers.iter().find(is_dead_voter).filter(|_| voting_servers == MIN_DOMAINS) {
         Some(format!(
             "{} is down and still one of four voters; start it, add a server, or if it is gone for good run \
-             `stripeline server remove`",
-            dead.address
+             {}",
+            dead.address,
+            retire::advice(survey, dead.id)
         ))
     } else if !status.voters_whole {
         Some("a voter of the metadata service is down or catching up".to_owned())
@@ -210,10 +216,33 @@ fn uncut(survey: &Survey) -> Option<String> {
     })
 }
 
-fn down(server: &ServerStatus, survey: &Survey) -> Option<String> {
+fn displaced(server: &ServerStatus, survey: &Survey) -> Option<String> {
+    let (address, removal) = (server.displaced_from.as_ref()?, retire::advice(survey, server.id));
+    Some(if survey.roster.servers[&server.id].stands_in_for.iter().any(|&other| survey.is_up(other)) {
+        format!("stood in for the server that is back at {address}; to take it off the list, run {removal}")
+    } else {
+        format!(
+            "was at {address}, where a new directory now stands in for it. Is its disk mounted? If the disk is lost for \
+             good, run {removal}. Until then, no group that has this stand-in takes another"
+        )
+    })
+}
+
+fn forced_out(server: &ServerStatus, survey: &Survey) -> Option<String> {
+    let is_forced = |group: &Group| group.seat_of(server.id).is_some_and(|seat| group.member(seat).forced);
+    (survey.is_up(server.id) && survey.roster.groups_of(server.id).any(is_forced)).then(|| {
+        "was removed by force, and cannot have its seats back; add a server, or empty its directory"
+            .to_owned()
+    })
+}
+
+fn down(server: &ServerStatus, survey: &Survey, is_cramped: bool) -> Option<String> {
     let (silence, grace) = (survey.silence(server.id), survey.tuning.grace);
     let outlook = match grace.checked_sub(silence) {
-        Some(left) if !survey.is_gone(server.id) => {
+        _ if is_cramped => {
+            "there is no room to rebuild its share; start it, delete files or add servers".to_owned()
+        }
+        Some(left) if !survey.is_gone(server.id) && !survey.is_displaced(server.id) => {
             format!("it will be replaced within {} s", left.as_secs() + 1)
         }
         _ => "it is replaced once its groups have enough members up, and a spare failure domain".to_owned(),

@@ -93,7 +93,9 @@ fn shortfall(survey: &Survey, code: Code) -> usize {
 }
 
 fn missing_groups(survey: &Survey, charter: &Charter, codes: &[Code]) -> Result<Vec<NewGroup>, CodeError> {
-    let (sites, mut groups) = (survey.sites(), Vec::new());
+    let (mut sites, mut groups) = (survey.sites(), Vec::new());
+    let stand_ins = sites.iter_mut().filter(|it| it.appetite == Appetite::Share && survey.is_stand_in(it.id));
+    stand_ins.skip(super::tables::STAND_INS_MAX).for_each(|site| site.appetite = Appetite::Sated);
     let takers = sites.iter().filter(|site| site.appetite == Appetite::Share);
     let domains = takers.map(|site| &site.domain).collect::<BTreeSet<_>>().len();
     for &code in codes.iter().filter(|&&code| shortfall(survey, code) > 0) {

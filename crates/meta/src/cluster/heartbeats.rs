@@ -164,8 +164,10 @@ impl Service {
         loop {
             let groups = news_for(&*self.roster()?, &report);
             if self.attendance.lock().may_reply(report.server, &groups, overdue) {
+                let free = self.steward.lock().dispensable(&report.former_seats);
                 return Ok(Some(Orders {
                     groups,
+                    free,
                     capabilities_off: self.roster()?.capabilities_off,
                     ..self.leader.peek(|tables| graves::after(tables, report.graves))?
                 }));
@@ -181,7 +183,9 @@ impl Service {
     pub(super) async fn call_the_roll(&self) -> Result<Survey, Deposed> {
         let mut reports = self.reports.subscribe();
         let survey = self.survey()?;
-        let expected = |&id: &ServerId| !survey.is_gone(id) && !survey.is_overdue(id, Duration::ZERO);
+        let expected = |&id: &ServerId| {
+            !survey.is_gone(id) && !survey.is_displaced(id) && !survey.is_overdue(id, Duration::ZERO)
+        };
         let mut absent: Vec<ServerId> = survey.roster.servers.keys().copied().filter(expected).collect();
         let roll = {
             let mut attendance = self.attendance.lock();
@@ -205,7 +209,7 @@ fn is_current(roster: &Roster, report: &Heartbeat) -> bool {
     roster
         .servers
         .get(&report.server)
-        .is_some_and(|known| known.boot == report.boot && known.duty != Duty::Gone)
+        .is_some_and(|known| known.boot == report.boot && known.duty != Duty::Gone && !known.is_displaced())
 }
 
 /// The groups that a server reports in an old epoch, and those that it has yet to hear that it is in.

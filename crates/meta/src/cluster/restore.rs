@@ -16,7 +16,7 @@ use layout::GroupId;
 use protocol::cluster::{Grave, GroupList, Register, Remind};
 use protocol::history::{Era, Stamp};
 use protocol::quorum::{Standing, read_quorum};
-use protocol::{Boot, Epoch, FileId, Group, ServerId};
+use protocol::{Boot, Epoch, FileId, Group, Member, ServerId};
 use vault::{Error, Tables};
 
 use super::survey::Survey;
@@ -166,6 +166,8 @@ fn known_or_added(tables: &mut Tables, id: ServerId, address: &str) -> Result<Se
         domain: id.to_string(),
         capacity,
         duty: Duty::Serve,
+        displaced_from: None,
+        stands_in_for: Vec::new(),
     };
     tables.put(SERVERS, &id.0, &server);
     Ok(server)
@@ -176,8 +178,8 @@ pub fn is_confirmed(group: &Group, era: Era) -> bool {
     group.lineage.last().0 >= era
 }
 
-/// Whether enough members have said what they remember. A member that an administrator has given up on counts, and
-/// so does one whose address a new server has taken. A member that has lost its disk remembers nothing.
+/// Whether enough members have said what they remember. A member that an administrator has given up on counts.
+/// A member that has lost its disk remembers nothing.
 pub fn can_confirm(survey: &Survey, group: &Group) -> bool {
     let has_spoken = |&seat: &_| {
         let member = group.member(seat);
@@ -224,12 +226,16 @@ pub fn addresses(tables: &Tables) -> Result<Vec<String>, Error> {
 pub fn findings(survey: &Survey) -> Vec<String> {
     let waiting = survey.unconfirmed_groups().filter(|group| !can_confirm(survey, group));
     let describe = |group: &Group| {
-        let silent = group.members.iter().filter(|member| !survey.is_up(member.server));
-        let silent: Vec<_> =
-            silent.map(|member| format!("{} at {}", member.server, member.address)).collect();
+        let is_missed = |member: &&Member| !survey.is_up(member.server) && !survey.is_gone(member.server);
+        let silent: Vec<_> = group.members.iter().filter(is_missed).collect();
+        let outlook = match group.members.iter().filter(|member| survey.is_up(member.server)).count() {
+            left if left < group.code.k() => "the group's data is out of reach without them",
+            _ => "writes that only they had are then lost",
+        };
+        let silent: Vec<_> = silent.iter().map(|it| format!("{} at {}", it.server, it.address)).collect();
         format!(
             "group {} is not rebuilt, because the metadata was restored and only {} may know its latest members; \
-             start them, or `stripeline server remove` one that is gone for good",
+             start them, or `stripeline server remove --force` those that are gone for good: {outlook}",
             group.id,
             silent.join(", ")
         )

@@ -6,16 +6,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use protocol::cluster::{Objection, Retire, Retirement};
+use protocol::cluster::{Objection, Retire, Retirement, SeatReport};
 use protocol::meta::{MIN_DOMAINS, RequestId};
 use protocol::quorum::{Standing, fence_quorum};
-use protocol::{Group, ServerId};
+use protocol::{Group, Seat, ServerId};
+use tokio::time::{Instant, sleep};
 
-use super::steward::can_replace;
 use super::survey::Survey;
 use super::tables::{Duty, Server};
 use super::{Command, Service};
 use crate::Deposed;
+
+/// How long members that are up get to show that they can do without a server, before its removal is refused.
+const PROOF_WAIT: Duration = Duration::from_secs(6);
+const PROOF_POLL: Duration = Duration::from_millis(200);
 
 impl Service {
     pub(super) async fn retire(
@@ -23,54 +27,132 @@ impl Service {
         id: RequestId,
         request: Retire,
     ) -> Result<Result<(), Objection>, Deposed> {
-        let survey = self.call_the_roll().await?;
-        let command = match new_duty(&survey, &request) {
-            Ok(duty) => {
-                tracing::info!(server = %request.server, ?duty, "an administrator gives a server a new duty");
-                Command::Assign(request.server, duty)
-            }
-            Err(objection) => Command::Object(objection),
-        };
-        let objection = self.leader.propose(Some(id), command).await?;
+        let mut survey = self.call_the_roll().await?;
+        if request.how == Retirement::Remove && !survey.is_up(request.server) {
+            survey = self.await_proof(survey, request.server).await?;
+        }
+        if request.how == Retirement::Force && !survey.is_up(request.server) {
+            sleep(Retirement::FORCE_SILENCE.saturating_sub(survey.silence(request.server))).await;
+            survey = self.call_the_roll().await?;
+        }
+        let command = decide(&survey, &request);
+        match &command {
+            Ok(command) => tracing::info!(?command, "an administrator gives a server a new duty"),
+            Err(objection) => tracing::info!(server = %request.server, %objection, "a server keeps its duty"),
+        }
+        let objection = self.leader.propose(Some(id), command.unwrap_or_else(Command::Object)).await?;
         self.summons.send_replace(());
         self.steward_bell.notify_one();
         Ok(objection.map_or(Ok(()), Err))
     }
+
+    /// Ends the epochs of a server's groups, so that the other members decide every write that it may have taken part
+    /// in. Returns a survey of later epochs, once that shows the server to be needless or has had time to.
+    async fn await_proof(&self, before: Survey, leaver: ServerId) -> Result<Survey, Deposed> {
+        let amendments: Vec<_> =
+            groups_naming(&before, leaver).map(|group| before.amendment(group, Vec::new())).collect();
+        if amendments.is_empty() {
+            return Ok(before);
+        }
+        self.propose(None, Command::Amend(amendments)).await?;
+        let deadline = Instant::now() + PROOF_WAIT;
+        loop {
+            // A server that has missed the roll call is down until it is heard again.
+            let mut survey = self.survey()?;
+            let is_still_silent = |&id: &ServerId| survey.silence(id) >= survey.now - before.now;
+            survey.absent = before.absent.iter().copied().filter(is_still_silent).collect();
+            if check_needless(&survey, leaver).is_ok() || survey.now >= deadline {
+                return Ok(survey);
+            }
+            self.summons.send_replace(());
+            sleep(PROOF_POLL).await;
+        }
+    }
 }
 
-/// The duty that a request gives a server, unless that would lose data or could never finish.
-pub fn new_duty(survey: &Survey, request: &Retire) -> Result<Duty, Objection> {
+/// The command for a request, unless that would lose data or could never finish.
+pub fn decide(survey: &Survey, request: &Retire) -> Result<Command, Objection> {
     let server = survey.roster.servers.get(&request.server).ok_or(Objection::Unknown)?;
     let duty = match (request.how, survey.is_up(server.id)) {
         (Retirement::Cancel | Retirement::Drain, false) => return Err(Objection::Down),
-        (Retirement::Remove, true) => return Err(Objection::Running),
-        (Retirement::Cancel, true) => return Ok(Duty::Serve),
+        (Retirement::Remove | Retirement::Force, true) => return Err(Objection::Running),
+        (Retirement::Cancel, true) => return Ok(Command::Assign(server.id, Duty::Serve)),
+        (Retirement::Force, false) => {
+            let needy =
+                groups_naming(survey, server.id).filter(|it| shortfall(survey, it, server.id).is_some());
+            return Ok(Command::Force(server.id, needy.map(|group| group.id).collect()));
+        }
         (Retirement::Drain, true) => Duty::Drain,
         (Retirement::Remove, false) => Duty::Gone,
     };
+    // Even on a repeat, because the answer tells the operator that the disk can be thrown away.
+    if duty == Duty::Gone {
+        check_needless(survey, server.id)?;
+    }
     if duty != server.duty {
         for group in survey.roster.groups_of(server.id) {
-            // The others may be unable to catch up until this one is replaced, and that may wait for its removal.
-            if duty == Duty::Drain || !can_replace(survey, group, Duration::ZERO) {
+            if duty == Duty::Drain {
                 check_sources(survey, group, server.id)?;
             }
             check_spare(survey, group, server)?;
         }
         check_room(survey, server.id)?;
         let others = survey.roster.servers.values().filter(|it| it.id != server.id && it.duty == Duty::Serve);
-        if duty == Duty::Drain && others.count() < MIN_DOMAINS {
+        if duty == Duty::Drain && others.filter(|it| !it.is_displaced()).count() < MIN_DOMAINS {
             return Err(Objection::TooFewVoters);
         }
     }
-    Ok(duty)
+    Ok(Command::Assign(server.id, duty))
+}
+
+/// The command that `status` may advise for a server that is down: one that would be accepted now.
+pub fn advice(survey: &Survey, server: ServerId) -> String {
+    match decide(survey, &Retire { server, how: Retirement::Remove }) {
+        Ok(_) => format!("`stripeline server remove {server}`"),
+        Err(_) => format!("`stripeline server remove {server} --force`"),
+    }
+}
+
+fn groups_naming(survey: &Survey, server: ServerId) -> impl Iterator<Item = &Group> {
+    survey.roster.groups_of(server).chain(survey.roster.former_groups_of(server))
+}
+
+fn check_needless(survey: &Survey, leaver: ServerId) -> Result<(), Objection> {
+    let needy = groups_naming(survey, leaver).filter_map(|it| Some((it, shortfall(survey, it, leaver)?)));
+    let needy: Vec<_> = needy.collect();
+    let Some(&(group, (sound, needed))) = needy.first() else { return Ok(()) };
+    let is_undecodable = |group: &Group| {
+        let has_shard =
+            |&seat: &Seat| survey.report(group, seat).is_some_and(|it| it.standing >= Standing::Joining);
+        group.code.seats().filter(has_shard).count() < group.code.k()
+    };
+    let undecodable = needy.iter().filter(|(group, _)| is_undecodable(group)).count();
+    Err(Objection::MayHoldLastCopy { groups: needy.len(), undecodable, group: group.id, sound, needed })
+}
+
+/// How many members vouch that a group can do without a server, and how many it takes, if they are too few.
+///
+/// A *witness* has caught up, and has marked every write of an earlier epoch that it knows of. Any m of them know of
+/// every acknowledged write between them. If k of those have all their fragments, and have heard all that the other
+/// witnesses have to tell, then each such write can be decoded from those k.
+fn shortfall(survey: &Survey, group: &Group, leaver: ServerId) -> Option<(usize, usize)> {
+    let is_witness = |report: &&SeatReport| {
+        let is_trusted = report.standing == Standing::CaughtUp && !report.fenced;
+        is_trusted && report.at == group.at() && report.has_marked_earlier
+    };
+    let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
+    let witnesses: Vec<_> =
+        others.filter_map(|seat| Some((seat, survey.report(group, seat).filter(is_witness)?))).collect();
+    let is_whole = |&&(seat, report): &&(Seat, &SeatReport)| {
+        report.wanted == 0 && witnesses.iter().all(|(_, other)| !other.uninformed.contains(seat))
+    };
+    let whole = witnesses.iter().filter(is_whole).count();
+    [(witnesses.len(), group.code.m()), (whole, group.code.k())].into_iter().find(|(have, need)| have < need)
 }
 
 fn check_sources(survey: &Survey, group: &Group, leaver: ServerId) -> Result<(), Objection> {
     let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
-    // After a restore, the others may be unable to catch up until this member is given up on.
-    let is_confirmed = super::restore::is_confirmed(group, survey.roster.era);
-    let least = if is_confirmed { Standing::CaughtUp } else { Standing::Joining };
-    let sound = others.filter(|&seat| survey.standing(group, seat) >= Some(least)).count();
+    let sound = others.filter(|&seat| survey.standing(group, seat) == Some(Standing::CaughtUp)).count();
     let needed = fence_quorum(group.code);
     if sound < needed { Err(Objection::WouldLoseData { group: group.id, sound, needed }) } else { Ok(()) }
 }

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::Admission;
-use super::command::Amendment;
+use super::command::{Amendment, UNKNOWN_ADDRESS};
 use super::heartbeats::Attendance;
 use super::roster::Roster;
 use super::status::Chronicle;
@@ -123,9 +123,16 @@ impl Service {
     /// The storage servers, as possible voters.
     pub fn candidates(&self) -> Vec<Candidate> {
         let Ok(survey) = self.survey() else { return Vec::new() };
+        // Stand-ins can all vanish at once, so the service relies on as few of them as a group does.
+        let voting = Vec::from_iter(self.leader.voters().into_iter().filter_map(|voter| voter.server));
+        let mut stand_ins =
+            Vec::from_iter(survey.serving().map(|it| it.id).filter(|&id| survey.is_stand_in(id)));
+        stand_ins.sort_by_key(|id| !voting.contains(id));
+        let surplus = stand_ins.get(tables::STAND_INS_MAX..).unwrap_or_default();
         let candidate = |server: &tables::Server| {
             let standing = match server.duty {
                 _ if self.is_too_full_to_vote(&survey, server.id) => Standing::Leaving,
+                _ if server.is_displaced() || surplus.contains(&server.id) => Standing::Gone,
                 Duty::Serve if survey.is_up(server.id) => Standing::Up,
                 Duty::Serve if !survey.is_overdue(server.id, self.tuning.grace) => Standing::Silent,
                 Duty::Gone => Standing::Gone,
@@ -134,7 +141,11 @@ impl Service {
             Candidate {
                 server: server.id,
                 address: server.address.clone(),
-                domain: server.domain.clone(),
+                // One that is on the move must not lose its vote to the server that has taken its address and its domain.
+                domain: match server.address == UNKNOWN_ADDRESS {
+                    true => server.id.to_string(),
+                    false => server.domain.clone(),
+                },
                 standing,
             }
         };

@@ -2,7 +2,8 @@
 
 use layout::Code;
 use protocol::cluster::Space;
-use protocol::{Group, ServerId};
+use protocol::quorum::Standing;
+use protocol::{Group, Member, ServerId};
 
 use super::placement::{Appetite, Seating, Site};
 use super::survey::{Survey, median};
@@ -49,10 +50,38 @@ impl Survey {
                 .iter()
                 .flat_map(|member| &member.formers)
                 .map(|former| former.server)
+                .chain(self.barred_stand_ins(group))
                 .collect(),
             newest: self.roster.charter.is_some_and(|charter| group.id >= charter.newest),
         };
         self.roster.groups.iter().filter(|group| group.code == code).map(seating).collect()
+    }
+
+    /// About how much a seat of this group holds: the median over its members, of a member's mean.
+    pub fn seat_bytes(&self, group: &Group) -> u64 {
+        let mean = |member: &Member| {
+            let pulse = self.live(member.server)?;
+            let shards = pulse.report.seats.len() + pulse.report.former_seats.len();
+            pulse.report.space.used.saturating_add(pulse.debt()).checked_div(shards as u64)
+        };
+        median(group.members.iter().filter_map(mean).collect())
+    }
+
+    /// Whether a server can take in so many bytes, on top of those that it has yet to heal.
+    pub fn has_room_for(&self, server: ServerId, bytes: u64) -> bool {
+        let Some(pulse) = self.live(server) else { return false };
+        // A successor knows what it lacks only once it has caught up.
+        let is_uncounted = |group: &&Group| {
+            group.seat_of(server).is_some_and(|seat| {
+                let standing = self.standing(group, seat);
+                !group.member(seat).formers.is_empty() && standing != Some(Standing::CaughtUp)
+            })
+        };
+        let uncounted = self.roster.groups_of(server).filter(is_uncounted).map(|it| self.seat_bytes(it));
+        pulse
+            .report
+            .space
+            .has_room_to_rebuild(uncounted.chain([pulse.debt()]).fold(bytes, u64::saturating_add))
     }
 
     fn typical_disk(&self) -> Typical {

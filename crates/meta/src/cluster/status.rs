@@ -96,7 +96,7 @@ impl Service {
                 "the recovered metadata is on one disk only; start more nodes, so that they can vote".into(),
             );
         }
-        status.findings.extend(findings::of_voters(&status));
+        status.findings.extend(findings::of_voters(&status, survey));
         status.findings.extend(findings::of_full_voters(&self.admission.short_voters()));
         status
     }
@@ -176,6 +176,7 @@ fn server_status(survey: &Survey, server: &Server, votes: bool, slow: bool) -> S
         damaged_fragments: live.map_or(0, Pulse::damaged_fragments),
         rates: live.map(|pulse| pulse.rates).unwrap_or_default(),
         traffic: last.map(|pulse| pulse.report.traffic).unwrap_or_default(),
+        displaced_from: server.displaced_from.clone().filter(|_| server.is_displaced()),
     }
 }
 

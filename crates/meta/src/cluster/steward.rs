@@ -6,19 +6,21 @@
 //! - A Move starts only when all the group's other seats are whole. Fragments that guests have withheld do not hold
 //!   up a server that must leave, because a hostile guest can keep withholding more.
 //! - A former is let go only when its successor has all that it had, or is down and no other seat needs the former.
+//! - A shard is freed only when its group is whole, or has no other server to rebuild onto and can do without it.
+//! - A replacement is seated only where there is room for it, unless writes wait for one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use layout::{Code, GroupId, Seat};
 use protocol::quorum::{Standing, Tally, fence_quorum};
-use protocol::{Former, Group, Seats, ServerId};
+use protocol::{At, Group, Seats, ServerId};
 use tokio::time::Instant;
 
 use super::command::{Amendment, Command};
 use super::placement::{self, Appetite, Move, Site};
 use super::survey::Survey;
-use super::tables::Duty;
+use super::tables::{Duty, STAND_INS_MAX, Server};
 use super::{founding, restore};
 
 /// Servers tend to be started in batches. Placing them together moves less data than placing each.
@@ -30,11 +32,25 @@ pub struct Steward {
     plan: (u64, Vec<Site>, Vec<Move>),
     /// When a reader last said that it was blocked in each group.
     blocked: BTreeMap<GroupId, Instant>,
+    /// The groups that can do without the shards of servers that they no longer name.
+    self_sufficient: BTreeSet<At>,
+}
+
+/// What is to become of the seats whose members are given up on. Groups are named by their indexes in the roster.
+struct Replacements {
+    filled: BTreeMap<usize, Vec<(Seat, ServerId)>>,
+    /// The seats of the groups that get no successor at all.
+    unfilled: Vec<(usize, Seat)>,
 }
 
 impl Steward {
     pub fn note_blocked(&mut self, group: GroupId, now: Instant) {
         self.blocked.insert(group, now);
+    }
+
+    /// Those of a server's left-over shards that it may free, unless their groups still name it.
+    pub fn dispensable(&self, shards: &[At]) -> Vec<At> {
+        shards.iter().copied().filter(|at| self.self_sufficient.contains(at)).collect()
     }
 
     /// What should be proposed now. At most one amendment names each group.
@@ -53,8 +69,20 @@ impl Steward {
         amendments.extend(
             survey.roster.groups.iter().filter_map(|group| Some((group.id, release(survey, group)?))),
         );
-        amendments.extend(self.replacements(survey));
+        let Replacements { filled, unfilled } = self.replacements(survey);
         let roster = &survey.roster;
+        let is_self_sufficient = |&(index, group): &(usize, &Group)| {
+            let needs_a_spare = unfilled.iter().any(|&(other, _)| other == index);
+            let whole = group.code.seats().filter(|&seat| lacks_no_fragment(survey, group, seat));
+            whole.count() >= if needs_a_spare { group.code.k() } else { group.code.n() }
+        };
+        self.self_sufficient =
+            roster.groups.iter().enumerate().filter(is_self_sufficient).map(|(_, it)| it.at()).collect();
+        let unbarred =
+            unfilled.iter().filter_map(|&(group, seat)| unbar(survey, &roster.groups[group], seat));
+        let replaced =
+            filled.into_iter().map(|(group, seats)| survey.amendment(&roster.groups[group], seats));
+        amendments.extend(unbarred.chain(replaced).map(|amendment| (amendment.at.group, amendment)));
         amendments
             .retain(|&id, _| roster.group(id).is_some_and(|group| restore::is_confirmed(group, roster.era)));
         if !amendments.is_empty() {
@@ -106,21 +134,28 @@ impl Steward {
         firsts.into_values().filter_map(start).collect()
     }
 
-    fn replacements(&self, survey: &Survey) -> Vec<(GroupId, Amendment)> {
+    fn replacements(&self, survey: &Survey) -> Replacements {
         let groups = &survey.roster.groups;
         let lost = |(index, group)| self.lost_seats(survey, group).iter().map(move |seat| (index, seat));
-        let vacancies: Vec<(usize, Seat)> = groups.iter().enumerate().flat_map(lost).collect();
+        let mut unfilled: Vec<(usize, Seat)> = groups.iter().enumerate().flat_map(lost).collect();
 
-        let mut successors: BTreeMap<usize, Vec<(Seat, ServerId)>> = BTreeMap::new();
-        for Move { group, seat, to } in successors_for(survey, &vacancies) {
-            successors.entry(group).or_default().push((seat, to));
+        // Each successor was chosen as if it were the only one. Those that prove too many are chosen again next time.
+        let mut filled: BTreeMap<usize, Vec<(Seat, ServerId)>> = BTreeMap::new();
+        let mut promised: BTreeMap<ServerId, u64> = BTreeMap::new();
+        for Move { group: index, seat, to } in successors_for(survey, &unfilled) {
+            let (group, chosen) = (&groups[index], filled.get(&index).map_or(&[][..], Vec::as_slice));
+            let seated = group.members.iter().map(|it| it.server).chain(chosen.iter().map(|it| it.1));
+            let is_one_too_many = survey.is_stand_in(to)
+                && seated.filter(|&id| survey.is_stand_in(id)).count() >= STAND_INS_MAX;
+            let bytes = promised.get(&to).unwrap_or(&0).saturating_add(survey.seat_bytes(group));
+            let is_needed = chosen.is_empty() && stalls_writes(survey, group);
+            if !is_one_too_many && (is_needed || survey.has_room_for(to, bytes)) {
+                promised.insert(to, bytes);
+                filled.entry(index).or_default().push((seat, to));
+            }
         }
-        let unfilled = vacancies.iter().filter(|(group, _)| !successors.contains_key(group));
-        let mut amendments: Vec<_> =
-            unfilled.filter_map(|&(group, seat)| unbar(survey, &groups[group], seat)).collect();
-        amendments
-            .extend(successors.into_iter().map(|(group, seats)| survey.amendment(&groups[group], seats)));
-        amendments.into_iter().map(|amendment| (amendment.at.group, amendment)).collect()
+        unfilled.retain(|(group, _)| !filled.contains_key(group));
+        Replacements { filled, unfilled }
     }
 
     /// The seats of a group whose members are given up on, if it is safe to replace them.
@@ -138,20 +173,57 @@ impl Steward {
         let is_lost = |&seat: &Seat| {
             // One that keeps restarting is never silent for long, nor up for long enough to be moved.
             let flaps = survey.is_failing(server(seat)) && survey.report(group, seat).is_none();
-            possible && (flaps || survey.is_gone(server(seat)))
-                || steady && survey.is_overdue(server(seat), grace)
+            let is_out = group.member(seat).forced || survey.is_gone(server(seat));
+            // Somebody has been at a displaced server, so it is not about to return by itself. But its disk may be
+            // mounted yet. If the others cannot catch up without it, a successor would only be one more to wait for.
+            let is_displaced = survey.is_displaced(server(seat)) && has_witnesses(survey, group);
+            possible && (flaps || is_out || is_displaced) || steady && survey.is_overdue(server(seat), grace)
         };
         group.code.seats().filter(is_lost).collect()
     }
 }
 
 /// Whether the members that have been up for this long could take in a replacement.
-pub fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
+fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
     let steady = group.code.seats().filter(|&seat| survey.is_steady(group.member(seat).server, span));
-    let mut tally: Tally = steady.filter_map(|seat| survey.standing(group, seat)).collect();
-    let unfences = tally.size() >= fence_quorum(group.code);
-    tally.add(Standing::Blank);
-    unfences && tally.has_witness_set(group.code)
+    let tally: Tally = steady.filter_map(|seat| survey.standing(group, seat)).collect();
+    let unfences = tally.size() + group.forced_vacancies().len() >= fence_quorum(group.code);
+    let mut with_successor = tally;
+    with_successor.add(Standing::Blank);
+    unfences && (with_successor.has_witness_set(group.code) || tally.lets_catch_up(group))
+}
+
+/// Whether the members that are up can catch up with no word from any other server.
+fn has_witnesses(survey: &Survey, group: &Group) -> bool {
+    let standings = group.code.seats().filter_map(|seat| Some(survey.report(group, seat)?.standing));
+    standings.collect::<Tally>().lets_catch_up(group)
+}
+
+/// Whether too few members are up to complete a write.
+fn stalls_writes(survey: &Survey, group: &Group) -> bool {
+    group.members.iter().filter(|member| !member.forced && survey.is_up(member.server)).count()
+        <= group.code.k()
+}
+
+fn lacks_no_fragment(survey: &Survey, group: &Group, seat: Seat) -> bool {
+    survey.report(group, seat).is_some_and(|report| {
+        report.at == group.at() && report.standing >= Standing::Joining && report.wanted == report.withheld
+    })
+}
+
+/// The servers that are up and cannot take the seat of a lost member, whatever their domains and their room.
+fn unfit_successors(survey: &Survey, group: &Group) -> Vec<ServerId> {
+    // A stand-in is gone once the disk beneath it is mounted, and the group would then wait for the stand-in instead.
+    let needs_lost_disk = !has_witnesses(survey, group);
+    let is_unfit =
+        |&id: &ServerId| survey.has_leftovers(id, group) || needs_lost_disk && survey.is_stand_in(id);
+    survey.serving().map(|server| server.id).filter(is_unfit).collect()
+}
+
+/// The servers that are up, and that a seat of the group would leave too full.
+fn cramped_successors(survey: &Survey, group: &Group) -> Vec<ServerId> {
+    let bytes = survey.seat_bytes(group);
+    survey.serving().map(|server| server.id).filter(|&id| !survey.has_room_for(id, bytes)).collect()
 }
 
 /// A server at a lost one's address inherits its seats. The other seats go to as many servers as possible.
@@ -170,9 +242,16 @@ fn successors_in_code(survey: &Survey, code: Code, vacancies: &[(usize, Seat)]) 
     let (mut inherited, mut open) = (Vec::new(), Vec::new());
     for (index, seat) in vacancies {
         let group = &survey.roster.groups[indexes[index]];
-        let leftovers = sites.iter().map(|site| site.id).filter(|&id| survey.has_leftovers(id, group));
-        seatings[index].formers.extend(leftovers);
-        match heir(survey, group, seat) {
+        let barred = &mut seatings[index].formers;
+        barred.extend(unfit_successors(survey, group));
+        let cramped = cramped_successors(survey, group);
+        let is_roomy = |id| !barred.contains(&id) && !cramped.contains(&id) && group.seat_of(id).is_none();
+        if !stalls_writes(survey, group)
+            || survey.serving().any(|it| is_roomy(it.id) && !clashes(survey, group, seat, it))
+        {
+            barred.extend(cramped);
+        }
+        match heir(survey, group, seat, barred) {
             Heir::Ready(to) => {
                 seatings[index].members[seat.index()] = to;
                 inherited.push(Move { group: index, seat, to });
@@ -192,23 +271,28 @@ enum Heir {
     None,
 }
 
-fn heir(survey: &Survey, group: &Group, seat: Seat) -> Heir {
+fn heir(survey: &Survey, group: &Group, seat: Seat, barred: &[ServerId]) -> Heir {
     let servers = &survey.roster.servers;
-    let Some(lost) = servers.get(&group.member(seat).server) else { return Heir::None };
-    let mut neighbours =
-        servers.values().filter(|server| server.address == lost.address && server.id != lost.id);
-    let Some(heir) = neighbours.find(|server| server.duty == Duty::Serve) else { return Heir::None };
-
-    let others = group.members.iter().filter(|member| member.server != lost.id);
-    let clashes =
-        others.filter_map(|member| servers.get(&member.server)).any(|other| other.shares_domain(heir));
+    let Some(address) = servers.get(&group.member(seat).server).and_then(|it| it.displaced_from.as_ref())
+    else {
+        return Heir::None;
+    };
+    let Some(heir) = servers.values().find(|it| it.address == *address && it.duty == Duty::Serve) else {
+        return Heir::None;
+    };
+    let is_fit = !barred.contains(&heir.id) && group.seat_of(heir.id).is_none();
     match survey.live(heir.id) {
         Some(pulse) if pulse.starting => Heir::Starting,
-        Some(_) if !clashes && !group.has_former(heir.id) && !survey.has_leftovers(heir.id, group) => {
-            Heir::Ready(heir.id)
-        }
+        Some(_) if is_fit && !clashes(survey, group, seat, heir) => Heir::Ready(heir.id),
         _ => Heir::None,
     }
+}
+
+/// Whether a server shares a domain with the member of another seat.
+fn clashes(survey: &Survey, group: &Group, seat: Seat, server: &Server) -> bool {
+    let others = group.code.seats().filter(|&other| other != seat);
+    let mut others = others.filter_map(|other| survey.roster.servers.get(&group.member(other).server));
+    others.any(|other| other.shares_domain(server))
 }
 
 /// Lets go of the formers of seats that have all that those could give.
@@ -243,9 +327,11 @@ fn unbar(survey: &Survey, group: &Group, lost: Seat) -> Option<Amendment> {
                 && report.uninformed.iter().all(|it| it == lost)
         })
     };
-    let others_suffice =
-        group.code.m() > 1 && group.code.seats().all(|seat| seat == lost || is_complete(seat));
-    let spares_lost_seat = others_sound && (others_suffice || survey.is_gone(group.member(lost).server));
+    // The member may also be fenced still, and then they must be able to lift that fence though one of them is lost.
+    let survive_a_loss = group.code.m() > 1 && group.code.n() - 2 >= fence_quorum(group.code);
+    let others_suffice = survive_a_loss && group.code.seats().all(|seat| seat == lost || is_complete(seat));
+    let is_removed = group.member(lost).forced || survey.is_gone(group.member(lost).server);
+    let spares_lost_seat = others_sound && (others_suffice || is_removed);
     let is_spare = |seat| if seat == lost { spares_lost_seat } else { lacks_nothing(seat) };
     let released: Seats = group.code.seats().filter(|&seat| is_barred(seat) && is_spare(seat)).collect();
     (!released.is_empty()).then(|| Amendment { released, ..survey.amendment(group, Vec::new()) })
@@ -256,16 +342,14 @@ pub fn awaited(survey: &Survey) -> BTreeSet<ServerId> {
     let groups = &survey.roster.groups;
     let mut awaited: BTreeSet<_> = groups.iter().flat_map(|group| awaited_formers(survey, group)).collect();
 
-    // A lost member whose only possible successor is a former of its own seat, which [`unbar`] will not let go.
-    let lost =
-        |(index, group)| Steward::default().lost_seats(survey, group).iter().map(move |seat| (index, seat));
-    let vacancies: Vec<(usize, Seat)> = groups.iter().enumerate().flat_map(lost).collect();
-    let filled: BTreeSet<usize> = successors_for(survey, &vacancies).iter().map(|step| step.group).collect();
-    for (index, seat) in vacancies.into_iter().filter(|(index, _)| !filled.contains(index)) {
-        let member = groups[index].member(seat);
-        if member.formers.iter().any(|it| survey.is_up(it.server))
-            && unbar(survey, &groups[index], seat).is_none()
-        {
+    for (index, seat) in Steward::default().replacements(survey).unfilled {
+        let (group, member) = (&groups[index], groups[index].member(seat));
+        // Its only possible successor may be a former of its own seat, which [`unbar`] will not let go.
+        let bars_its_former =
+            member.formers.iter().any(|it| survey.is_up(it.server)) && unbar(survey, group, seat).is_none();
+        let bars_its_stand_in =
+            survey.is_displaced(member.server) && survey.barred_stand_ins(group).next().is_some();
+        if bars_its_former || bars_its_stand_in || !has_witnesses(survey, group) {
             awaited.insert(member.server);
         }
     }
@@ -273,20 +357,31 @@ pub fn awaited(survey: &Survey) -> BTreeSet<ServerId> {
     awaited
 }
 
+/// The lost members that stay in their seats, because the servers that could follow them are too full.
+pub fn unreplaced_for_lack_of_room(survey: &Survey) -> BTreeSet<ServerId> {
+    let is_cramped = |&(index, seat): &(usize, Seat)| {
+        let group = &survey.roster.groups[index];
+        let mut cramped = cramped_successors(survey, group).into_iter().map(|id| &survey.roster.servers[&id]);
+        cramped.any(|it| group.seat_of(it.id).is_none() && !clashes(survey, group, seat, it))
+    };
+    let seats = Steward::default().replacements(survey).unfilled.into_iter().filter(is_cramped);
+    seats.map(|(index, seat)| survey.roster.groups[index].member(seat).server).collect()
+}
+
 /// The formers whose word a group needs, either to have a witness set or to decide a record.
 fn awaited_formers(survey: &Survey, group: &Group) -> Vec<ServerId> {
     let reports = || group.code.seats().filter_map(|seat| Some((seat, survey.report(group, seat)?)));
-    let has_witnesses = |at_least: Standing| {
-        reports().map(|(_, it)| it.standing.max(at_least)).collect::<Tally>().has_witness_set(group.code)
-    };
-    let lacks_witnesses = !has_witnesses(Standing::Waiting) && has_witnesses(Standing::Blank);
+    // With every seat heard, nothing else can end the wait, even if it takes more than one forced removal.
+    let is_all_heard = reports().count() + group.vacant_seats().len() == group.code.n();
+    let with_blanks: Tally = reports().map(|(_, it)| it.standing.max(Standing::Blank)).collect();
+    let lacks_witnesses = !has_witnesses(survey, group) && (is_all_heard || with_blanks.lets_catch_up(group));
     let has_record_in_doubt = reports().any(|(_, report)| report.needs_a_former);
     let waiting = reports().filter(|(_, report)| match report.standing {
         Standing::Waiting => lacks_witnesses || has_record_in_doubt,
         _ => report.leans_on_formers && has_record_in_doubt,
     });
-    let formers = waiting.map(|(seat, _)| &group.member(seat).formers);
-    formers.filter(|formers| !formers.iter().any(Former::is_lost)).flatten().map(|it| it.server).collect()
+    let formers = waiting.flat_map(|(seat, _)| &group.member(seat).formers);
+    formers.filter(|former| !former.is_lost()).map(|former| former.server).collect()
 }
 
 fn others_ready(survey: &Survey, group: &Group, seat: Seat) -> bool {

@@ -17,7 +17,7 @@ use super::Tuning;
 use super::command::Amendment;
 use super::pulse::Pulse;
 use super::roster::Roster;
-use super::tables::{Duty, Server};
+use super::tables::{Duty, STAND_INS_MAX, Server};
 
 pub struct Survey {
     pub roster: Arc<Roster>,
@@ -42,7 +42,8 @@ impl Survey {
     pub fn live(&self, server: ServerId) -> Option<&Pulse> {
         let (known, pulse) = (self.roster.servers.get(&server)?, self.pulses.get(&server)?);
         let answers = self.silence(server) <= self.tuning.patience() && !self.absent.contains(&server);
-        (answers && pulse.report.boot == known.boot && known.duty != Duty::Gone).then_some(pulse)
+        let is_current = pulse.report.boot == known.boot && known.duty != Duty::Gone && !known.is_displaced();
+        (answers && is_current).then_some(pulse)
     }
 
     pub fn is_up(&self, server: ServerId) -> bool {
@@ -66,8 +67,25 @@ impl Survey {
         self.silence(server) > grace.max(self.tuning.patience())
     }
 
+    /// Whether an operator has removed a server.
     pub fn is_gone(&self, server: ServerId) -> bool {
         self.roster.servers.get(&server).is_none_or(|server| server.duty == Duty::Gone)
+    }
+
+    /// See [`Server::is_displaced`].
+    pub fn is_displaced(&self, server: ServerId) -> bool {
+        self.roster.servers.get(&server).is_some_and(Server::is_displaced)
+    }
+
+    /// See [`Server::is_stand_in`].
+    pub fn is_stand_in(&self, server: ServerId) -> bool {
+        self.roster.servers.get(&server).is_some_and(|it| it.is_stand_in(|other| self.is_displaced(other)))
+    }
+
+    /// The stand-ins that may take no seat in a group, because it has all that it may have.
+    pub fn barred_stand_ins(&self, group: &Group) -> impl Iterator<Item = ServerId> {
+        let seated = group.members.iter().filter(|member| self.is_stand_in(member.server)).count();
+        self.roster.servers.keys().copied().filter(move |&id| seated >= STAND_INS_MAX && self.is_stand_in(id))
     }
 
     /// Whether a server shows signs of failing. When many do, the fault is not theirs.
@@ -96,7 +114,9 @@ impl Survey {
     /// A member's word on its seat, from any epoch since it joined.
     pub fn report(&self, group: &Group, seat: Seat) -> Option<&SeatReport> {
         let member = group.member(seat);
-        self.live(member.server)?.seat(group.id).filter(|report| report.at.epoch >= member.joined)
+        self.live(member.server)?
+            .seat(group.id)
+            .filter(|report| report.at.epoch >= member.joined && !member.forced)
     }
 
     /// A member's standing, if it is up and may acknowledge writes.
@@ -137,6 +157,7 @@ impl Survey {
         let informed = |seat| self.report(group, seat).is_some_and(|report| report.uninformed.is_empty());
         // A member that is up and has yet to hear of its seat is a moment away from joining.
         let standing = |seat| match self.report(group, seat) {
+            None if group.member(seat).forced => None,
             None => self.is_up(group.member(seat).server).then_some(Standing::Joining),
             Some(report) => Some(report.standing),
         };

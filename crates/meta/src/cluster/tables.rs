@@ -67,6 +67,10 @@ pub struct Server {
     pub domain: String,
     pub capacity: u64,
     pub duty: Duty,
+    /// The address that it had, while another directory runs there in its place. Its own disk may only be unmounted.
+    pub displaced_from: Option<String>,
+    /// The servers that it displaced when it first registered. See [`Server::is_stand_in`].
+    pub stands_in_for: Vec<ServerId>,
 }
 
 /// What is expected of a server.
@@ -76,12 +80,26 @@ pub enum Duty {
     Serve,
     /// To hand over all that it holds. This outlasts a restart.
     Drain,
-    /// Nothing: an administrator gave up on it, or a new server took its address. If it registers again
-    /// after all, it serves.
+    /// Nothing: an administrator has removed it. If it registers again after all, it serves.
     Gone,
 }
 
+/// The most stand-ins that a group may seat. They can all vanish together, when the real disks are mounted over their
+/// directories, and a write that has just returned survives one loss.
+pub const STAND_INS_MAX: usize = 1;
+
 impl Server {
+    /// Whether it is displaced, and no operator has said that its disk is lost.
+    pub fn is_displaced(&self) -> bool {
+        self.displaced_from.is_some() && self.duty != Duty::Gone
+    }
+
+    /// Whether it may be nothing but the empty mount point of another server's disk. That is so until the other server
+    /// is removed, or registers again.
+    pub fn is_stand_in(&self, is_displaced: impl Fn(ServerId) -> bool) -> bool {
+        !self.is_displaced() && self.stands_in_for.iter().any(|&other| is_displaced(other))
+    }
+
     /// Whether one fault could take both.
     pub fn shares_domain(&self, other: &Self) -> bool {
         self.domain == other.domain

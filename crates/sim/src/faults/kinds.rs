@@ -45,10 +45,12 @@ pub(crate) enum Fault {
     Decapitation,
     /// A loss: bits flip, or sectors become unreadable, on one disk.
     Rot,
+    /// A storage server runs for a while without its disk. What it stores meanwhile is a loss.
+    Unmounted,
 }
 
 impl Fault {
-    pub(crate) const ALL: [(u32, Self); 24] = [
+    pub(crate) const ALL: [(u32, Self); 25] = [
         (2, Self::CleanStop),
         (4, Self::BlindSpot),
         (4, Self::Crash),
@@ -73,17 +75,26 @@ impl Fault {
         (1, Self::Destruction),
         (1, Self::Decapitation),
         (2, Self::Rot),
+        (2, Self::Unmounted),
     ];
 
     /// Whether the design promises that applications ride it out.
     pub(crate) fn is_single(self) -> bool {
         !matches!(
             self,
-            Self::Blackout | Self::BadSectors | Self::Partition | Self::BlindSpot | Self::FullDisk
+            Self::Blackout
+                | Self::BadSectors
+                | Self::Partition
+                | Self::BlindSpot
+                | Self::FullDisk
+                | Self::Unmounted
         )
     }
 
     pub(crate) fn is_loss(self) -> bool {
-        matches!(self, Self::Wipe | Self::OldDisk | Self::Destruction | Self::Decapitation | Self::Rot)
+        matches!(
+            self,
+            Self::Wipe | Self::OldDisk | Self::Destruction | Self::Decapitation | Self::Rot | Self::Unmounted
+        )
     }
 }

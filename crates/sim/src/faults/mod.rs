@@ -23,7 +23,7 @@ pub(crate) use self::kinds::Fault;
 use crate::cluster::{Cluster, Daemon, Role};
 use crate::excuses::{Disturbance, Target};
 use crate::workload::Workload;
-use crate::{Failure, bent, inspection, voters};
+use crate::{Failure, bent, inspection, operator, voters};
 
 /// The rare paths at which faults like to strike.
 const CUES: [&str; 15] = [
@@ -73,12 +73,16 @@ impl<'a> Faults<'a> {
             return Ok(());
         }
         let _until_healed = fault.is_loss().then(|| self.workload.excuses().disturb(Target::Daemons));
-        self.inflict(fault, culprit).await;
+        Box::pin(self.inflict(fault, culprit)).await;
         // Rot goes unnoticed until something reads it, so the cluster's word does not end that loss.
         if alone && fault != Fault::Rot {
             sleep(NOTICE).await;
             inspection::await_health(self.cluster).await?;
             tracing::debug!("the loss has healed");
+            if fault.is_loss() {
+                Box::pin(operator::remove_wiped(self.cluster)).await;
+                inspection::await_health(self.cluster).await?;
+            }
             self.loss_unhealed.set(false);
         }
         Ok(())
@@ -216,6 +220,7 @@ impl<'a> Faults<'a> {
                 join_all(victims.iter().map(|victim| self.wipe(victim))).await;
             }
             Fault::Rot => self.rot(),
+            Fault::Unmounted => self.cluster.unmount_while(&self.server(), sleep(time + NOTICE * 2)).await,
         }
     }
 
@@ -485,6 +490,8 @@ pub(crate) async fn lose_several(cluster: &Cluster) -> Result<(), Failure> {
         server.node.wipe();
     }
     sleep(NOTICE).await;
+    // A group takes only one stand-in on trust.
+    cluster.has_operator.set(true);
     inspection::await_health(cluster).await
 }
 

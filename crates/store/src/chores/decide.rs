@@ -275,8 +275,8 @@ pub(super) async fn count_holders(post: &Post, headers: Vec<Header>) -> (Seats, 
     if headers.is_empty() {
         return (post.group.code.seats().collect(), Vec::new());
     }
-    let answers = poll(post, &headers).await;
-    let findings = headers.into_iter().enumerate().map(|(nth, header)| judge(header, nth, &answers));
+    let (answers, vacant) = (poll(post, &headers).await, post.group.vacant_seats());
+    let findings = headers.into_iter().enumerate().map(|(nth, header)| judge(header, nth, &answers, vacant));
     let (complete, open): (Vec<_>, Vec<_>) = findings.partition(|it| it.verdict == Some(Verdict::Complete));
     for Finding { header, evidence, .. } in complete {
         tracing::debug!(rare = "marked by counting", group = %post.group.id, ?header);
@@ -306,7 +306,8 @@ pub(super) async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Poll
     answers
 }
 
-fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Finding {
+/// A vacant seat counts as the blank member that would fill it, so that a removal ends a doubt even with no spare.
+fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: Seats) -> Finding {
     let mut evidence = Evidence::default();
     let (mut covered, mut unsure) = (false, false);
     for (&seat, polled) in answers {
@@ -327,8 +328,10 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>) -> Findin
     let code = header.stripe.code;
     let is_settled = answers.values().any(|polled| polled.settled.contains(&header.version))
         && !sabotaged(Sabotage::FillSettledEpoch);
-    let verdict = match evidence.verdict(&header, &heard) {
-        Verdict::Undecided if is_settled && evidence.was_never_marked(code, &heard) => Verdict::Absent,
+    let counted =
+        Vec::from_iter(heard.iter().copied().chain(vacant.iter().map(|seat| (seat, Standing::Blank))));
+    let verdict = match evidence.verdict(&header, &counted) {
+        Verdict::Undecided if is_settled && evidence.was_never_marked(code, &counted) => Verdict::Absent,
         verdict => verdict,
     };
     let witnesses: Tally = answers.values().map(|polled| polled.standing).collect();

@@ -29,6 +29,11 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const NEWS_PER_STEP: usize = 32;
 
 pub(super) async fn run(post: Post) {
+    // After a forced removal, there may be no peer left to hear from.
+    let _ = post.step(|member, book| {
+        member.try_unfence(book);
+        member.try_catch_up(book)
+    });
     join(join_all(post.others().map(|peer| follow(&post, peer))), succeed::run(&post)).await;
 }
 
@@ -144,7 +149,7 @@ impl Member {
             self.term.witnesses.clear();
             book.set_trust(self.trust());
         }
-        if !page.fenced {
+        if !page.fenced || self.group.member(peer).follows_forced_removal() {
             self.note_unfenced(peer, book);
         }
     }
@@ -152,6 +157,10 @@ impl Member {
     /// Notes that whoever could serve a read from this seat in an earlier epoch has left it.
     pub(super) fn note_unfenced(&mut self, seat: Seat, book: &mut Book) {
         self.term.unfenced.insert(seat);
+        self.try_unfence(book);
+    }
+
+    fn try_unfence(&mut self, book: &mut Book) {
         if self.fenced && self.term.unfenced.len() >= fence_quorum(self.group.code) {
             tracing::debug!(rare = "fence lifted", group = %self.group.id);
             self.fenced = false;
@@ -164,10 +173,14 @@ impl Member {
     /// Its own disk counts among the witnesses, for what it is worth.
     fn try_catch_up(&mut self, book: &mut Book) -> Result<()> {
         let witnesses: Tally = self.term.witnesses.values().copied().chain([self.word()]).collect();
-        if self.standing == Standing::CaughtUp || !witnesses.has_witness_set(self.group.code) {
+        if self.standing == Standing::CaughtUp || !witnesses.lets_catch_up(&self.group) {
             return Ok(());
         }
         tracing::debug!(group = %self.group.id, witnesses = ?self.term.witnesses, "caught up");
+        self.catch_up(book)
+    }
+
+    pub(super) fn catch_up(&mut self, book: &mut Book) -> Result<()> {
         self.standing = Standing::CaughtUp;
         self.undecided = book::inherited(book.tables, self.tenure)?.len() as u64;
         book.set_trust(self.trust());

@@ -118,7 +118,11 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
     let (server, stripe) = (&post.server, &header.stripe);
     let bytes = stripe.sealed_len(post.seat);
     let _room = pass.room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
-    if server.vault.space().free < bytes as u64 {
+    // The service judges room by an estimate, and seats a replacement regardless if writes wait for one.
+    let must_leave_room =
+        rebuild.priority != Priority::Rescue && !post.group.member(post.seat).formers.is_empty();
+    let space = server.space();
+    if space.free < bytes as u64 || must_leave_room && !space.has_room_to_rebuild(bytes as u64) {
         tracing::debug!(group = %post.group.id, "no room to heal a fragment");
         return None;
     }

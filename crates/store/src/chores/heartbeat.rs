@@ -149,6 +149,7 @@ async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
     keep_stamp(server, orders.stamp)?;
     server.capabilities_off.store(orders.capabilities_off, Relaxed);
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
+    orders.free.iter().for_each(|&at| server.free_shard(at));
     // Tombstones that are passed over now come again with the next reply.
     if timeout(DISK_PATIENCE, server.vault.room()).await.is_err() {
         return Ok(());
@@ -222,8 +223,7 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         undecided: member.undecided,
         stranded: member.stranded,
         needs_a_former: member.needs_a_former,
-        has_marked_earlier: member.group.members.iter().any(|it| !it.formers.is_empty())
-            && book::has_marked_before(tables, member.tenure, member.group.epoch)?,
+        has_marked_earlier: book::has_marked_before(tables, member.tenure, member.group.epoch)?,
         lacks_cut: book::lacks_cut(tables, member.tenure),
         leans_on_formers: inherited.iter().any(leans),
         lacks_compaction: inherited.iter().any(|entry| entry.header.compacted && entry.may_be_with_former()),

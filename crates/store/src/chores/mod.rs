@@ -11,6 +11,7 @@ mod reclaim;
 mod scrub;
 mod settle;
 mod succeed;
+mod wake;
 
 use std::sync::Arc;
 
@@ -28,7 +29,7 @@ use crate::seats::{Bells, Member};
 use crate::server::Server;
 
 /// The chores that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 7] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 8] {
     let (host, vault) = (&server.host, server.vault.clone());
     [
         host.spawn(heartbeat::run(server.clone())),
@@ -37,6 +38,7 @@ pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 7] {
         host.spawn(crate::unfinished::throttle_hoarders(server.clone())),
         host.spawn(compact::run(server.clone())),
         host.spawn(scrub::run(server.clone())),
+        host.spawn(wake::run(server.clone())),
         host.spawn(async move { match vault.watch_disk().await {} }),
     ]
 }

@@ -5,9 +5,12 @@
 //! toward its fence. Without this, a move or a needless replacement that met one real loss would leave a group
 //! with two blank members and no witness set, for good.
 //!
+//! If the former was caught up when it left, and neither has restarted since, no old disk can be involved, and the
+//! replacement is caught up too. At 1+2 that is what leaves a witness set when another member dies during a move.
+//!
 //! Until then it is *waiting*, and no witness: a move is no loss, so another member's disk may be old. It counts as
-//! blank only on evidence of a loss. Either a former [is lost](Former::is_lost), or the formers have handed over
-//! all that they have, and something is still missing. A former that is merely silent is awaited for ever.
+//! blank only on evidence of a loss. Each former either [is lost](Former::is_lost) or has handed over
+//! all that it has, and something is still missing. A former that is merely silent is awaited for ever.
 //!
 //! It also copies their fragments of unmarked records. So they can be let go, and take another seat, before those
 //! records are decided.
@@ -81,7 +84,14 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
     let mut held = BTreeSet::new();
     // What a former has lost of its own, those before it never knew. They can then vouch for nothing.
     let mut unbroken = true;
+    // A former that was removed without force has not said that it has left, and nobody has said so for it.
+    let mut have_all_left = true;
     for (nth, former) in formers.iter().rev().enumerate() {
+        if former.is_lost() {
+            (unbroken, have_all_left) = (false, have_all_left && former.forced);
+            post.update(|member| member.formers_read = member.formers_read.max(nth + 1));
+            continue;
+        }
         let (Page { standing, fenced, heir, .. }, unmarked) = await_book(post, former).await?;
         let those = |holding| unmarked.iter().filter(move |it| it.1 == holding).map(|it| it.0.version);
         held.extend(those(Holding::Fragment).chain(those(Holding::Inherited(Standing::Blank))));
@@ -90,7 +100,7 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
         let is_last = standing != Standing::Blank && !fenced && doubtful.is_empty();
         let step = post.step(|member, book| {
             member.formers_read = member.formers_read.max(if is_last { formers.len() } else { nth + 1 });
-            if !fenced {
+            if !fenced && have_all_left {
                 member.note_unfenced(post.seat, book);
             }
             if standing != Standing::Blank && member.heir && unbroken {
@@ -98,6 +108,11 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
                 book.clear_blanks_but(&(&held | &doubtful))?;
                 member.standing = member.standing.max(Standing::Joining);
                 book.set_trust(member.trust());
+                let has_restarted = member.started.0 != member.tenure.since;
+                let is_vouched_for = standing == Standing::CaughtUp && nth == 0 && !has_restarted;
+                if is_vouched_for && member.standing != Standing::CaughtUp {
+                    member.catch_up(book)?;
+                }
             }
             Ok(())
         });
@@ -109,7 +124,9 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
     }
     // Every former has left the earlier epochs, and those before them were let go only after a fence.
     post.step(|member, book| {
-        member.note_unfenced(post.seat, book);
+        if have_all_left {
+            member.note_unfenced(post.seat, book);
+        }
         Ok(())
     })
     .ok()
@@ -172,7 +189,11 @@ impl Server {
             let trust = book::trust(&tables, tenure).map_err(refusal)?;
             // With no book, it never heard of the seat. One whose records were erased has a book that says so.
             let trust = trust.unwrap_or_else(|| seats.unheard_trust(at.group, seat, self.config.server));
-            let standing = if trust.blank { Standing::Blank } else { Standing::Joining };
+            let standing = match (trust.blank, seats.has_left_caught_up(tenure)) {
+                (true, _) => Standing::Blank,
+                (false, false) => Standing::Joining,
+                (false, true) => Standing::CaughtUp,
+            };
             let mut book = Book::new(&mut tables, tenure, at.epoch, &self.config.tuning);
             book.awaits_formers = trust.heir;
             (page_of(&book, seat, &from, standing, trust), tables.lsn())

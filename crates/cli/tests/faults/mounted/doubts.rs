@@ -108,7 +108,7 @@ fn use_all_the_rest(trial: &mut Trial, absent: Node) -> Result<()> {
 }
 
 fn remove(mut trial: Trial, absent: Node) -> Result<()> {
-    trial.cluster.run(&["server", "remove", &trial.cluster.address(absent)])?;
+    trial.cluster.run(&["server", "remove", &trial.cluster.address(absent), "--force"])?;
     await_rebuilt(&trial, absent)?;
     trial.start_load()?;
     trial.conclude().map(drop)

@@ -48,7 +48,7 @@ pub enum Appetite {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Seating {
     pub members: Vec<ServerId>,
-    /// Servers that are still sources for the group, and so cannot take another of its seats.
+    /// Servers that cannot take a seat of the group, above all those that are still sources for it.
     pub formers: Vec<ServerId>,
     /// When the cluster last grew, this group was made for its new size. Others move first.
     pub newest: bool,

@@ -3,16 +3,17 @@ use std::sync::Arc;
 use layout::{GroupId, Seat};
 use protocol::ServerId;
 use protocol::cluster::{Heartbeat, Objection, Retire, Retirement, Space};
+use protocol::history::Era;
 use protocol::status::{Health, ServerState};
 
-use super::super::{Command, Tuning, founding, retire};
+use super::super::roster::Roster;
+use super::super::{Command, Tuning, founding, restore, retire};
 use super::Cluster;
 
 impl Cluster {
     fn retire(&mut self, server: u64, how: Retirement) -> Result<(), Objection> {
         let server = ServerId(server);
-        let duty = retire::new_duty(&self.survey(), &Retire { server, how })?;
-        self.apply(Command::Assign(server, duty));
+        self.apply(retire::decide(&self.survey(), &Retire { server, how })?);
         Ok(())
     }
 
@@ -136,7 +137,7 @@ async fn nobody_is_replaced_in_a_group_with_more_members_down_than_the_code_allo
     assert_eq!(cluster.status().health, Health::Unavailable);
     assert!(matches!(
         cluster.retire(down[0], Retirement::Remove),
-        Err(Objection::WouldLoseData { sound: 7, .. })
+        Err(Objection::MayHoldLastCopy { sound: 7, .. })
     ));
 }
 
@@ -160,7 +161,56 @@ async fn a_new_server_at_a_known_address_takes_the_seats_of_the_old_one() {
 
     cluster.pass(4);
     assert_eq!((cluster.seats(40), cluster.status().health), (10, Health::Ok));
+    assert_eq!(cluster.state(4), ServerState::Replaced);
+    assert_eq!(cluster.retire(4, Retirement::Remove), Ok(()));
+    cluster.pass(1);
     assert!(!cluster.roster().servers.contains_key(&ServerId(4)));
+}
+
+#[tokio::test]
+async fn a_group_takes_a_second_stand_in_only_once_the_first_is_confirmed() {
+    let mut cluster = Cluster::with_code(10, "8+2".parse().unwrap()).await;
+    for (old, new) in [(4, 40), (5, 50)] {
+        cluster.stop([old]);
+        cluster.start_at(new, &format!("host{old}"));
+        cluster.pass(100);
+    }
+    assert_eq!((cluster.seats(40), cluster.seats(50)), (10, 0));
+    let advice = format!("`stripeline server remove {}`", ServerId(4));
+    assert!(cluster.status().findings.iter().any(|finding| finding.contains(&advice)));
+    assert_eq!(cluster.retire(4, Retirement::Remove), Ok(()));
+    cluster.pass(4);
+    assert_eq!((cluster.seats(50), cluster.status().health), (10, Health::Ok));
+}
+
+#[tokio::test]
+async fn no_rebuild_starts_that_would_fill_a_disk_unless_writes_wait_for_it() {
+    let mut cluster = Cluster::formatted(6).await;
+    cluster.disks.extend((0..6).map(|server| (server, Space { used: 860, free: 140, total: 1000 })));
+    cluster.stop([0]);
+    cluster.pass(100);
+    assert_eq!(cluster.seats(0), 4);
+    assert!(cluster.status().findings.iter().any(|finding| finding.contains("no room to rebuild")));
+    cluster.stop([1]);
+    cluster.pass(100);
+    assert_eq!(cluster.status().health, Health::Degraded);
+}
+
+#[tokio::test]
+async fn after_a_restore_the_removal_that_status_advises_is_accepted() {
+    let mut cluster = Cluster::formatted(4).await;
+    cluster.stop([0, 1]);
+    cluster.pass(10);
+    let mut survey = cluster.survey();
+    let mut restored = Roster::load(&cluster.vault.lock()).unwrap();
+    restored.era = Era(1);
+    survey.roster = Arc::new(restored);
+    let findings = restore::findings(&survey);
+    assert!(!findings.is_empty());
+    for finding in findings {
+        let how = if finding.contains("remove --force") { Retirement::Force } else { Retirement::Remove };
+        assert!(retire::decide(&survey, &Retire { server: ServerId(0), how }).is_ok(), "{finding}");
+    }
 }
 
 #[tokio::test]
@@ -178,10 +228,12 @@ async fn no_group_is_made_while_a_server_has_registered_but_not_yet_reported() {
 
 /// The first seat of the first group has passed to the only spare, which goes silent unhealed as the former returns.
 async fn former_back_and_successor_silent(code: &str) -> (Cluster, ServerId) {
-    let mut cluster = Cluster::with_code(4, code.parse().unwrap()).await;
+    let code: layout::Code = code.parse().unwrap();
+    let servers = code.n() as u64 + 1;
+    let mut cluster = Cluster::with_code(servers, code).await;
     let group = cluster.roster().groups[0].clone();
     let former = group.member(Seat(0)).server.0;
-    let spare = (0..4).find(|&server| group.seat_of(ServerId(server)).is_none()).unwrap();
+    let spare = (0..servers).find(|&server| group.seat_of(ServerId(server)).is_none()).unwrap();
     cluster.lagging.insert(spare);
     cluster.stop([former]);
     cluster.pass(70);
@@ -192,25 +244,31 @@ async fn former_back_and_successor_silent(code: &str) -> (Cluster, ServerId) {
 
 #[tokio::test]
 async fn a_former_gets_the_seat_back_when_its_replacement_is_lost_and_nobody_else_can_have_it() {
-    let (mut cluster, former) = former_back_and_successor_silent("1+2").await;
+    let (mut cluster, former) = former_back_and_successor_silent("2+2").await;
     cluster.pass(80);
     assert_eq!(cluster.roster().groups[0].member(Seat(0)).server, former);
 }
 
 #[tokio::test]
 async fn a_former_keeps_its_book_while_its_replacement_is_only_out_of_reach() {
-    let (mut cluster, former) = former_back_and_successor_silent("1+2").await;
-    cluster.unmarked.extend(0..4);
-    assert_kept_until_its_successor_is_removed(cluster, former);
+    let (mut cluster, former) = former_back_and_successor_silent("2+2").await;
+    cluster.unmarked.extend(0..5);
+    assert_kept_until_its_successor_is_removed(cluster, former, Retirement::Force);
+}
+
+#[tokio::test]
+async fn at_three_copies_a_former_keeps_its_book_though_the_other_members_have_marked_everything() {
+    let (cluster, former) = former_back_and_successor_silent("1+2").await;
+    assert_kept_until_its_successor_is_removed(cluster, former, Retirement::Remove);
 }
 
 #[tokio::test]
 async fn with_one_parity_a_former_keeps_its_book_though_the_other_members_have_marked_everything() {
     let (cluster, former) = former_back_and_successor_silent("2+1").await;
-    assert_kept_until_its_successor_is_removed(cluster, former);
+    assert_kept_until_its_successor_is_removed(cluster, former, Retirement::Remove);
 }
 
-fn assert_kept_until_its_successor_is_removed(mut cluster: Cluster, former: ServerId) {
+fn assert_kept_until_its_successor_is_removed(mut cluster: Cluster, former: ServerId, how: Retirement) {
     for _ in 0..600 {
         cluster.steward.note_blocked(GroupId(0), cluster.now);
         cluster.pass(1);
@@ -220,7 +278,7 @@ fn assert_kept_until_its_successor_is_removed(mut cluster: Cluster, former: Serv
     let awaited = cluster.status().servers.into_iter().filter(|it| it.awaited).map(|it| it.id);
     assert_eq!(Vec::from_iter(awaited), [successor]);
 
-    assert_eq!(cluster.retire(successor.0, Retirement::Remove), Ok(()));
+    assert_eq!(cluster.retire(successor.0, how), Ok(()));
     cluster.pass(10);
     assert_eq!(cluster.roster().groups[0].member(Seat(0)).server, former);
 }

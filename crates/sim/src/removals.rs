@@ -1,0 +1,314 @@
+//! Staged like the [`crate::regressions`]: disks that are unmounted, servers that are removed, and the dead ends that
+//! only force gets out of.
+
+use std::rc::Rc;
+
+use futures::future::{join, join_all};
+use protocol::ServerId;
+use protocol::cluster::{FetchGroups, Objection, Retire, Retirement};
+use protocol::status::{ServerStatus, Status};
+use simhost::{Dice, Node};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, Daemon, Role};
+use crate::regressions::passes;
+use crate::traps::{SECOND, members_then_spares, set_paths};
+use crate::workload::{Worker, Workload};
+use crate::{Plan, inspection};
+
+/// The file lies in one group, and a call that cannot be served fails within half a minute.
+fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
+    move |dice| Plan { span: 256, deadline: SECOND * 30, buffered: false, ..Plan::quiet(dice, code, servers) }
+}
+
+/// A client with a file that is written and healed, and the servers with the members of its group first.
+async fn write_a_file(cluster: &Cluster, workload: &Workload) -> (Worker, Vec<Node>) {
+    let mut worker = workload.worker(cluster).await;
+    worker.create("a", false).await.expect("all is well");
+    worker.write(0, cluster.plan.span).await.expect("all is well");
+    sleep(SECOND * 30).await;
+    let all = members_then_spares(cluster, &worker);
+    (worker, all)
+}
+
+fn daemon(cluster: &Cluster, node: &Node) -> Rc<Daemon> {
+    cluster.daemons().into_iter().find(|daemon| daemon.node == *node).expect("it is a server")
+}
+
+async fn status(cluster: &Cluster) -> Status {
+    inspection::status(cluster).await.expect("the service is up")
+}
+
+async fn row(cluster: &Cluster, node: &Node) -> ServerStatus {
+    let address = format!("{}:1", node.name());
+    status(cluster).await.servers.into_iter().find(|it| it.address == address).expect("it has registered")
+}
+
+async fn retire(cluster: &Cluster, server: ServerId, how: Retirement) -> Result<(), Objection> {
+    cluster.service().call(Retire { server, how }).await.expect("the service is up")
+}
+
+async fn assert_not_removable(cluster: &Cluster, server: ServerId) {
+    let answer = retire(cluster, server, Retirement::Remove).await;
+    assert!(matches!(answer, Err(Objection::MayHoldLastCopy { .. })), "{answer:?}");
+}
+
+/// Overwrites the file on the first and the third member alone. Then the first goes back in time, the second restarts,
+/// and the third, which alone has the write, is switched off.
+async fn leave_a_write_on_one_disk(cluster: &Cluster, worker: &Worker, all: &[Node]) {
+    let others = [&all[..1], &all[2..], &[cluster.world.node("admin")]].concat();
+    let image = all[0].snapshot();
+    set_paths(cluster, false, &all[1..2], &others);
+    worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+    cluster.world.node("admin").reset_connections(1.0);
+    all[..3].iter().for_each(Node::power_off);
+    all[0].restore(image);
+    set_paths(cluster, true, &all[1..2], &others);
+}
+
+#[test]
+fn an_empty_directory_beside_an_old_disk_gives_no_old_bytes() {
+    passes(3, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        leave_a_write_on_one_disk(cluster, &worker, &all).await;
+        let keeper = daemon(cluster, &all[2]);
+        let unmounted = async {
+            sleep(SECOND * 60).await;
+            assert!(worker.read(0, cluster.plan.span).await.is_none(), "only the unmounted disk has it");
+        };
+        join(cluster.hold_down(&keeper, SECOND * 10), cluster.unmount_while(&keeper, unmounted)).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("the disk is back");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_server_is_not_removed_while_the_others_may_include_an_old_disk() {
+    passes(3, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let keeper = row(cluster, &all[2]).await.id;
+        leave_a_write_on_one_disk(cluster, &worker, &all).await;
+        let removals = async {
+            // While it is still a member, and when it is a former.
+            for _ in 0..2 {
+                sleep(SECOND * 10).await;
+                assert_not_removable(cluster, keeper).await;
+            }
+        };
+        join(cluster.hold_down(&daemon(cluster, &all[2]), SECOND * 90), removals).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_server_is_not_removed_while_a_write_cannot_be_decoded_without_it() {
+    for wait in [SECOND * 4, SECOND * 60] {
+        passes(2, plan("4+2", 9), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let leaver = row(cluster, &all[1]).await.id;
+            let write = async {
+                all[0].power_off();
+                worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+                sleep(SECOND).await;
+                all[1..3].iter().for_each(Node::power_off);
+            };
+            let holders = [1, 2].map(|nth| daemon(cluster, &all[nth]));
+            let outage = join_all(holders.iter().map(|holder| cluster.hold_down(holder, SECOND * 120)));
+            let removal = async {
+                join(cluster.hold_down(&daemon(cluster, &all[0]), SECOND * 3), write).await;
+                sleep(wait).await;
+                assert_not_removable(cluster, leaver).await;
+            };
+            join(outage, removal).await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn servers_that_start_without_their_disks_in_turn_lose_nothing_that_is_written_meanwhile() {
+    for (code, count) in [("4+2", 8), ("2+2", 7), ("1+2", 6)] {
+        passes(2, plan(code, count), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let [first, second, third] = [0, 1, 2].map(|nth| daemon(cluster, &all[nth]));
+            let write = async {
+                sleep(SECOND * 60).await;
+                worker.write(0, cluster.plan.span / 2).await.expect("the group has enough members");
+            };
+            // All three disks are mounted again at the same instant.
+            let after = async |seconds, daemon: &Daemon| {
+                sleep(SECOND * seconds).await;
+                cluster.unmount_while(daemon, sleep(SECOND * (200 - seconds))).await;
+            };
+            let late_write = async {
+                sleep(SECOND * 130).await;
+                write.await;
+            };
+            join(join_all([after(0, &first), after(60, &second), after(120, &third)]), late_write).await;
+            inspection::await_health(cluster).await?;
+            worker.read(0, cluster.plan.span).await.expect("the disks are back");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_server_that_comes_back_keeps_its_shard_until_the_group_is_whole() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 60, ..plan("2+2", 7)(dice) };
+    passes(2, plan, async |cluster, workload| {
+        let (_, all) = write_a_file(cluster, workload).await;
+        let (returner, absentee) = (daemon(cluster, &all[0]), daemon(cluster, &all[1]));
+        let held = row(cluster, &all[0]).await.seats as u64;
+        all[0].power_off();
+        let outage = async {
+            sleep(SECOND * 100).await;
+            let freed_before = cluster.world.count_rare("seat given up");
+            all[1].power_off();
+            cluster.hold_down(&absentee, SECOND * 50).await;
+            let freed = cluster.world.count_rare("seat given up") - freed_before;
+            assert!(freed < held, "it has freed all its shards, though a member of one group is down");
+        };
+        join(cluster.hold_down(&returner, SECOND * 120), outage).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn the_last_copy_is_served_once_the_other_two_are_forced_out() {
+    for has_restarted in [false, true] {
+        passes(3, plan("1+2", 8), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let lost = [row(cluster, &all[0]).await.id, row(cluster, &all[1]).await.id];
+            all[..2].iter().for_each(|node| cluster.scrap(&daemon(cluster, node)));
+            has_restarted.then(|| all[2].power_off());
+            sleep(SECOND * 120).await;
+            assert!(worker.read(0, 1).await.is_none(), "time alone decides nothing");
+            for server in lost {
+                assert_not_removable(cluster, server).await;
+                assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+            }
+            inspection::await_health(cluster).await?;
+            worker.read(0, cluster.plan.span).await.expect("one copy is enough");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn servers_that_are_forced_out_while_they_are_paused_serve_no_old_read_when_they_wake() {
+    passes(3, plan("1+2", 8), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let mut reader = workload.worker_on(cluster, &cluster.world.node("reader")).await;
+        reader.create("a", false).await.expect("all is well");
+        reader.read(0, cluster.plan.span).await.expect("all is well");
+        let castaways = [row(cluster, &all[0]).await.id, row(cluster, &all[1]).await.id];
+        all[..2].iter().for_each(Node::pause);
+        sleep(SECOND * 60).await;
+        for server in castaways {
+            assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+        }
+        sleep(SECOND * 30).await;
+        worker.write(0, cluster.plan.span).await.expect("the group has new members");
+        // The reader hears from them before it hears from the member that knows of the new epoch.
+        let reading = [cluster.world.node("reader")];
+        set_paths(cluster, false, &all[2..3], &reading);
+        all[..2].iter().for_each(Node::resume);
+        reader.read(0, cluster.plan.span).await.expect("the group has new members");
+        set_paths(cluster, true, &all[2..3], &reading);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "O21: servers that were forced out serve old bytes behind a partition")]
+fn known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition() {
+    let trouble = async |cluster: &Cluster, workload: &Workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let reading = [cluster.world.node("reader")];
+        let mut reader = workload.worker_on(cluster, &reading[0]).await;
+        reader.create("a", false).await.expect("all is well");
+        let castaways = [row(cluster, &all[0]).await.id, row(cluster, &all[1]).await.id];
+        let island = [&all[..2], &reading].concat();
+        let others = [cluster.with_role(Role::Meta)[0].node.clone(), cluster.world.node("admin")];
+        let mainland = [&all[2..], &others].concat();
+        set_paths(cluster, false, &island, &mainland);
+        sleep(SECOND * 60).await;
+        for server in castaways {
+            assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+        }
+        sleep(SECOND * 60).await;
+        worker.write(0, cluster.plan.span).await.expect("the group has new members");
+        reader.read(0, cluster.plan.span).await;
+        set_paths(cluster, true, &island, &mainland);
+        Ok(())
+    };
+    let outcome = crate::scenario::stage(0, simhost::Tracing::Off, plan("1+2", 8), trouble).outcome;
+    let is_stale = matches!(outcome, Err(crate::Failure::Broken(_)));
+    assert!(!is_stale, "O21: servers that were forced out serve old bytes behind a partition");
+}
+
+#[test]
+fn force_ends_the_wait_for_a_server_that_no_spare_can_replace() {
+    passes(3, plan("1+2", 3), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let lost = row(cluster, &all[0]).await.id;
+        cluster.scrap(&daemon(cluster, &all[0]));
+        all.iter().for_each(Node::power_off);
+        sleep(SECOND * 60).await;
+        // It was one of four voters too.
+        let _ = cluster.service().give_up_voters(&[format!("{}:1", all[0].name())]).await;
+        sleep(SECOND * 60).await;
+        assert!(worker.read(0, 1).await.is_none(), "one of the other two may have an old disk");
+        assert!(row(cluster, &all[0]).await.awaited);
+        assert_eq!(retire(cluster, lost, Retirement::Force).await, Ok(()));
+        worker.read(0, cluster.plan.span).await.expect("two copies are left");
+        worker.write(0, cluster.plan.span).await.expect("two members are left");
+        cluster.add(Role::Store);
+        Ok(())
+    });
+}
+
+/// The calm that follows demands full health, and there is no operator.
+#[test]
+fn at_three_copies_a_death_just_before_seats_move_needs_no_operator() {
+    passes(6, plan("1+2", 4), async |cluster, workload| {
+        let (_, all) = write_a_file(cluster, workload).await;
+        (0..4).for_each(|_| cluster.add(Role::Store));
+        sleep(SECOND * 2).await;
+        cluster.scrap(&daemon(cluster, &all[0]));
+        Ok(())
+    });
+}
+
+/// A seat goes to the only spare, which is cut off before it hears of that, and the seat's former comes back. If the
+/// former were let go, the loss of one more member would leave the successor fenced for good.
+#[test]
+fn at_three_copies_a_successor_that_was_cut_off_is_unfenced_though_another_member_is_lost() {
+    passes(6, plan("1+2", 4), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let id = worker.open.as_ref().expect("it is open").file().layout().first_group();
+        let group = async || cluster.service().call(FetchGroups(vec![id])).await.map(|mut it| it.remove(0));
+        let (former, successor) = (row(cluster, &all[0]).await.id, &all[3..]);
+
+        all[0].pause();
+        cluster.world.next_rare("replace").await;
+        set_paths(cluster, false, successor, &all[..3]);
+        all[0].resume();
+        sleep(SECOND * 5).await;
+        let release = async {
+            while !group().await.is_ok_and(|it| !it.has_former(former)) {
+                sleep(SECOND / 100).await;
+            }
+        };
+        let _ = timeout(SECOND * 60, release).await;
+        cluster.scrap(&daemon(cluster, &all[1]));
+        set_paths(cluster, true, successor, &all[..3]);
+        // The former has freed its shard if it was let go, but is too late to be seated again.
+        set_paths(cluster, false, &all[..1], &all[1..]);
+        sleep(SECOND * 10).await;
+        set_paths(cluster, true, &all[..1], &all[1..]);
+        cluster.add(Role::Store);
+        Ok(())
+    });
+}

@@ -1,0 +1,27 @@
+# O2: servers that start without their disks take over, and the real disks are erased
+
+Status: fixed
+
+## How it showed
+
+Three servers of twelve rebooted in turn with a bad fstab. Health was ok after each. When the disks were mounted again, over half of the files were unreadable, and the disks freed their shards.
+
+## Cause
+
+Each empty directory took its predecessor's seats. Mounting the disks hid all three at once. A server freed every shard whose group did not name it, however degraded that group was.
+
+## Fix
+
+A newcomer at a known address is a stand-in until the old id is removed. A group seats one stand-in at most, and only one votes. The limit is one and not m, because a write that has just returned
+survives one loss: with two stand-ins among its k + 1 holders, it would vanish with them. Other seats go to real spares at once.
+A server frees a shard only when the service says so: if the group is whole, or if k members are whole and there is no other spare.
+
+## Test
+
+`servers_that_start_without_their_disks_in_turn_lose_nothing_that_is_written_meanwhile` and `a_server_that_comes_back_keeps_its_shard_until_the_group_is_whole` in `crates/sim/src/removals.rs`.
+`a_group_takes_a_second_stand_in_only_once_the_first_is_confirmed` in `crates/meta/src/cluster/tests/groups.rs`.
+
+## Cost
+
+Now waiting for an operator's `server remove`: a second wiped server in a group with no real spare. The group is degraded meanwhile.
+A shard is freed a second or two later than before. A shard that is kept is not read from: it is only not destroyed. Heartbeat replies have a new field.

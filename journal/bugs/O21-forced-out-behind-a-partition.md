@@ -1,0 +1,24 @@
+# O21: servers that are forced out while they run serve old bytes behind a partition
+
+Status: open, no fix possible
+
+## How it showed
+
+Two members of a 1+2 group and a client were cut off from everything else. The two were removed with `--force`, and the file was overwritten. That client went on reading the old bytes.
+
+## Cause
+
+To the two and their client, this looks exactly like the loss of one server while the metadata service is down. Reads and writes are promised to go on through that, for however long.
+
+## Fix
+
+None that keeps that promise: they would have to stop whenever they cannot reach the service. So force rests on the operator's word that the servers are off.
+The command refuses a server that sends heartbeats or that it can reach itself. Any contact with the service or with another member ends the old epoch, and so does waking from a pause.
+
+## Test
+
+`known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition` in `crates/sim/src/removals.rs`.
+
+## Cost
+
+None.

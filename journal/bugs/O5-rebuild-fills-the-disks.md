@@ -1,0 +1,24 @@
+# O5: a long reboot starts a rebuild that fills the other disks
+
+Status: fixed
+
+## How it showed
+
+Six servers were 86% full, and one took 80 s to reboot. The others went to 100% and stayed there, and writes failed with ENOSPC.
+
+## Cause
+
+Successors were chosen with no look at their room, and healing went on to the last free byte.
+
+## Fix
+
+A successor is seated only if the seat, with what it already owes, leaves a twentieth of its disk free. Otherwise the member stays down, and `status` says that there is no room.
+If writes wait, one successor is seated whatever its room. A seat's size is only an estimate, so a rebuild also stops at that line, except for rescues.
+
+## Test
+
+`no_rebuild_starts_that_would_fill_a_disk_unless_writes_wait_for_it` in `crates/meta/src/cluster/tests/groups.rs`. The limit on healing has no test of its own.
+
+## Cost
+
+A nearly full cluster stays degraded until the server returns, files are deleted or servers are added. A drain stops at the same line. With m members out, rescues can still fill a disk down to its reserve.
