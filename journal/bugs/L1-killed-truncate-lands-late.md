@@ -35,6 +35,7 @@ with its sabotage `WriteUnderBar`, and `model/check truncates-`. Drawn seeds kil
 ## Cost
 
 - A truncate takes three commits where it took two, two messages to every seat where it took one, and one more round to one group.
+- A call that meets a bar gets 4.2 s on top of its deadline.
 - A file's writes wait while it is truncated: about 2 s if the caller dies, up to 10 s if one of its groups is down, and until the metadata service
   is back if that goes down between the bar and the cut.
 - After a restore, a file that was being truncated takes no writes until each of its servers is up, replaced or removed. That can need an operator.

@@ -25,6 +25,7 @@ use tokio::time::{Instant, timeout};
 use crate::peer::Miss;
 use crate::round::{Attempts, Event, Round, Stop};
 use crate::servers::Roster;
+use crate::write::BAR_GRACE;
 use crate::{Error, Servers};
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -270,7 +271,9 @@ impl Servers {
     /// Waits until every bar that was complete in a group has ended. Returns a generation that covers their cuts.
     pub(crate) async fn outlast_bars(&self, file: FileId, group: GroupId) -> Result<Generation, Error> {
         let question = PastBars(file, Mutex::default());
-        self.in_time(self.canvass(&question, &[group])).await?;
+        let (groups, deadline) = ([group], self.options().deadline + BAR_GRACE);
+        let asking = self.canvass(&question, &groups);
+        crate::deadline::timeout_awake(deadline, asking).await.map_err(|_| Error::Unavailable)??;
         Ok(question.1.into_inner())
     }
 

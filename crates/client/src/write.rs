@@ -24,6 +24,7 @@ use futures::StreamExt;
 use layout::Stripe;
 use parking_lot::Mutex;
 use protocol::guest::Receipt;
+use protocol::namespace::BAR_USE_TIMEOUT;
 use protocol::quorum::{Standing, Tally, may_write_if_vacant};
 use protocol::read_lease::SERVER_TERM;
 use protocol::store::{Ack, Refusal, Write, WriteMode};
@@ -56,6 +57,10 @@ const RECHECK_TAIL: Duration = Duration::from_secs(1);
 /// than a healthy connection stalls on a full link.
 const DEFERRAL_MAX: Duration = Duration::from_secs(5);
 
+/// What a call that meets a bar gets on top of its deadline. The truncate may come at the last moment, and its cut may
+/// then wait for a reader's lease.
+pub(crate) const BAR_GRACE: Duration = BAR_USE_TIMEOUT.saturating_add(SERVER_TERM);
+
 /// Draws the versions of one open file. In each group, they only rise.
 pub(crate) struct Writer {
     file: FileId,
@@ -82,6 +87,7 @@ pub(crate) struct Draft {
 pub(crate) struct HeldBack {
     limit: Mutex<Option<Limit>>,
     by_read_lease: AtomicBool,
+    by_bar: AtomicBool,
 }
 
 impl Draft {
@@ -106,7 +112,10 @@ impl Draft {
         let mut write = pin!(write);
         let mut outcome = crate::deadline::timeout_awake(servers.options().deadline, &mut write).await;
         if outcome.is_err() && self.held_back.by_read_lease.load(Relaxed) {
-            outcome = timeout(SERVER_TERM, write).await;
+            outcome = timeout(SERVER_TERM, &mut write).await;
+        }
+        if outcome.is_err() && self.held_back.by_bar.load(Relaxed) {
+            outcome = timeout(BAR_GRACE, write).await;
         }
         outcome
             .unwrap_or_else(|_| Err(self.held_back.limit.lock().map_or(Error::Unavailable, Error::OverLimit)))
@@ -392,9 +401,8 @@ impl Sending<'_> {
                     if let Miss::Refused(Refusal::OverLimit(limit)) = miss {
                         *held_back.limit.lock() = Some(limit);
                     }
-                    held_back
-                        .by_read_lease
-                        .fetch_or(matches!(miss, Miss::Refused(Refusal::Leased | Refusal::Barred)), Relaxed);
+                    held_back.by_read_lease.fetch_or(matches!(miss, Miss::Refused(Refusal::Leased)), Relaxed);
+                    held_back.by_bar.fetch_or(matches!(miss, Miss::Refused(Refusal::Barred)), Relaxed);
                     if matches!(miss, Miss::Refused(Refusal::Full)) {
                         full.insert(seat);
                     }

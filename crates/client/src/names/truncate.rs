@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use protocol::FileId;
-use protocol::namespace::{AwaitCut, Bar, Body, Inode, RaiseBar, Refusal};
+use protocol::namespace::{AwaitCut, BAR_REQUEST_HOLD, Bar, Body, Inode, RaiseBar, Refusal};
 use tokio::time::{Instant, timeout};
 
 use super::Client;
@@ -70,12 +70,13 @@ impl Client {
     /// Like the wait for a cut, this waits for as long as one of the file's groups is down.
     async fn raise_bar(&self, id: FileId, truncate: &Truncate, missed: u8) -> Result<Bar> {
         let &Truncate { size, open_for_writing, .. } = truncate;
+        let meta = self.meta().with_deadline(Some(self.servers().options().deadline + BAR_REQUEST_HOLD));
         let mut shortens = false;
         loop {
             Liveness::check()?;
             let (caller, lease) = (self.credentials().clone(), self.session().current_lease());
             let call = RaiseBar { id, size, caller, open_for_writing, lease, missed, shortens };
-            match self.meta().call(call).await? {
+            match meta.call(call).await? {
                 Ok(Some(bar)) => return Ok(bar),
                 Ok(None) => {}
                 Err(Refusal::ServersFull) if !shortens && self.shortens(id, size).await? => shortens = true,

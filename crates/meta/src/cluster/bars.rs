@@ -4,10 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use layout::GroupId;
-use protocol::namespace::{Bar, RaiseBar};
+use protocol::namespace::{BAR_REQUEST_HOLD, BAR_USE_TIMEOUT, Bar, RaiseBar};
 use protocol::{FileId, Generation};
 use tokio::time::{Instant, timeout};
 
@@ -16,12 +15,8 @@ use super::tables::CUTS;
 use super::{Command, Service};
 use crate::Deposed;
 
-/// How long a complete bar waits for its truncate, and so how long a truncater's death holds up the file's writes.
-const USE_TIMEOUT: Duration = Duration::from_secs(2);
-/// That time is doubled for each bar that the caller has missed, at most this often, so that a slow client succeeds.
+/// [`BAR_USE_TIMEOUT`] is doubled for each bar that the caller has missed, at most this often, so that a slow client succeeds.
 const DOUBLINGS_MAX: u8 = 3;
-/// How long one request waits for a bar. The leader cannot tell that a caller has died, so a live one asks again.
-const REQUEST_HOLD: Duration = Duration::from_secs(2);
 
 /// What this leader remembers about bars.
 #[derive(Default)]
@@ -60,7 +55,7 @@ impl Service {
     /// before the request began, and its truncate would be taken for done.
     pub async fn raise_bar(&self, call: &RaiseBar, groups: &[GroupId]) -> Result<Option<Bar>, Deposed> {
         let raised = async { self.await_bar(self.await_turn(call, groups).await?).await };
-        timeout(REQUEST_HOLD, raised).await.unwrap_or(Ok(None))
+        timeout(BAR_REQUEST_HOLD, raised).await.unwrap_or(Ok(None))
     }
 
     /// Whether one of these groups has so many full members that it takes no write.
@@ -75,7 +70,7 @@ impl Service {
     /// Joins the file's bar if that is for this length, or else raises the next.
     async fn await_turn(&self, call: &RaiseBar, groups: &[GroupId]) -> Result<Option<Bar>, Deposed> {
         let (file, size, patience) =
-            (call.id, call.size, USE_TIMEOUT * (1 << call.missed.min(DOUBLINGS_MAX)));
+            (call.id, call.size, BAR_USE_TIMEOUT * (1 << call.missed.min(DOUBLINGS_MAX)));
         let queue = self.bars.lock().queue(file);
         let _turn = queue.lock().await;
         let (mut deliveries, mut has_proposed) = (self.deliveries.subscribe(), false);

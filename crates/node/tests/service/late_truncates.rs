@@ -300,3 +300,20 @@ fn on_full_servers_a_file_can_be_shortened_but_truncates_that_free_nothing_are_r
         assert_eq!([errno(&scene.dying, 0).await, errno(&scene.dying, 0).await], [None; 2]);
     });
 }
+
+#[test]
+fn a_dead_truncaters_bar_fails_no_call_even_with_a_short_deadline() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let options = client::Options { deadline: seconds(1) / 2, ..Default::default() };
+        let hasty = site.client_with("c", options).await.open(scene.dying.id()).await.unwrap();
+        for way in 0..4 {
+            scene.kill_with_request_held_up(site, 0).await;
+            let is_there = change(&hasty, way).await;
+            site.world.mend(&scene.machine, &scene.leader);
+            sleep(seconds(5)).await;
+            assert!(is_there(&scene.contents().await), "{way}");
+            scene.next.write(0, OLD).await.unwrap();
+        }
+    });
+}

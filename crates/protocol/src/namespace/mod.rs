@@ -41,6 +41,10 @@ pub const MAX_LINKS: u32 = 65000;
 pub const MAX_DEPTH: usize = 256;
 /// The most requests of one user, other than root, that a client sends at once and that the leader serves at once.
 pub const MAX_REQUESTS_PER_USER: usize = 32;
+/// How long the service holds a [`RaiseBar`]. It cannot tell that a caller has died, so a live one asks again.
+pub const BAR_REQUEST_HOLD: std::time::Duration = std::time::Duration::from_secs(2);
+/// How long a complete bar waits for its truncate, and so how long a truncater's death holds up the file's writes.
+pub const BAR_USE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 /// The most names that one walk follows.
 pub const MAX_WALK: usize = 32;
 /// The most entries in one page of a directory.
