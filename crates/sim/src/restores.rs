@@ -72,3 +72,49 @@ async fn take_new_id(
 fn old_copies_of_every_voter_lose_no_bytes_and_repeat_no_file_id() {
     crate::regressions::passes(6, plan, restore_twice);
 }
+
+/// The copies are older than a node's open, and that node is paused, so it cannot take its hold again.
+#[cfg(test)]
+async fn forget_an_opener(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let options = OpenOptions {
+        striping: client::namespace::Striping { buffered: Some(true), ..Default::default() },
+        ..Default::default()
+    };
+    let maker = workload.worker(cluster).await.client.clone();
+    maker.create_path("old", options).await.expect("all is well");
+    maker.shutdown().await;
+    sleep(SECOND * 10).await;
+    let copies: Vec<_> = cluster.daemons().iter().map(|daemon| daemon.node.snapshot()).collect();
+    let machine = cluster.world.node("forgotten");
+    let forgotten =
+        workload.worker_on(cluster, &machine).await.client.open_path("old").await.expect("all is well");
+    // By then the servers have a stamp that the copies lack.
+    sleep(SECOND * 10).await;
+    machine.pause();
+    for (daemon, copy) in cluster.daemons().iter().zip(&copies) {
+        daemon.node.restore_directory(copy, &format!("{DIR}/voter"));
+    }
+    inspection::await_health(cluster).await?;
+
+    let client = workload.worker(cluster).await.client.clone();
+    let old = client.open_path("old").await.expect("all is well");
+    old.write(0, b"returned").await.expect("all is well");
+    let stored = old.file().read(0, 100).await.expect("all is well");
+    let new = client.create_path("new", options).await.expect("all is well");
+    assert_eq!(new.buffering(), client::Buffering::Exclusive);
+    machine.resume();
+    drop((forgotten, old, new));
+    for name in ["old", "new"] {
+        client.remove_path(name).await.expect("all is well");
+    }
+    client.shutdown().await;
+    match stored == "returned" {
+        true => Ok(()),
+        false => Err(Failure::Error("a write was buffered behind the back of a forgotten opener".into())),
+    }
+}
+
+#[test]
+fn nobody_buffers_a_file_whose_opener_a_restore_may_have_forgotten() {
+    crate::regressions::passes(2, plan, forget_an_opener);
+}

@@ -95,12 +95,16 @@ fn build(edit: &Edit, parent: &Node, blueprint: Blueprint) -> Result<(Kind, u32,
         Blueprint::File(striping) => {
             let striping = striping.or(inherited);
             let (layout, buffered) = (choose_layout(edit.tables, striping)?, striping.buffered == Some(true));
-            let disjoint = striping.disjoint == Some(true);
-            Ok((
-                Kind::File,
-                0,
-                Detail::File { layout, mtime_order: edit.now, buffered, disjoint, has_changed_owner: false },
-            ))
+            let (disjoint, made_in) = (striping.disjoint == Some(true), crate::history::era(edit.tables)?);
+            let detail = Detail::File {
+                layout,
+                mtime_order: edit.now,
+                buffered,
+                disjoint,
+                has_changed_owner: false,
+                made_in,
+            };
+            Ok((Kind::File, 0, detail))
         }
         Blueprint::Directory => {
             let parent = parent.attributes.id;

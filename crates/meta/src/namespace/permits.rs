@@ -7,12 +7,14 @@
 //! whenever a file has an exclusive permit, all its permits belong to one lease. That lets each question here read
 //! only a few rows, however many clients have the file open.
 
+use protocol::history::Era;
 use protocol::namespace::{Exchange, Grant, Hold, HoldId, Intent, LeaseId, Permit, PermitId, Refusal, Usage};
 use protocol::{FileId, Sabotage, sabotaged};
 use vault::{Error, Tables};
 
-use super::schema::{ABANDONED, Detail, HOLDS, Node, PERMITS};
+use super::schema::{ABANDONED, Detail, HOLDS, INODES, Node, PERMITS};
 use super::{Edit, Stop, holds, require};
+use crate::history;
 
 /// A permit on some file.
 pub struct Issued {
@@ -65,6 +67,9 @@ pub fn id_of(tables: &Tables, file: FileId, hold: Hold) -> Result<Option<PermitI
 
 /// The permit that a client which has the file open would get.
 pub fn available(tables: &Tables, file: FileId, lease: LeaseId) -> Result<Option<Permit>, Error> {
+    if is_older_than_restore(tables, file)? {
+        return Ok(None);
+    }
     match tables.get(ABANDONED, &file.0)? {
         Some(true) => return Ok(None),
         None if !holds::is_held_by_another(tables, file, lease)? => return Ok(Some(Permit::Exclusive)),
@@ -72,6 +77,13 @@ pub fn available(tables: &Tables, file: FileId, lease: LeaseId) -> Result<Option
     }
     let has_reader = holds::has_reader(tables, file)? && !sabotaged(Sabotage::BufferBesideReader);
     Ok((!has_reader && !is_in_conflict(tables, file)?).then_some(Permit::WriteOnly))
+}
+
+/// A client whose open a restore has undone goes on using the file, for as long as it cannot reach the service.
+fn is_older_than_restore(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    let era = history::era(tables)?;
+    let is_older = |node: Node| matches!(node.detail, Detail::File { made_in, .. } if made_in < era);
+    Ok(era > Era::default() && tables.get(INODES, &file.0)?.is_some_and(is_older))
 }
 
 /// Notes a hold whose lease has lapsed. Its client may be alive, and its reads and writes wait for no lease.

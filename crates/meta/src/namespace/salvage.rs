@@ -39,6 +39,7 @@ pub fn link(edit: &mut Edit, LinkOrphan { id, layout }: LinkOrphan) -> Result<St
         buffered: false,
         disjoint: false,
         has_changed_owner: true,
+        made_in: Default::default(),
     };
     make::put_inode(edit, id, Kind::File, 0, FILE, detail);
     edit.attach(&place, id, Kind::File, None)?;

@@ -64,7 +64,15 @@ pub struct Node {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Detail {
-    File { layout: Layout, mtime_order: Timestamp, buffered: bool, disjoint: bool, has_changed_owner: bool },
+    File {
+        layout: Layout,
+        mtime_order: Timestamp,
+        buffered: bool,
+        disjoint: bool,
+        has_changed_owner: bool,
+        /// The era in which it was made. A restore since then may have forgotten who has it open.
+        made_in: Era,
+    },
     Directory(Directory),
     Symlink(Vec<u8>),
     Special,
@@ -115,7 +123,7 @@ impl Node {
     /// The inode as a client sees it.
     pub fn report(self, tables: &Tables) -> Result<Inode, Stop> {
         let body = match self.detail {
-            Detail::File { layout, mtime_order, buffered, disjoint, has_changed_owner } => {
+            Detail::File { layout, mtime_order, buffered, disjoint, has_changed_owner, .. } => {
                 let only_owner = (!has_changed_owner).then_some(self.attributes.uid);
                 let generation = cluster::generation(tables, self.attributes.id)?;
                 Body::File(Contents { layout, generation, mtime_order, buffered, disjoint, only_owner })

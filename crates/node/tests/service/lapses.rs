@@ -185,7 +185,15 @@ fn a_user_who_has_lost_a_lock_file_changes_nothing_until_it_is_closed() {
 fn a_write_that_was_on_its_way_when_a_lock_file_was_lost_never_lands() {
     scenario(async |site| {
         let (a, b) = clients(site, false).await;
-        let (data, _lock) = (open(&a, "data").await, overwrite(&a, "lock").await);
+        // The data is in another group than the lock file, so that fencing the lock file does not stop it.
+        let striping = client::namespace::Striping { count: Some(1), ..Default::default() };
+        a.set_default_striping(ROOT, striping).await.unwrap();
+        let lock = overwrite(&a, "lock").await;
+        let mut data = open(&a, "data").await;
+        while data.layout().groups == lock.layout().groups {
+            a.unlink(ROOT, b"data").await.unwrap();
+            data = open(&a, "data").await;
+        }
         data.write(0, b"first").await.unwrap();
         let (machine, daemons) = (site.world.node("a"), ["m0", "s0", "s1", "s2", "s3", "s4"]);
         daemons.iter().for_each(|daemon| site.world.cut(&machine, &site.world.node(daemon)));
