@@ -16,7 +16,8 @@ use protocol::history::Stamp;
 use protocol::quorum::{Doubt, Standing, Tally, are_settled, read_quorum};
 use protocol::size::{self, Outline, Reach};
 use protocol::store::{
-    Announce, Answer, CheckSettled, Deliver, Extent, FindCut, MAX_ITEMS, Measure, Request, Settlement,
+    Announce, Answer, CheckSettled, Deliver, Extent, FindCut, MAX_ITEMS, Measure, Refusal, Request,
+    Settlement,
 };
 use protocol::wire::Call;
 use protocol::{At, Cut, Epoch, Fact, FileId, Former, Generation, Group, GroupId, Seat};
@@ -369,14 +370,22 @@ impl Servers {
             round.ask(seat, question.call(&[(item, group.at())]), Bytes::new())
         };
         group.code.seats().for_each(|seat| ask(&mut round, seat));
-        let mut answers = BTreeMap::new();
+        let (mut answers, mut full) = (BTreeMap::new(), protocol::Seats::default());
         loop {
             let event = round.next().await?;
             let impatient = matches!(event, Event::Tick);
             match event {
                 Event::Answer(seat, mut one, _) => match one.pop() {
                     Some(Ok(answer)) => drop(answers.insert(seat, answer)),
-                    Some(Err(refusal)) => round.refused(seat, Miss::Refused(refusal))?,
+                    Some(Err(refusal)) => {
+                        if refusal == Refusal::Full {
+                            full.insert(seat);
+                        }
+                        if full.len() >= group.code.m() {
+                            return Err(Error::Full.into());
+                        }
+                        round.refused(seat, Miss::Refused(refusal))?;
+                    }
                     None => {}
                 },
                 Event::Told(seat) => ask(&mut round, seat),

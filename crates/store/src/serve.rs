@@ -21,6 +21,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use transport::{Caller, Handler, Message};
+use vault::Growth;
 
 use crate::book::{self, Blocks, Book, SizeBudget};
 use crate::seats::Member;
@@ -262,6 +263,11 @@ impl Server {
             {
                 return refuse(Limit::Unfinished, file);
             }
+            // A record takes rows, even if its fragment is empty. The servers' own must pass: they compact, or extend a file over
+            // a write in doubt.
+            if write.priority == Priority::Client && !book.has_room_for(&write.header, Growth::Refusable)? {
+                return Ok(Err(Refusal::Full));
+            }
             let (highest, floor) = match book.write_if_room(&write.header, fragment)? {
                 Ok(versions) => versions,
                 Err(limit) => return refuse(limit, write.header.file),
@@ -299,7 +305,10 @@ impl Server {
             }
             let _not_our_group = self.in_group(*group, |member, book| {
                 let is_late = header.compacted && header.epoch != member.group.epoch;
-                if member.check(header).is_ok() && !is_late { book.mark(header, *holders) } else { Ok(()) }
+                // Its holders' logs keep a mark that there is no room for.
+                let is_taken =
+                    member.check(header).is_ok() && !is_late && book.has_room_for(header, Growth::Owed)?;
+                if is_taken { book.mark(header, *holders) } else { Ok(()) }
             });
         }
         Ok(())
@@ -430,6 +439,9 @@ impl Server {
                         member.admit_change().and_then(|()| self.leases.lock().admit_cut(file, cut))
                 {
                     return Ok(Err(refusal));
+                }
+                if fact == Fact::Spilled && !book.has_room_to_spill(file, Growth::Refusable)? {
+                    return Ok(Err(Refusal::Full));
                 }
                 book.hear(&protocol::store::News::Fact(file, fact), false).map(|()| Ok(member.word()))
             })

@@ -14,6 +14,7 @@ use crate::error::Result;
 use crate::overlay::Overlay;
 use crate::row_log::{Checkpoint, RowLog};
 use crate::shrink::{self, Draft};
+use crate::starved;
 use crate::state::Shared;
 use crate::sweep::Litter;
 
@@ -24,6 +25,9 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 }
 
 async fn keep_checkpointing(shared: &Arc<Shared>) -> Result<()> {
+    if !starved::await_room(shared).await? {
+        return Ok(());
+    }
     let urgency = || shared.checkpoint_urgency(&shared.state.lock());
     let (indexer, mut draft, mut is_copying) = (shared.host.with_own_thread(), None, false);
     loop {

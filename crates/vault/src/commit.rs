@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::aligned::AlignedBuffer;
 use crate::batch::{Batch, Header, Lsn, fill};
-use crate::blocks::{BLOCK_BYTES, block_floor};
+use crate::blocks::{BLOCK_BYTES, block_floor, read_or_zeros};
 use crate::coalescing::Coalescing;
 use crate::error::{Error, Result};
 use crate::runway::Runway;
@@ -48,7 +48,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 }
 
 async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
-    let mut writer = Writer::new(shared);
+    let mut writer = Writer::new(shared)?;
     let urgency = || shared.commit_urgency(&shared.state.lock());
     loop {
         let changed = timeout(SLATE_LIFE, shared.commit_due.until(|| urgency() != Urgency::Idle));
@@ -94,10 +94,16 @@ async fn commit_patiently(shared: &Arc<Shared>, mut writer: Writer) -> Result<Wr
 }
 
 impl Writer {
-    /// For a vault whose batches are all checkpointed, so that the last one's second copy is of no more use.
-    pub(crate) fn new(shared: &Shared) -> Self {
-        let lead = vec![0; (shared.committed().next.offset % BLOCK_BYTES) as usize];
-        Self { file: None, lead, runway: Runway::default(), coalescing: Coalescing::default() }
+    /// For a vault that has just opened. The last batch's second copy is of no more use once it is checkpointed, so only
+    /// a starved vault reads the disk.
+    pub(crate) fn new(shared: &Shared) -> Result<Self> {
+        let (end, indexed) = (shared.committed(), shared.state.lock().index.summary.boundary);
+        let (segment, before) = (end.next.segment, block_floor(end.next.offset)..end.next.offset);
+        let lead = match end == indexed {
+            true => vec![0; (before.end - before.start) as usize],
+            false => read_or_zeros(&*shared.segments.reader(segment)?, &segment.name(), before)?.0.to_vec(),
+        };
+        Ok(Self { file: None, lead, runway: Runway::default(), coalescing: Coalescing::default() })
     }
 
     /// Writes an end marker, and returns without a sync: nothing is promised on the strength of it.
@@ -153,7 +159,7 @@ impl Writer {
             shared.segments.create(outline.segment().next())?;
         }
         let bytes = batch.render(shared.identity, indexed, &self.lead);
-        shared.directory.with_room(|| file.write_at(block_floor(outline.start.next.offset), bytes))?;
+        shared.directory.with_last_room(|| file.write_at(block_floor(outline.start.next.offset), bytes))?;
         self.runway.extend(shared, &*file, &outline)?;
         file.sync().map_err(Error::failed_sync)?;
         let lead_bytes = (outline.end().next.offset % BLOCK_BYTES) as usize;

@@ -1,16 +1,18 @@
 //! The directory that a vault owns: its lock, its free space, and whether it may still be written.
 //!
 //! The first failure is kept and is final. The *ballast* is a file that holds room on the file system,
-//! and is dropped when a write finds none.
+//! and gives up a step of it whenever a write finds none. Whoever filled the disk can then take only that step. The last
+//! of it is for the log alone, so that deletes can be committed even if no checkpoint fits.
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use host::{Access, Disk, DiskFile, Host, Space};
 use parking_lot::Mutex;
 
+use crate::blocks::block_floor;
 use crate::error::{Error, Result};
 use crate::signal::Signal;
 use crate::watchdog::Watchdog;
@@ -19,12 +21,18 @@ pub(crate) const BALLAST: &str = "ballast";
 /// While this empty file exists, the next opening rebuilds the index.
 pub(crate) const INDEX_SUSPECT: &str = "index.suspect";
 
+/// How much ballast a write that finds no room spends at first. Each further attempt spends twice as much.
+const BALLAST_STEP: u64 = 64 << 10;
+
 pub(crate) struct Directory {
     /// Holds the lock, until it is released.
     disk: Mutex<Option<Arc<dyn Disk>>>,
     space: Mutex<Space>,
     /// Held while the ballast changes.
     ballast: Mutex<()>,
+    /// Its length, when that was last seen, and the part of it that only the log may have.
+    ballast_bytes: AtomicU64,
+    log_ballast_bytes: AtomicU64,
     stop: OnceLock<Error>,
     stopping: Signal,
     pub(crate) watchdog: Arc<Watchdog>,
@@ -44,6 +52,8 @@ impl Directory {
             space: Mutex::new(disk.space()?),
             disk: Mutex::new(Some(disk)),
             ballast: Mutex::default(),
+            ballast_bytes: AtomicU64::default(),
+            log_ballast_bytes: AtomicU64::default(),
             stop: OnceLock::new(),
             stopping: Signal::default(),
             index_failed: AtomicBool::new(false),
@@ -83,7 +93,7 @@ impl Directory {
     pub(crate) fn file(&self, name: &str, access: Access) -> Result<Arc<dyn DiskFile>> {
         let disk = self.disk()?;
         let name_it = |error| io::Error::other(Error::failed_open(name, error));
-        self.with_room(|| disk.open(name, access).map_err(name_it))
+        self.with_last_room(|| disk.open(name, access).map_err(name_it))
     }
 
     /// A scratch file that is removed at once, and so lasts only as long as its handle.
@@ -132,40 +142,71 @@ impl Directory {
         }
     }
 
-    /// Makes a write that can be repeated, dropping the ballast if it finds no room.
+    /// The room that a checkpoint can have: what is free, and most of the ballast.
+    pub(crate) fn room(&self) -> u64 {
+        self.space().free + self.ballast_bytes.load(Ordering::Relaxed).saturating_sub(self.log_ballast())
+    }
+
+    fn log_ballast(&self) -> u64 {
+        self.log_ballast_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn keep_ballast_for_log(&self, bytes: u64) {
+        self.log_ballast_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Makes a write that can be repeated, spending ballast for as long as it finds no room.
     pub(crate) fn with_room<T>(&self, write: impl Fn() -> io::Result<T>) -> Result<T> {
-        match write().map_err(Error::from) {
-            Err(Error::Full) => {
-                self.drop_ballast()?;
-                Ok(write()?)
+        self.with_room_down_to(self.log_ballast(), write)
+    }
+
+    /// Like [`Self::with_room`], for a write without which no room could be made.
+    pub(crate) fn with_last_room<T>(&self, write: impl Fn() -> io::Result<T>) -> Result<T> {
+        self.with_room_down_to(0, write)
+    }
+
+    fn with_room_down_to<T>(&self, kept: u64, write: impl Fn() -> io::Result<T>) -> Result<T> {
+        let mut step = BALLAST_STEP;
+        loop {
+            match write().map_err(Error::from) {
+                Err(Error::Full) if self.spend_ballast(step, kept)? => step *= 2,
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
     }
 
-    fn drop_ballast(&self) -> Result<()> {
+    /// Returns whether there was any to spend.
+    fn spend_ballast(&self, bytes: u64, kept: u64) -> Result<bool> {
         let _changing = self.ballast.lock();
-        self.remove(BALLAST)?;
-        // Some file systems reuse the room only once the removal is durable.
-        self.sync()?;
-        self.measure();
-        Ok(())
+        let file = self.disk()?.open(BALLAST, Access::Cached)?;
+        let held = file.length()?;
+        let left = held.saturating_sub(bytes).max(kept);
+        if left < held {
+            file.set_length(left)?;
+            // Some file systems reuse the room only once that is durable.
+            file.sync().map_err(Error::failed_sync)?;
+            self.measure();
+        }
+        self.ballast_bytes.store(left.min(held), Ordering::Relaxed);
+        Ok(left < held)
     }
 
-    /// Brings the ballast to about `length`, if there is ample room.
+    /// Brings the ballast to about `length`, or nearer by half of what is free.
     pub(crate) fn trim_ballast(&self, length: u64) -> Result<()> {
         let _changing = self.ballast.lock();
         self.measure();
-        if self.space().free < 2 * length {
-            return Ok(());
-        }
         let file = self.disk()?.open(BALLAST, Access::Cached)?;
         let held = file.length()?;
+        let added = length.saturating_sub(held).min(block_floor(self.space().free / 2));
         if held > 2 * length {
             file.set_length(length)?;
-        } else if held < length {
-            file.write_at(held, &vec![0; (length - held) as usize])?;
+        } else if added > 0 {
+            file.write_at(held, &vec![0; added as usize])?;
+            // Otherwise a power cut could leave its length, but none of its blocks.
+            file.sync()?;
+            self.measure();
         }
+        self.ballast_bytes.store(file.length()?, Ordering::Relaxed);
         Ok(())
     }
 

@@ -5,17 +5,36 @@
 //!
 //! | what grows | stops when the free space is down to |
 //! |---|---|
-//! | blobs | the reserve |
+//! | blobs, and the rows of a write that has none | the reserve |
 //! | rows that the owner may refuse | three quarters of it |
 //! | such rows, into pages that deleted rows have left free | half of it |
+//! | rows that the owner may put off, such as word of writes that others have stored | five eighths of it |
 //! | urgent blobs, which finish a write that was begun | half of it |
 //! | a copy of another vault's tables | a quarter of it |
-//! | all other changes | nothing, and then the ballast is dropped |
+//! | all other changes | nothing, and then the ballast is spent |
 
 use crate::state::{Shared, State};
 
 /// About what a byte of rows takes in all: two in the index, whose pages are seldom full, and up to three in the row log.
-const ROW_FACTOR: u64 = 5;
+pub(crate) const ROW_FACTOR: u64 = 5;
+
+/// Rows that an owner can do without while its disk is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Growth {
+    /// Whoever asks for them can be told that there is no room.
+    Refusable,
+    /// They record what has happened elsewhere, and can be fetched again later.
+    Owed,
+}
+
+impl Growth {
+    pub(crate) fn fits(self, shared: &Shared, state: &State) -> bool {
+        // A burst of rows takes no room until it is committed and indexed, and by then it is too late to refuse.
+        let room = Headroom::of(shared, state);
+        room.free > room.reserve / 8 * 5 + room.pending
+            && (self == Self::Owed || shared.usage(state).free > 0)
+    }
+}
 
 /// The room that is left for a vault's tables, in bytes.
 #[derive(Clone, Copy, Debug)]

@@ -44,6 +44,7 @@ mod segments;
 mod shrink;
 mod signal;
 mod slate;
+mod starved;
 mod state;
 mod sweep;
 mod tables;
@@ -59,7 +60,7 @@ use host::{Host, Task};
 pub use batch::{Blob, Lsn};
 pub use error::Error;
 pub use format::DISK_VERSION;
-pub use headroom::Headroom;
+pub use headroom::{Growth, Headroom};
 pub use key::Key;
 pub use options::Options;
 pub use raw::Frozen;
@@ -187,8 +188,9 @@ impl Vault {
     /// Like [`Vault::room`], for changes that can wait. They leave the rest of the room to those that cannot.
     pub async fn ample_room(&self) {
         let shared = &self.shared;
-        let is_ample =
-            || !shared.is_crowded() && shared.state.lock().live.bytes() < shared.options.overlay_bytes;
+        let is_short =
+            |state: &state::State| state.is_starved || state.live.bytes() < shared.options.overlay_bytes;
+        let is_ample = || !shared.is_crowded() && is_short(&shared.state.lock());
         shared.progress.until(|| shared.directory.check().is_err() || is_ample()).await;
     }
 

@@ -54,6 +54,11 @@ impl Default for Options {
 }
 
 impl Options {
+    /// The ballast that is held besides, for the log alone.
+    pub(crate) fn log_ballast_bytes(&self) -> u64 {
+        self.ballast_bytes / 16
+    }
+
     /// Sizes so small that a short test meets every mechanism.
     pub fn tiny() -> Self {
         Self {

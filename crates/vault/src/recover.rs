@@ -2,7 +2,7 @@
 //!
 //! Opening first reads, and changes the log and the row log only once it knows that it will succeed. So a directory that is
 //! refused is right again when its files have been put back. Opening ends with a checkpoint, because a batch that was
-//! replayed may have only one sound copy left.
+//! replayed may have only one sound copy left. Only a disk with no room for that puts it off (`starved`).
 
 use std::path::Path;
 use std::sync::Arc;
@@ -36,20 +36,42 @@ pub(crate) enum OnLoss {
     Salvage,
 }
 
+/// Whether opening checkpoints what it has replayed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Room {
+    Enough,
+    /// An attempt has found none. See [`crate::starved`].
+    Starved,
+}
+
 pub(crate) fn open(host: &Host, path: &Path, options: &Options, on_loss: OnLoss) -> Result<Shared> {
-    let directory = Directory::open(host, path)?;
-    match load(host, &directory, options, on_loss) {
-        Err(error) if directory.request_rebuild() => {
-            tracing::warn!(dir = %path.display(), "the index cannot be used: {error}");
-            // A failure is final for a `Directory`.
-            directory.release();
-            load(host, &Directory::open(host, path)?, options, on_loss)
+    let (mut room, mut may_rebuild) = (Room::Enough, true);
+    loop {
+        // A failure is final for a `Directory`.
+        let directory = Directory::open(host, path)?;
+        directory.keep_ballast_for_log(options.log_ballast_bytes());
+        match load(host, &directory, options, on_loss, room) {
+            Err(error) if may_rebuild && directory.request_rebuild() => {
+                tracing::warn!(dir = %path.display(), "the index cannot be used: {error}");
+                may_rebuild = false;
+            }
+            Err(Error::Full) if room == Room::Enough => {
+                tracing::warn!(dir = %path.display(), "the disk is full; opening without a checkpoint, so that files can be deleted");
+                room = Room::Starved;
+            }
+            loaded => return loaded,
         }
-        loaded => loaded,
+        directory.release();
     }
 }
 
-fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnLoss) -> Result<Shared> {
+fn load(
+    host: &Host,
+    directory: &Arc<Directory>,
+    options: &Options,
+    on_loss: OnLoss,
+    room: Room,
+) -> Result<Shared> {
     let identity = format::establish(directory, Identity(host.random()))?;
     // After a kill, names that we are about to rely on may be only in a cache.
     directory.sync()?;
@@ -58,7 +80,7 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
         Found::create(directory, identity)?;
     }
     let mut rows = Found::open(directory, identity)?;
-    let (index, origin) = load_index(directory, identity, options, rows.as_mut())?;
+    let (index, origin) = load_index(directory, identity, options, rows.as_mut(), room)?;
     let rows = rows.filter(|rows| rows.last.end == index.summary.boundary);
 
     let Replayed { changes, end, is_next_lost, is_next_rotten, repair } =
@@ -69,7 +91,7 @@ fn load(host: &Host, directory: &Arc<Directory>, options: &Options, on_loss: OnL
     }
     // An owner that cannot go on from a loss takes this for a disk that has gone back, which it allows for at any start.
     let is_next_lost = is_next_lost || is_next_rotten && on_loss == OnLoss::Salvage;
-    let state = State::new(index, changes, end);
+    let state = State { is_starved: room == Room::Starved, ..State::new(index, changes, end) };
     check_blobs_exist(&state, &segments)?;
 
     if origin == Origin::Rebuilt {
@@ -109,13 +131,17 @@ fn load_index(
     directory: &Arc<Directory>,
     identity: Identity,
     options: &Options,
-    rows: Option<&mut Found>,
+    mut rows: Option<&mut Found>,
+    room: Room,
 ) -> Result<(Snapshot, Origin)> {
     let open = || Index::open(directory, identity, options.cache_bytes);
     let (exists, is_suspect) = (directory.has(index::FILE)?, directory.has(INDEX_SUSPECT)?);
     if exists && !is_suspect {
         let index = open()?;
         let indexed = index.summary.boundary;
+        if let Some(rows) = rows.as_mut().filter(|rows| room == Room::Starved && rows.last.start == indexed) {
+            rows.forget_unindexed();
+        }
         match &rows {
             Some(Found { last, .. }) if last.end == indexed => return Ok((index, Origin::Kept)),
             // A crash came between the two halves of a checkpoint.
@@ -261,15 +287,21 @@ fn resume(shared: &Shared, rows: Option<Found>, end: Boundary) -> Result<()> {
     if shared.directory.space().free < shared.options.reserve_bytes {
         sweep::finish(shared)?;
     }
-    checkpoint::after_replay(shared)?;
+    let is_starved = shared.state.lock().is_starved;
+    if !is_starved {
+        checkpoint::after_replay(shared)?;
+    }
     // A torn tail goes for good, so that nothing of it can ever seem to follow a later batch.
     let kept = block_ceiling(end.next.offset + HEADER_BYTES);
     if file.length()? > kept {
         file.set_length(kept)?;
     }
-    Writer::new(shared).mark_end(shared)?;
+    Writer::new(shared)?.mark_end(shared)?;
     file.sync().map_err(Error::failed_sync)?;
-    format::mend(&shared.directory, shared.identity)?;
+    match format::mend(&shared.directory, shared.identity) {
+        Err(Error::Full) if is_starved => tracing::warn!("no room to mend a copy of the file `format`"),
+        mended => mended?,
+    }
     shared.trim_ballast();
     Ok(())
 }

@@ -68,6 +68,7 @@ pub(crate) struct Found {
     /// That frame.
     pub last: Checkpoint,
     pub last_changes: Overlay,
+    last_offset: u64,
     is_intact: bool,
 }
 
@@ -91,7 +92,20 @@ impl Found {
         frames.end = frame.extent.end;
         let mut last_changes = Overlay::default();
         let last = Checkpoint::decode(&frame.bytes, &mut last_changes)?;
-        Ok(Some(Self { frames, last, last_changes, is_intact: frame.is_intact }))
+        Ok(Some(Self {
+            frames,
+            last,
+            last_changes,
+            last_offset: frame.extent.start,
+            is_intact: frame.is_intact,
+        }))
+    }
+
+    /// Leaves out the last frame, if it is a checkpoint that the index has had no room for. The log still has its changes.
+    pub(crate) fn forget_unindexed(&mut self) {
+        if self.last.start != self.last.end {
+            (self.frames.end, self.last.end) = (self.last_offset, self.last.start);
+        }
     }
 
     /// Applies every frame to an empty index.
@@ -197,7 +211,7 @@ impl RowLog {
     fn is_due(&self, shared: &Shared, row_bytes: u64) -> bool {
         let slack = (shared.options.overlay_bytes / 8).max(8 * BLOCK_BYTES);
         let is_long = self.current.as_ref().is_some_and(|frames| frames.end > GROWTH_MAX * row_bytes + slack);
-        (self.is_damaged || self.has_grown && is_long) && shared.directory.space().free > row_bytes
+        (self.is_damaged || self.has_grown && is_long) && shared.directory.room() > row_bytes
     }
 
     fn copy_piece(&mut self, shared: &Shared, index: &Snapshot) -> Result<()> {

@@ -54,7 +54,7 @@ impl Draft {
 fn is_worth_copying(shared: &Shared, index: &Snapshot) -> bool {
     let (rows, peak) = (index.summary.row_bytes, index.summary.peak_row_bytes);
     // An index that has filled its disk can never be matched in free space, so this goes by the size of the copy.
-    let has_room = shared.directory.space().free > SHRINKAGE * rows;
+    let has_room = shared.directory.room() > SHRINKAGE * rows;
     has_room && peak > SHRINKAGE * rows && peak > shared.options.overlay_bytes / 8
 }
 

@@ -58,6 +58,8 @@ pub(crate) struct State {
     pub litter: Litter,
     pub sweeping: Litter,
     pub closing: bool,
+    /// Whether there was no room for the checkpoint at opening, and has been none since. See [`crate::starved`].
+    pub is_starved: bool,
     /// How often each table has changed since the vault was opened.
     pub revisions: Box<[u64; 256]>,
     /// Empty between two calls of `put`, which encodes its value here.
@@ -76,6 +78,7 @@ impl State {
             sweeping: Litter::default(),
             index: Arc::new(index),
             closing: false,
+            is_starved: false,
             revisions: Box::new([0; 256]),
             value_buffer: Vec::new(),
         }
@@ -233,9 +236,10 @@ impl Shared {
 
     pub(crate) fn is_crowded(&self) -> bool {
         let state = self.state.lock();
+        let awaits_checkpoint = state.live.bytes() > BACKLOG * self.options.overlay_bytes
+            || state.unindexed_bytes() > BACKLOG * self.options.replay_bytes;
         self.uncommitted_bytes(&state) > BACKLOG * self.options.batch_bytes.max(BLOCK as u64)
-            || state.live.bytes() > BACKLOG * self.options.overlay_bytes
-            || state.unindexed_bytes() > BACKLOG * self.options.replay_bytes
+            || awaits_checkpoint && !state.is_starved
     }
 
     fn uncommitted_bytes(&self, state: &State) -> u64 {
@@ -255,6 +259,8 @@ impl Shared {
         let space = self.directory.space();
         let used = state.head().live_bytes + state.index.summary.row_bytes;
         let total = self.options.capacity.map_or(space.total, |capacity| capacity.min(space.total));
+        // The next checkpoint has the first claim on any room that comes back.
+        let reserve = if state.is_starved { space.total } else { reserve };
         let spoken_for = reserve + self.uncommitted_bytes(state) + self.row_log_reserve(state);
         Usage { used, total, free: space.free.saturating_sub(spoken_for).min(total.saturating_sub(used)) }
     }
@@ -267,7 +273,8 @@ impl Shared {
             (self.usage(&state).used / 64).max(2 * state.index.summary.row_bytes)
         };
         let (least, most) = (self.options.ballast_bytes / 16, self.options.ballast_bytes);
-        if let Err(error) = self.directory.trim_ballast(wanted.next_power_of_two().clamp(least, most)) {
+        let length = wanted.next_power_of_two().clamp(least, most) + self.options.log_ballast_bytes();
+        if let Err(error) = self.directory.trim_ballast(length) {
             tracing::debug!(%error, "could not lay the ballast");
         }
     }

@@ -1,6 +1,6 @@
 //! The task that gives space back: it removes segments, and punches holes between live blobs.
 //!
-//! It judges by the index alone, which is durable, and touches only the log before the index's boundary,
+//! It judges by the index, which is durable, or in a `starved` vault by the durable log too. It touches only the log before the index's boundary,
 //! which is never replayed. So no crash can bring back a need for what it took. Each checkpoint records
 //! what is still to be swept, and sweeping twice does no harm.
 //!
@@ -14,9 +14,11 @@ use std::sync::Arc;
 use host::BLOCK;
 use serde::{Deserialize, Serialize};
 
+use crate::batch::Lsn;
 use crate::error::{Error, Result};
 use crate::index::Snapshot;
 use crate::overlay::Overlay;
+use crate::scan::View;
 use crate::segments::{Position, SegmentId, Segments};
 use crate::state::Shared;
 use crate::tables::BLOBS;
@@ -54,13 +56,18 @@ pub(crate) struct Litter(BTreeMap<SegmentId, Zones>);
 impl Litter {
     /// What a checkpoint of `overlay`, which was logged in `log`, leaves behind.
     pub(crate) fn left_by(overlay: &Overlay, log: Range<Position>, segments: &Segments) -> Result<Self> {
-        let mut litter = Self::default();
+        let mut litter = Self::freed_by(overlay)?;
         for segment in (log.start.segment.0..=log.end.segment.0).map(SegmentId) {
             let start = if segment == log.start.segment { log.start.offset } else { 0 };
             let is_last = segment == log.end.segment;
             let end = if is_last { log.end.offset } else { segments.reader(segment)?.length()? };
             (start / ZONE..end.div_ceil(ZONE)).for_each(|zone| litter.add(segment, zone, Cause::Indexed));
         }
+        Ok(litter)
+    }
+
+    fn freed_by(overlay: &Overlay) -> Result<Self> {
+        let mut litter = Self::default();
         for key in overlay.deleted_in(&BLOBS.span(..)) {
             let blob = BLOBS.decode_key(key)?;
             litter.add(blob.segment, blob.offset / ZONE, Cause::Freed);
@@ -142,21 +149,54 @@ fn sweep_next(shared: &Shared, turn: SegmentId) -> Result<SegmentId> {
 fn sweep(shared: &Shared, index: Arc<Snapshot>, segment: SegmentId, zones: &mut Zones) -> Result<()> {
     let indexed = index.summary.boundary.next;
     let is_active = segment == indexed.segment;
-    if !is_active && blobs(&index, segment, 0..u64::MAX).next().transpose()?.is_none() {
+    if !is_active && blobs(index.view(), segment, 0..u64::MAX).next().transpose()?.is_none() {
         zones.clear();
         return shared.segments.remove(segment);
     }
-    let file = shared.segments.writer(segment)?;
-    let holes = take_holes(&index, segment, zones, if is_active { indexed.offset } else { file.length()? })?;
+    let holes = take_holes(index.view(), segment, zones, indexed_end(shared, indexed, segment)?)?;
     drop(index);
     assert!(
         holes.iter().all(|hole| segment.at(hole.end) <= indexed),
         "recovery needs the log after the index"
     );
+    punch(shared, segment, &holes)
+}
+
+/// How much of a segment lies before the index's boundary.
+fn indexed_end(shared: &Shared, indexed: Position, segment: SegmentId) -> Result<u64> {
+    if segment == indexed.segment {
+        Ok(indexed.offset)
+    } else {
+        Ok(shared.segments.reader(segment)?.length()?)
+    }
+}
+
+pub(crate) type Holes = Vec<Range<u64>>;
+
+/// The holes that the blobs freed since the last checkpoint leave before it, and how far the log must be durable before
+/// they are punched. No checkpoint may run meanwhile.
+pub(crate) fn holes_before_checkpoint(shared: &Shared) -> Result<(Vec<(SegmentId, Holes)>, Lsn)> {
+    let (mut freed, indexed) = {
+        let state = shared.state.lock();
+        (Litter::freed_by(&state.live)?, state.index.summary.boundary.next)
+    };
+    freed.0.retain(|&segment, _| segment <= indexed.segment);
+    let mut found = Vec::new();
+    for (segment, mut zones) in freed.0 {
+        let end = indexed_end(shared, indexed, segment)?;
+        while !zones.is_empty() {
+            found.push((segment, take_holes(shared.state.lock().view(), segment, &mut zones, end)?));
+        }
+    }
+    Ok((found, shared.state.lock().head().lsn))
+}
+
+pub(crate) fn punch(shared: &Shared, segment: SegmentId, holes: &[Range<u64>]) -> Result<()> {
     if holes.is_empty() {
         return Ok(());
     }
-    let punch = |hole: &Range<u64>| shared.directory.with_room(|| file.punch(hole.clone()));
+    let file = shared.segments.writer(segment)?;
+    let punch = |hole: &Range<u64>| shared.directory.with_last_room(|| file.punch(hole.clone()));
     if let Err(error) = holes.iter().try_for_each(punch) {
         // Not every file system can. The space then comes back when the whole segment does.
         tracing::debug!(%error, "could not punch a hole in the log");
@@ -166,24 +206,24 @@ fn sweep(shared: &Shared, index: Arc<Snapshot>, segment: SegmentId, zones: &mut 
 
 /// The live blobs that begin in a range of a segment.
 fn blobs(
-    index: &Snapshot,
+    rows: View,
     segment: SegmentId,
     range: Range<u64>,
 ) -> impl DoubleEndedIterator<Item = Result<Range<u64>>> {
-    let rows = BLOBS.rows(index.view(), BLOBS.span(segment.at(range.start)..segment.at(range.end)));
+    let rows = BLOBS.rows(rows, BLOBS.span(segment.at(range.start)..segment.at(range.end)));
     rows.map(|row| row.map(|(at, length)| at.offset..at.offset.saturating_add(length)))
 }
 
 /// Takes a turn's worth of `zones`. Returns the whole blocks, before `end`, of the gaps between live blobs that touch them.
-fn take_holes(index: &Snapshot, segment: SegmentId, zones: &mut Zones, end: u64) -> Result<Vec<Range<u64>>> {
+fn take_holes(rows: View, segment: SegmentId, zones: &mut Zones, end: u64) -> Result<Vec<Range<u64>>> {
     let mut holes: Vec<Range<u64>> = Vec::new();
     while holes.len() < HOLES_PER_TURN
         && let Some((zone, cause)) = zones.pop_first()
     {
         let zone = zone * ZONE..(zone + 1) * ZONE;
-        let before = blobs(index, segment, 0..zone.start).next_back().transpose()?;
+        let before = blobs(rows, segment, 0..zone.start).next_back().transpose()?;
         let mut gap_start = before.map_or(0, |blob| blob.end);
-        let mut following = blobs(index, segment, zone.start..end);
+        let mut following = blobs(rows, segment, zone.start.min(end)..end);
         while gap_start < zone.end.min(end) {
             let blob = following.next().transpose()?.unwrap_or(end..end);
             let hole = gap_start.next_multiple_of(BLOCK as u64)..blob.start - blob.start % BLOCK as u64;

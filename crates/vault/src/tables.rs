@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::batch::{Blob, Change, Lsn};
 use crate::error::{Error, Result};
+use crate::headroom::Growth;
 use crate::key::Key;
 use crate::overlay::RawKey;
 use crate::scan::{Span, View};
@@ -53,6 +54,10 @@ impl<K, V> Table<K, V> {
     pub const fn new(number: u8) -> Self {
         assert!(number < FIRST_PRIVATE, "that table number is reserved");
         Self { number, types: PhantomData }
+    }
+
+    pub(crate) const fn number(self) -> u8 {
+        self.number
     }
 }
 
@@ -164,6 +169,15 @@ impl<'a> Tables<'a> {
     /// Removes a key, if it is there.
     pub fn delete<K: Key, V>(&mut self, table: Table<K, V>, key: &K) {
         self.change((&table.encode_key(key), None));
+    }
+
+    /// Whether the tables may grow in this way. Nothing stops a `put`, so the owner must ask before it adds rows that
+    /// nothing else bounds.
+    pub fn has_room(&self, growth: Growth) -> bool {
+        growth.fits(self.shared, &self.state) || {
+            self.shared.directory.measure();
+            growth.fits(self.shared, &self.state)
+        }
     }
 
     /// Stores bytes until they are freed. [`Error::Full`] leaves room for table changes.

@@ -10,6 +10,7 @@ mod disks;
 mod failover;
 mod folders;
 mod format;
+mod full_disks;
 mod lapses;
 mod late_truncates;
 mod locks;

@@ -12,6 +12,7 @@ mod invariants;
 mod log;
 mod reclaim;
 mod records;
+mod room;
 mod schema;
 mod scrub;
 #[cfg(test)]

@@ -100,16 +100,25 @@ async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
         Ok(())
     });
     learnt.ok()?;
+    let mut has_heard_all = true;
     for (nth, some) in page.news.chunks(NEWS_PER_STEP).enumerate() {
         if nth > 0 {
             yield_now().await;
         }
         let heard = post.step(|member, book| {
-            some.iter().try_for_each(|news| member.hear(news, member.standing == Standing::Blank, book))
+            some.iter().try_for_each(|news| {
+                let has_room = book.has_room_to_hear(news)?;
+                has_heard_all &= has_room;
+                if has_room { member.hear(news, member.standing == Standing::Blank, book) } else { Ok(()) }
+            })
         });
         heard.ok()?;
     }
-    Some(page)
+    if !has_heard_all {
+        tracing::debug!(group = %post.group.id, %peer, "no room for a peer's news, which will be read again");
+        sleep(LONGEST_PAUSE).await;
+    }
+    has_heard_all.then_some(page)
 }
 
 /// A question for news may rightly go unanswered for a long time, so it cannot show that a peer is back.

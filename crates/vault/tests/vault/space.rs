@@ -9,7 +9,7 @@ use host::{Access, BLOCK, Host};
 use simhost::{Latency, Node, Stop};
 use stripeline_vault::{Blob, Error, Options, Vault};
 
-use crate::machine::{DIRECTORY, allocated, commit, disk, open, open_with, settle, simulate};
+use crate::machine::{DIRECTORY, allocated, commit, disk, open, open_with, settle, simulate, while_running};
 use crate::model::ROWS;
 
 const BLOB: usize = 40_000;
@@ -291,4 +291,91 @@ fn blobs_alone_start_a_checkpoint_without_waiting_for_its_timer() {
             tokio::time::timeout(hour, fill(&vault, 4)).await.expect("a writer waited for the timer");
         }
     });
+}
+
+#[test]
+fn a_neighbour_that_takes_all_the_room_again_and_again_gets_little_of_the_ballast() {
+    simulate(0, async |node| {
+        node.set_capacity(64 << 20);
+        let host = node.boot();
+        let vault = Vault::open(&host, Path::new(DIRECTORY), Options::default()).await.unwrap();
+        let blobs = fill(&vault, 100).await;
+        settle().await;
+        for key in 0..8 {
+            crowd(&node, &host);
+            vault.lock().put(ROWS, &key, &vec![1; 2 * BLOCK]);
+            commit(&vault).await.unwrap();
+        }
+        crowd(&node, &host);
+        blobs.iter().for_each(|&blob| vault.lock().free_blob(blob));
+        commit(&vault).await.unwrap();
+        settle().await;
+        assert!(allocated(&node, ".log") < 10 * BLOB as u64);
+    });
+}
+
+/// Leaves a full disk, blobs in the index, and more rows in the log than the ballast could checkpoint.
+async fn crash_with_no_room_for_a_checkpoint(node: &Node) -> Vec<Blob> {
+    let options = Options { overlay_bytes: 8 << 20, replay_bytes: 8 << 20, ..Options::tiny() };
+    let vault = open_with(node, options).await.unwrap();
+    let blobs = fill(&vault, 100).await;
+    settle().await;
+    (0..400).for_each(|key| vault.lock().put(ROWS, &key, &vec![1; 500]));
+    commit(&vault).await.unwrap();
+    node.power_off();
+    drop(vault);
+    settle().await;
+    node.set_capacity(node.used());
+    blobs
+}
+
+#[test]
+fn a_disk_with_no_room_for_a_checkpoint_opens_and_can_be_read_and_emptied() {
+    simulate(0, async |node| {
+        let blobs = crash_with_no_room_for_a_checkpoint(&node).await;
+        for _ in 0..3 {
+            let vault = open(&node).await.unwrap();
+            settle().await;
+            assert_eq!(vault.lock().range(ROWS, ..).count(), 400);
+            assert_eq!(vault.read_blob(blobs[99], 0..BLOB).await.unwrap(), vec![1; BLOB]);
+            assert!(fill(&vault, 1).await.is_empty());
+            vault.close().await.unwrap();
+        }
+        let vault = open(&node).await.unwrap();
+        vault.ample_room().await;
+        blobs[1..].iter().for_each(|&blob| vault.lock().free_blob(blob));
+        commit(&vault).await.unwrap();
+        settle().await;
+        assert_eq!(fill(&vault, 20).await.len(), 20);
+        assert_eq!(vault.read_blob(blobs[0], 0..BLOB).await.unwrap(), vec![1; BLOB]);
+    });
+}
+
+#[test]
+fn a_power_cut_while_there_is_no_room_for_a_checkpoint_loses_nothing() {
+    for changes in 0..150 {
+        simulate(changes.into(), async |node| {
+            let blobs = crash_with_no_room_for_a_checkpoint(&node).await;
+            let host = node.boot();
+            node.stop_after_disk_changes(changes, Stop::PowerOff);
+            let free_most = async {
+                let vault = Vault::open(&host, Path::new(DIRECTORY), Options::tiny()).await?;
+                {
+                    let mut tables = vault.lock();
+                    blobs[1..].iter().for_each(|&blob| tables.free_blob(blob));
+                    tables.put(ROWS, &400, &Vec::new());
+                }
+                settle().await;
+                commit(&vault).await
+            };
+            let is_committed = matches!(while_running(&node, free_most).await, Some(Ok(())));
+            node.power_off();
+            let vault = open(&node).await.unwrap();
+            let rows = vault.lock().range(ROWS, ..).count();
+            assert!(rows == 401 || rows == 400 && !is_committed);
+            for &blob in if rows == 400 { &blobs[..] } else { &blobs[..1] } {
+                assert_eq!(vault.read_blob(blob, 0..BLOB).await.unwrap(), vec![1; BLOB]);
+            }
+        });
+    }
 }

@@ -1,0 +1,115 @@
+//! Jobs that go on after ENOSPC. Whatever they do, no node stops, and files can be read, shortened and deleted.
+
+use client::namespace::{OpenOptions, ROOT};
+use client::{Client, Error, Handle};
+use futures::future::join_all;
+use protocol::cluster::GetStatus;
+use protocol::status::Health;
+use tokio::time::sleep;
+
+use crate::site::{Site, scenario, seconds};
+
+const SERVERS: &str = "s0 s1 s2 s3 s4";
+const DISK_BYTES: u64 = 8 << 20;
+/// Each step of a job is in a chunk of its own.
+const STRIDE: u64 = 8 << 20;
+
+async fn create(client: &Client, name: &str) -> Handle {
+    client.create_path(name, OpenOptions::default()).await.expect("the file opens")
+}
+
+/// Gives some servers small disks, and writes the file `big` until it no longer fits or has this many pieces.
+async fn fill(site: &Site, client: &Client, servers: &str, pieces: u64) {
+    servers.split_whitespace().for_each(|name| site.world.node(name).set_capacity(DISK_BYTES));
+    let (big, mut offset) = (create(client, "big").await, 0);
+    for length in [1 << 20, 64 << 10, 4 << 10, 256] {
+        for _ in 0..pieces {
+            match big.write(offset, &vec![7; length]).await {
+                Err(Error::Full) => break,
+                written => written.unwrap(),
+            }
+            offset += length as u64;
+        }
+        sleep(seconds(5)).await;
+    }
+}
+
+fn assert_reserve_is_kept(site: &Site, servers: &str) {
+    for name in servers.split_whitespace() {
+        let free = DISK_BYTES - site.world.node(name).used();
+        assert!(free > vault::Options::tiny().reserve_bytes / 4, "{name} has only {free} bytes left");
+    }
+    assert_eq!(site.world.count_rare("store reopened"), 0);
+}
+
+async fn restart_and_empty(site: &mut Site, client: &Client) {
+    site.power_off(SERVERS);
+    site.start(SERVERS).await;
+    let big = create(client, "big").await;
+    assert!(big.read(0, 1000).await.unwrap() == [7; 1000][..]);
+    client.truncate(big.id(), 1 << 20).await.unwrap();
+    drop(big);
+    client.unlink(ROOT, b"big").await.unwrap();
+    sleep(seconds(30)).await;
+    create(client, "new").await.write(0, &vec![1; 1 << 20]).await.unwrap();
+}
+
+/// Each of so many files gets so many calls, which may fail for want of room.
+fn a_job_goes_on(files: u32, calls: u64, call: impl AsyncFn(&Handle, u64) -> Result<(), Error>) {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let client = site.client("a").await;
+        let files = join_all((0..files).map(async |name| create(&client, &name.to_string()).await)).await;
+        fill(site, &client, SERVERS, u64::MAX).await;
+        for some in files.chunks(16) {
+            let job = async |file| {
+                for nth in 1..=calls {
+                    assert!(matches!(call(file, nth * STRIDE).await, Ok(()) | Err(Error::Full)));
+                }
+            };
+            join_all(some.iter().map(job)).await;
+        }
+        sleep(seconds(30)).await;
+        assert_reserve_is_kept(site, SERVERS);
+        restart_and_empty(site, &client).await;
+    });
+}
+
+#[test]
+fn writes_that_fail_do_not_eat_the_reserve() {
+    a_job_goes_on(16, 200, async |file, offset| file.write(offset, b"x").await.map(drop));
+}
+
+#[test]
+fn allocations_do_not_eat_the_reserve() {
+    a_job_goes_on(16, 200, async |file, offset| file.extend(offset).await);
+}
+
+#[test]
+fn first_writes_to_many_files_do_not_eat_the_reserve() {
+    a_job_goes_on(2500, 1, async |file, offset| file.write(offset, b"x").await.map(drop));
+}
+
+#[test]
+fn writes_that_go_around_a_full_server_do_not_eat_its_reserve() {
+    scenario(async |site| {
+        site.start("m0 s0 s1 s2 s3 s4").await;
+        site.link("m0").format(5, "3+2".parse().ok(), |_| {}).await.unwrap();
+        let client = site.client("a").await;
+        let files = join_all((0..16).map(async |name| create(&client, &name.to_string()).await)).await;
+        fill(site, &client, "s0", 30).await;
+        let job = async |file: &Handle| {
+            for nth in 0..200 {
+                file.write(nth * STRIDE, b"x").await.unwrap();
+            }
+        };
+        join_all(files.iter().map(job)).await;
+        sleep(seconds(60)).await;
+        assert_reserve_is_kept(site, "s0");
+        restart_and_empty(site, &client).await;
+        site.world.node("s0").set_capacity(8 * DISK_BYTES);
+        while client.meta().call(GetStatus).await.unwrap().health != Health::Ok {
+            sleep(seconds(1)).await;
+        }
+    });
+}

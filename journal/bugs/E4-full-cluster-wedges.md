@@ -1,0 +1,36 @@
+# E4. A job that went on after ENOSPC wedged the cluster for good
+
+Status: fixed
+
+## How it showed
+
+A plain user filled five small disks, and went on with writes that failed, with `fallocate`, or with rising truncates. The disks reached 0 free, nothing could be deleted, and no node could start again.
+
+## Cause
+
+Only a fragment's bytes were checked for room, and rows ate the reserve. Opening needed room for a checkpoint. The ballast was dropped whole at the first need, so it helped once.
+
+## Fix
+
+Each kind of row that no fragment pays for:
+
+| row | on a full disk |
+|---|---|
+| A client's record, even with an empty fragment | Refused. So is any that the rows still on their way to the index leave no room for. |
+| The note that a file has spilled, which precedes a write | Refused, and the write fails with `ENOSPC`. |
+| The mark or header of a record that others have stored | Put off: the member reads its peers' logs again when it has room. Otherwise one full server was killed by the writes that went around it. |
+| Cuts | A truncate that does not shorten its file is refused before it is committed. |
+| Floors, settled epochs, tombstones; a voter's holds and answers | Taken. There is at most one for each chunk, file, or open file of a mount. |
+
+The ballast is spent in steps of 64 KiB and refilled after each checkpoint, and its last MiB is for the log alone. A vault with no room for its first checkpoint opens without it, commits deletes on that last
+ballast, and punches out the freed fragments before it checkpoints (`vault/src/starved.rs`).
+
+A commit still needs a block from somewhere. If another program takes every block the moment that it is free, for long enough to outlast the ballast, the node waits until that program's files are removed.
+
+## Test
+
+`node/tests/service/full_disks.rs`, and the last three tests of `vault/tests/vault/space.rs`.
+
+## Cost
+
+`fallocate` fails with `ENOSPC` on full servers. A full server may stay "catching up" until it has room or its seats have moved. Each vault holds 1 MiB more of ballast.
