@@ -185,7 +185,10 @@ impl Log<'_> {
             outline.start.next,
         );
         let has_first = first.is_some_and(|first| !first.is_end_marker());
-        Ok(found > *zero_sectors || !has_first && !self.is_garbage(outline.start.next)?)
+        // A small batch's second copy lies in the block that is not counted.
+        let lacks_second =
+            self.has_only_zeros(segment, outline.copy_offset()..outline.copied_changes().start)?;
+        Ok(found > *zero_sectors || lacks_second || !has_first && !self.is_garbage(outline.start.next)?)
     }
 
     /// Whether the place of a header begins with what was never written there: neither zeros, nor any header.
