@@ -173,6 +173,8 @@ pub struct Heartbeat {
     pub clients: Vec<(String, Traffic)>,
     /// The same for the busiest users and those that ran into a limit, by uid.
     pub users: Vec<(u32, UserLoad)>,
+    /// Whether its disk has no room left but what deleting needs.
+    pub exhausted: bool,
     /// The last stamp that it was given.
     pub seen: Stamp,
     /// Some of the bars that stand here, so that the service can end those that it has forgotten.

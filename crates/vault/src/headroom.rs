@@ -11,7 +11,10 @@
 //! | rows that the owner may put off, such as word of writes that others have stored | five eighths of it |
 //! | urgent blobs, which finish a write that was begun | half of it |
 //! | a copy of another vault's tables | a quarter of it |
+//! | rows that the owner refuses last of all | five eighths of it, and then they have grown by what half of the ballast would hold |
 //! | all other changes | nothing, and then the ballast is spent |
+
+use std::sync::atomic::Ordering;
 
 use crate::state::{Shared, State};
 
@@ -25,14 +28,28 @@ pub enum Growth {
     Refusable,
     /// They record what has happened elsewhere, and can be fetched again later.
     Owed,
+    /// Users are promised them even on a full disk, but they free nothing. Their growth is counted from when the
+    /// disk was first found short, so the owner must keep asking.
+    Last,
 }
 
 impl Growth {
     pub(crate) fn fits(self, shared: &Shared, state: &State) -> bool {
         // A burst of rows takes no room until it is committed and indexed, and by then it is too late to refuse.
         let room = Headroom::of(shared, state);
-        room.free > room.reserve / 8 * 5 + room.pending
-            && (self == Self::Owed || shared.usage(state).free > 0)
+        let has_room_for_owed = room.free > room.reserve / 8 * 5 + room.pending;
+        match self {
+            Self::Refusable => has_room_for_owed && shared.usage(state).free > 0,
+            Self::Owed => has_room_for_owed,
+            Self::Last if has_room_for_owed => {
+                shared.rows_when_short.store(u64::MAX, Ordering::Relaxed);
+                true
+            }
+            Self::Last => {
+                let before = shared.rows_when_short.fetch_min(room.rows, Ordering::Relaxed).min(room.rows);
+                (room.rows - before) * ROW_FACTOR <= shared.checkpoint_ballast(state) / 2
+            }
+        }
     }
 }
 

@@ -127,6 +127,8 @@ pub(crate) struct Shared {
     /// The row log's length, and whether it is waiting to be told that it is damaged.
     pub row_log_bytes: AtomicU64,
     pub row_log_suspect: AtomicBool,
+    /// The fewest bytes of rows since the disk became short of room, if it is. See [`crate::Growth::Last`].
+    pub rows_when_short: AtomicU64,
     /// Apart from `state`, so that those who wait for a commit do not contend for the tables.
     committed: Mutex<Boundary>,
     /// The highest [`Lsn`] that anyone has waited for.
@@ -162,6 +164,7 @@ impl Shared {
             indexing: Mutex::default(),
             row_log_bytes: AtomicU64::default(),
             row_log_suspect: AtomicBool::default(),
+            rows_when_short: AtomicU64::new(u64::MAX),
             wanted: AtomicU64::default(),
             waiters: AtomicU64::default(),
             responsive_until: AtomicU64::default(),
@@ -265,15 +268,16 @@ impl Shared {
         Usage { used, total, free: space.free.saturating_sub(spoken_for).min(total.saturating_sub(used)) }
     }
 
-    /// Keeps the ballast in proportion to what is stored. The vault can do without it.
+    /// The ballast to hold besides the log's. It is in proportion to what is stored.
+    pub(crate) fn checkpoint_ballast(&self, state: &State) -> u64 {
+        // Deleting rows appends to the row log, which gets shorter only by being copied.
+        let wanted = (self.usage(state).used / 64).max(2 * state.index.summary.row_bytes);
+        wanted.next_power_of_two().clamp(self.options.ballast_bytes / 16, self.options.ballast_bytes)
+    }
+
+    /// The vault can do without it.
     pub(crate) fn trim_ballast(&self) {
-        let wanted = {
-            let state = self.state.lock();
-            // Deleting rows appends to the row log, which gets shorter only by being copied.
-            (self.usage(&state).used / 64).max(2 * state.index.summary.row_bytes)
-        };
-        let (least, most) = (self.options.ballast_bytes / 16, self.options.ballast_bytes);
-        let length = wanted.next_power_of_two().clamp(least, most) + self.options.log_ballast_bytes();
+        let length = self.checkpoint_ballast(&self.state.lock()) + self.options.log_ballast_bytes();
         if let Err(error) = self.directory.trim_ballast(length) {
             tracing::debug!(%error, "could not lay the ballast");
         }

@@ -71,26 +71,30 @@ impl Client {
     async fn raise_bar(&self, id: FileId, truncate: &Truncate, missed: u8) -> Result<Bar> {
         let &Truncate { size, open_for_writing, .. } = truncate;
         let meta = self.meta().with_deadline(Some(self.servers().options().deadline + BAR_REQUEST_HOLD));
-        let mut shortens = false;
+        let mut shortens_by = None;
         loop {
             Liveness::check()?;
             let (caller, lease) = (self.credentials().clone(), self.session().current_lease());
-            let call = RaiseBar { id, size, caller, open_for_writing, lease, missed, shortens };
+            let call = RaiseBar { id, size, caller, open_for_writing, lease, missed, shortens_by };
             match meta.call(call).await? {
                 Ok(Some(bar)) => return Ok(bar),
                 Ok(None) => {}
-                Err(Refusal::ServersFull) if !shortens && self.shortens(id, size).await? => shortens = true,
+                Err(Refusal::ServersFull) if shortens_by.is_none() => {
+                    shortens_by = Some(self.shortens_by(id, size).await?.ok_or(Refusal::ServersFull)?);
+                }
                 Err(refusal) => return Err(refusal.into()),
             }
         }
     }
 
     /// A write in doubt can keep a file from being measured, and must not keep it from being emptied.
-    async fn shortens(&self, id: FileId, size: u64) -> Result<bool> {
-        let is_long_enough = Box::pin(async { Ok(self.stat(id).await?.size >= size.max(1)) });
+    async fn shortens_by(&self, id: FileId, size: u64) -> Result<Option<u64>> {
+        let excess = Box::pin(async {
+            Ok(Some(self.stat(id).await?.size).filter(|&old| old > 0).and_then(|old| old.checked_sub(size)))
+        });
         match size {
-            0 => timeout(MEASURE_TIMEOUT, is_long_enough).await.unwrap_or(Ok(true)),
-            _ => is_long_enough.await,
+            0 => timeout(MEASURE_TIMEOUT, excess).await.unwrap_or(Ok(Some(u64::MAX))),
+            _ => excess.await,
         }
     }
 

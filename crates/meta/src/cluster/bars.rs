@@ -4,11 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use layout::GroupId;
 use protocol::namespace::{BAR_REQUEST_HOLD, BAR_USE_TIMEOUT, Bar, RaiseBar};
 use protocol::{FileId, Generation};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::cuts::Pending;
 use super::tables::CUTS;
@@ -17,6 +18,24 @@ use crate::Deposed;
 
 /// [`BAR_USE_TIMEOUT`] is doubled for each bar that the caller has missed, at most this often, so that a slow client succeeds.
 const DOUBLINGS_MAX: u8 = 3;
+
+/// A truncate that cuts off this much for each of its file's groups is taken to free more than its rows take.
+const FREED_BYTES_MIN: u64 = 64 << 10;
+/// The time between the first truncates of small files, while one of their servers has less than this free, and less
+/// than a sixteenth of its disk.
+const CRAMPED_PAUSE: Duration = Duration::from_millis(40);
+const CRAMPED_BYTES: u64 = 256 << 20;
+
+/// What the members of some groups have last said of their disks.
+#[derive(Default)]
+struct Room {
+    /// Whether some member is full, or so nearly that a burst could fill it between two heartbeats.
+    is_cramped: bool,
+    /// Whether a group has so many full members that it takes no write.
+    stops_writes: bool,
+    /// See [`protocol::cluster::Heartbeat::exhausted`].
+    is_exhausted: bool,
+}
 
 /// What this leader remembers about bars.
 #[derive(Default)]
@@ -58,13 +77,39 @@ impl Service {
         timeout(BAR_REQUEST_HOLD, raised).await.unwrap_or(Ok(None))
     }
 
-    /// Whether one of these groups has so many full members that it takes no write.
-    pub fn are_full(&self, groups: &[GroupId]) -> Result<bool, Deposed> {
-        let survey = self.survey()?;
-        Ok(groups.iter().filter_map(|&id| survey.roster.group(id)).any(|group| {
-            let pulses = group.members.iter().filter_map(|member| survey.live(member.server));
-            pulses.filter(|pulse| pulse.report.space.free == 0).count() >= group.code.m()
-        }))
+    /// Whether the members of a file's groups have room for the rows that a truncate would leave.
+    ///
+    /// One that does not shorten the file is refused wherever writes are. A file's first leaves rows even in groups that hold
+    /// none of it, so emptying many small files takes more room than it frees. Those are slowed down beside a full server,
+    /// so that its heartbeats keep up, and refused once it has only the room for deletes.
+    pub async fn admit_truncate(&self, call: &RaiseBar, groups: &[GroupId]) -> Result<bool, Deposed> {
+        let is_first =
+            self.leader.peek(|tables| super::cuts::generation(tables, call.id))? == Generation::default();
+        let frees_more = call.shortens_by.is_some_and(|bytes| bytes >= FREED_BYTES_MIN * groups.len() as u64);
+        let may_free_nothing = call.shortens_by.is_none();
+        let mut room = self.room_in(groups)?;
+        if is_first && !frees_more && room.is_cramped && !(may_free_nothing && room.stops_writes) {
+            let _turn = self.cramped_truncates.lock().await;
+            room = self.room_in(groups)?;
+            if room.is_exhausted {
+                return Ok(false);
+            }
+            sleep(CRAMPED_PAUSE).await;
+        }
+        Ok(!(may_free_nothing && (room.stops_writes || room.is_exhausted)))
+    }
+
+    fn room_in(&self, groups: &[GroupId]) -> Result<Room, Deposed> {
+        let (survey, mut room) = (self.survey()?, Room::default());
+        for group in groups.iter().filter_map(|&id| survey.roster.group(id)) {
+            let reports =
+                || group.members.iter().filter_map(|member| Some(&survey.live(member.server)?.report));
+            let full = reports().filter(|report| report.space.free == 0).count();
+            room.is_cramped |= reports().any(|it| it.space.free < CRAMPED_BYTES.min(it.space.total / 16));
+            room.stops_writes |= full >= group.code.m();
+            room.is_exhausted |= reports().any(|report| report.space.free == 0 && report.exhausted);
+        }
+        Ok(room)
     }
 
     /// Joins the file's bar if that is for this length, or else raises the next.

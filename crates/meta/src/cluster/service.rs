@@ -55,6 +55,8 @@ pub struct Service {
     pub(super) bars: Mutex<super::bars::Bars>,
     /// Keeps each user's proposals of bars as few as that user's other requests.
     pub(super) raising: client::PerUser,
+    /// Held by each truncate that must go slowly, because a server is full.
+    pub(super) cramped_truncates: tokio::sync::Mutex<()>,
     pub(super) steward_bell: Notify,
     pub(super) delivery_bell: Notify,
 }
@@ -79,6 +81,7 @@ impl Service {
             deliveries: watch::Sender::new(()),
             bars: Mutex::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
+            cramped_truncates: Default::default(),
             steward_bell: Notify::new(),
             delivery_bell: Notify::new(),
         }))

@@ -155,7 +155,7 @@ impl Service {
         };
         let adds_no_row =
             self.leader.peek(|tables| cluster::replaces_last_cut(tables, call.id, call.size))?;
-        if !adds_no_row && !call.shortens && self.cluster.are_full(&groups)? {
+        if !adds_no_row && !self.cluster.admit_truncate(&call, &groups).await? {
             return Ok(Err(Refusal::ServersFull));
         }
         self.cluster.raise_bar(&call, &groups).await.map(Ok)

@@ -1,6 +1,6 @@
 //! Jobs that go on after ENOSPC. Whatever they do, no node stops, and files can be read, shortened and deleted.
 
-use client::namespace::{OpenOptions, ROOT};
+use client::namespace::{OpenOptions, ROOT, Refusal};
 use client::{Client, Error, Handle};
 use futures::future::join_all;
 use protocol::cluster::GetStatus;
@@ -111,5 +111,27 @@ fn writes_that_go_around_a_full_server_do_not_eat_its_reserve() {
         while client.meta().call(GetStatus).await.unwrap().health != Health::Ok {
             sleep(seconds(1)).await;
         }
+    });
+}
+
+#[test]
+fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let client = site.client("a").await;
+        let make = async |name: u32| {
+            let file = create(&client, &name.to_string()).await;
+            file.write(0, b"x").await.map(|_| file.id()).unwrap()
+        };
+        let files = join_all((0..700).map(make)).await;
+        fill(site, &client, SERVERS, u64::MAX).await;
+        for some in files.chunks(16) {
+            for emptied in join_all(some.iter().map(|&file| client.truncate(file, 0))).await {
+                assert!(matches!(emptied, Ok(()) | Err(Error::Refused(Refusal::ServersFull))), "{emptied:?}");
+            }
+        }
+        sleep(seconds(60)).await;
+        assert_eq!(site.world.count_rare("store reopened"), 0);
+        restart_and_empty(site, &client).await;
     });
 }

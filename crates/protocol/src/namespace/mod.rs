@@ -340,8 +340,8 @@ pub struct RaiseBar {
     pub lease: Option<LeaseId>,
     /// How many bars this call has had that were lifted before it could use them. Each makes the next stand longer.
     pub missed: u8,
-    /// Whether the client has found the file to be at least this long, and not empty. Otherwise full servers may refuse.
-    pub shortens: bool,
+    /// By how much the client has found the file to be longer than this, if it is neither shorter nor empty. Full servers go by that.
+    pub shortens_by: Option<u64>,
 }
 
 /// Shows that a file's writes were held back in all its groups.

@@ -190,6 +190,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         boot: server.boot,
         space,
         disk_hung: server.vault.is_hung(),
+        exhausted: !tables.has_room(vault::Growth::Last),
         seats: seats.members().map(|member| seat_report(&tables, member)).collect::<Result<_>>()?,
         former_seats: seats.former_seats(),
         graves: book::graves(&tables)?.read,
