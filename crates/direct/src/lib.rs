@@ -91,8 +91,17 @@ impl<'a> Shortcut<'a> {
             return unsafe { descriptor.write_through_kernel(extents) }.map(|()| None);
         }
         // The annex returns only when the last task that has these addresses is gone.
-        let end =
-            visit.annex.run(|errand| plan.carry_out(errand), || visit.tend(descriptor, *right, tether))??;
+        let end = match visit
+            .annex
+            .run(|errand| plan.carry_out(errand), || visit.tend(descriptor, *right, tether))?
+        {
+            // Servers take no version or time from a guest that is far ahead of their clocks, though the file may need one.
+            Err(error) if *right == Right::Write && error.raw_os_error() == Some(libc::EACCES) => {
+                // SAFETY: the caller's promise.
+                return unsafe { descriptor.write_through_kernel(extents) }.map(|()| None);
+            }
+            end => end?,
+        };
         if *right == Right::Write {
             let furthest = extents.iter().filter(|extent| extent.len > 0).max_by_key(|extent| extent.end());
             if let Some(extent) = furthest.filter(|extent| extent.end() > descriptor.cached_size()) {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use protocol::guest::{Capability, Need, Receipt, Terms, Visit, first_word};
 use protocol::store::{Announce, Answer, Learn, Marks, Measure, Refusal, Request, Write};
@@ -11,8 +12,9 @@ use protocol::{GroupId, Header, MAX_MARKS, Mark, Seat, wire};
 
 use crate::server::Server;
 
-/// Counters and times from here on are refused, so that others can always go above a guest's.
-const END_OF_TIME: u64 = 1 << 63;
+/// A guest's counters and times may be this far ahead of the server's clock. The limit rises with the clock, so there
+/// is always room above a guest's record a moment later. With any fixed limit, one record could use that room up.
+const CLOCK_LEAD_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
 impl Server {
     pub(crate) fn takes_capabilities(&self) -> bool {
@@ -62,13 +64,14 @@ impl Server {
         {
             return Err(Refusal::NotReady);
         }
+        let latest = self.host.wall_nanos().saturating_add(CLOCK_LEAD_MAX.as_nanos() as u64);
         Ok(terms.placement.admits(*group, &header.stripe)
             && (terms.spilled || terms.placement.begins_in(*group))
             && header.user == terms.user
             // No write would ever cover an empty record. Only `fallocate` makes one, and that goes through the mount.
             && !header.range().is_empty()
-            && (1..END_OF_TIME).contains(&header.version.counter)
-            && header.time.0 < END_OF_TIME
+            && (1..latest).contains(&header.version.counter)
+            && header.time.0 < latest
             && header.version.epoch == header.epoch
             && !header.compacted
             && header.version.writer == header.guest_writer()

@@ -15,7 +15,7 @@ use protocol::wire::{self, Call};
 use protocol::{Cut, Epoch, Fact, FileId, Generation, Group, Header, Mark, Seat, Timestamp, Version};
 use transport::{Credential, Link, Message, Service};
 
-use super::super::{noise, open};
+use super::super::{noise, open, succeed};
 use super::Site;
 use crate::fixture::{connect, key};
 
@@ -220,6 +220,35 @@ async fn a_reader_can_change_nothing() {
     guest.pass.capability.terms.right = Right::Write;
     assert_eq!(guest.write(Seat(0), &header).await.err(), DENIED);
     guest.assert_harmless();
+}
+
+#[tokio::test]
+async fn no_record_of_a_guest_stops_the_writes_of_the_preload_library() {
+    const DAY: u64 = 24 * 3600 * 1_000_000_000;
+    let guest = Guest::new(Right::Write);
+    let overwrite = || {
+        let mut dd = guest.site.run("dd");
+        succeed(dd.args(["if=/dev/zero", "of=own", "bs=100000", "count=1", "conv=notrunc", "status=none"]));
+    };
+    let wild = guest.header(|header| header.version.counter = i64::MAX as u64);
+    assert_eq!(guest.write(Seat(0), &wild).await.err(), DENIED);
+    let ahead = Host::real().wall_nanos() + 364 * DAY;
+    let header = guest.header(|header| (header.version.counter, header.time) = (ahead, Timestamp(ahead)));
+    for seat in guest.group.code.seats() {
+        guest.write(seat, &header).await.unwrap();
+    }
+    assert!(guest.site.through_mounts(overwrite) < 100_000, "there is room above a guest's record");
+
+    // A mount is trusted, and its clock may be wild. The library then writes through the kernel.
+    let (group, header) = (guest.group.id, guest.header(|header| header.version.counter = i64::MAX as u64));
+    let servers = client::Servers::new(&Host::real(), key(&guest.site.cluster).into(), Default::default());
+    for (seat, fragment) in guest.group.code.seats().zip(header.stripe.encode(&[1; 100])) {
+        let (priority, mode) = (Priority::Client, WriteMode::Unconditional);
+        let write = Write { group, header: header.clone(), priority, marks: vec![], mode };
+        servers.ask(&guest.group, seat, write, fragment).await.unwrap();
+    }
+    overwrite();
+    assert!(fs::read(guest.site.mount(1).join("own")).unwrap() == [0; 100_000]);
 }
 
 #[tokio::test]
