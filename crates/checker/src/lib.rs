@@ -7,6 +7,7 @@
 //! - `size`: does every size, and every end of file, fit the writes and truncates around it?
 //! - `names`: did creates, renames and unlinks each happen once or not at all, in some order?
 //!
+//! [`check_growth`] also rules out holes in a file that is written in order.
 //! A [`LockedFile`] is stricter, for a file that is only used under a lock.
 //!
 //! It allows all that the design leaves open. A call that failed, or whose process was killed, may take effect in
@@ -20,6 +21,7 @@
 mod buffered;
 mod bytes;
 mod contents;
+mod growth;
 mod history;
 mod locks;
 mod names;
@@ -45,6 +47,18 @@ pub fn check_buffered(history: &History, callers: &[Caller]) -> Result<Summary, 
         check(&relaxed)?;
     }
     Ok(Summary::of(history))
+}
+
+/// Demands, beyond [`check`], that an unbuffered file which is written in order never shows zeros.
+pub fn check_growth(history: &History) -> Result<(), Violation> {
+    let mut by_file = BTreeMap::<u64, Vec<&Event>>::new();
+    for event in history.events() {
+        if let Some(file) = event.call.file() {
+            by_file.entry(file).or_default().push(event);
+        }
+    }
+    by_file.retain(|file, _| !history.extensions.iter().any(|(extended, _)| extended == file));
+    by_file.into_values().try_for_each(|events| growth::check(&Timeline::new(events)))
 }
 
 /// Judges a history in which every file began empty and every name absent.

@@ -36,6 +36,10 @@ impl<'a> Timeline<'a> {
         self.changes.iter().copied()
     }
 
+    pub fn observations(&self) -> impl Iterator<Item = &'a Event> {
+        self.observations.iter().copied()
+    }
+
     pub fn steps(&self) -> impl Iterator<Item = Step<'a>> {
         let mut running = Vec::new();
         let mut to_come = &self.changes[..];

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use stripeline_checker::{
-    Call, Caller, Contents, Event, History, Kind, Outcome, Stamp, View, check, check_buffered,
+    Call, Caller, Contents, Event, History, Kind, Outcome, Stamp, View, check, check_buffered, check_growth,
 };
 
 const FILE: u64 = 7;
@@ -171,6 +171,17 @@ verdicts! {
 
     an_outcome_of_the_wrong_kind_is_refused: Some(Kind::Malformed) =>
         [event(1..2, Call::Stat { file: FILE }, Outcome::Done)];
+}
+
+#[test]
+fn a_file_shows_zeros_only_once_a_change_has_been_out_of_order() {
+    let has_hole = |second: Event| {
+        let history = [write(1..2, 0..10, 1), second, read(5..6, &[(1, 10), (HOLE, 20), (2, 40)])];
+        check_growth(&history.into_iter().collect()).is_err()
+    };
+    assert!(has_hole(write(3..9, 10..40, 2)) && has_hole(failed(write(3..4, 5..40, 2))));
+    assert!(!has_hole(write(3..9, 11..40, 2)) && !has_hole(write(2..9, 10..40, 2)));
+    assert!(!has_hole(allocate(3..4, 40)) && !has_hole(truncate(3..4, 40)));
 }
 
 #[test]

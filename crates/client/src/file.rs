@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::{BufMut, Bytes, BytesMut};
-use futures::future::{BoxFuture, pending, try_join_all};
+use futures::future::{BoxFuture, pending};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Piece, Stripe};
 use parking_lot::Mutex;
@@ -23,7 +24,7 @@ use crate::round::Attempts;
 use crate::session::Change;
 use crate::survey::Surveys;
 use crate::write::{Draft, Writer};
-use crate::{Error, LayoutCheck, Result, Servers};
+use crate::{Error, LayoutCheck, Result, Servers, Turn, WriteOrder};
 
 /// How many chunks of one large call are under way at a time.
 const PIPELINE: usize = 8;
@@ -151,6 +152,12 @@ impl File {
         self.shared.reach.lock().end
     }
 
+    /// The file reaches at least this far, unless it has been truncated since. This counts its own writes too.
+    pub(crate) fn known_reach(&self) -> Reach {
+        let (reach, (generation, _)) = (self.shared.writer.reach(), self.learnt());
+        reach.max(Reach { generation, end: 0 })
+    }
+
     /// Takes note of a truncate or a new mtime, which spares the next write its second round.
     pub fn learn(&self, generation: Generation, after: Timestamp) {
         self.shared.writer.learn(generation, after);
@@ -176,31 +183,42 @@ impl File {
         &self.shared.layout
     }
 
-    /// Writes `bytes`, all at once. When it returns they are on disk, and survive the loss of any one server.
+    /// Writes `bytes`. When it returns they are on disk, and survive the loss of any one server.
     ///
     /// The bytes are encoded before this returns its future, which therefore does not borrow them.
     pub fn write(&self, offset: u64, bytes: &[u8]) -> impl Future<Output = Result<()>> + Send + use<> {
-        self.write_in(offset, bytes, &BytesMut::with_capacity)
+        let mut order = WriteOrder::default();
+        let draft = |piece: Piece| {
+            let turn = order.next(piece.in_file());
+            self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity, turn)
+        };
+        self.store_all(
+            span(offset, bytes.len()).map(|span| self.shared.layout.pieces(span).map(draft).collect()),
+        )
     }
 
-    /// Like [`Self::write`], with the fragments in memory of the caller's.
+    /// Like [`Self::write`], for one record of a larger call, with its fragments in memory of the caller's.
+    /// The bytes must lie in one chunk, and there must be some.
     pub fn write_in(
         &self,
         offset: u64,
         bytes: &[u8],
         allocate: Allocate,
+        turn: Turn,
     ) -> impl Future<Output = Result<()>> + Send + use<> {
-        let drafts = span(offset, bytes.len()).map(|span| {
-            self.shared
-                .layout
-                .pieces(span)
-                .map(|piece| self.draft(&piece, part(bytes, offset, &piece), allocate))
-                .collect::<Vec<_>>()
-        });
+        self.store_all(span(offset, bytes.len()).map(|span| {
+            let piece =
+                self.shared.layout.pieces(span.clone()).next().filter(|piece| piece.in_file() == span);
+            vec![self.draft(&piece.expect("the bytes are one record"), bytes, allocate, turn)]
+        }))
+    }
+
+    fn store_all(&self, drafts: Result<Vec<Draft>>) -> impl Future<Output = Result<()>> + Send + use<> {
         let (file, change) = (self.clone(), self.begin_change());
         async move {
             let change = change?;
-            try_join_all(drafts?.into_iter().map(|draft| file.store(draft, change.as_ref()))).await?;
+            let stores = drafts?.into_iter().map(|draft| file.store(draft, change.as_ref()));
+            FuturesUnordered::from_iter(stores).try_collect::<()>().await?;
             change.into_iter().for_each(Change::conclude);
             Ok(())
         }
@@ -224,11 +242,14 @@ impl File {
     }
 
     async fn write_pinned(&self, offset: u64, bytes: &[u8], pinned: Option<Generation>) -> Result<()> {
-        let pieces = stream::iter(self.shared.layout.pieces(span(offset, bytes.len())?)).map(Ok);
-        let change = self.begin_change()?;
-        pieces
+        let span = span(offset, bytes.len())?;
+        let (change, mut order) = (self.begin_change()?, WriteOrder::default());
+        order.look(self, offset, self.shared.layout.pieces(span.clone()).count()).await;
+        stream::iter(self.shared.layout.pieces(span))
+            .map(Ok)
             .try_for_each_concurrent(PIPELINE, |piece| {
-                let draft = self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity);
+                let turn = order.next(piece.in_file());
+                let draft = self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity, turn);
                 self.store(Draft { pinned, ..draft }, change.as_ref())
             })
             .await?;
@@ -247,7 +268,8 @@ impl File {
         }
         let mut piece = self.shared.layout.piece_at(size - 1);
         piece.range = piece.range.end + 1..piece.range.end + 1;
-        self.store(self.draft(&piece, &[], &BytesMut::with_capacity), change.as_ref()).await?;
+        let turn = WriteOrder::default().next(size..size);
+        self.store(self.draft(&piece, &[], &BytesMut::with_capacity, turn), change.as_ref()).await?;
         change.into_iter().for_each(Change::conclude);
         Ok(())
     }
@@ -348,7 +370,7 @@ impl File {
         self.survey(if is_wide { Route::ByProxy } else { Route::Direct }).await.map(Measure::from)
     }
 
-    fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate) -> Draft {
+    fn draft(&self, piece: &Piece, bytes: &[u8], allocate: Allocate, turn: Turn) -> Draft {
         let salt = self.shared.servers.host().random() as u32;
         let code = self.shared.layout.code_at(piece.chunk.start);
         let stripe = Stripe { code, chunk: piece.chunk, range: piece.range.clone(), salt };
@@ -360,6 +382,7 @@ impl File {
             stripe,
             held_back: Default::default(),
             pinned: None,
+            turn,
         }
     }
 
@@ -381,6 +404,8 @@ impl File {
     async fn store(&self, draft: Draft, change: Option<&Change>) -> Result<()> {
         let Shared { servers, id, layout, layout_check, writer, read_ahead, .. } = &*self.shared;
         let (draft, _no_read_ahead) = (&draft, read_ahead.begin_write());
+        // Each record has a deadline of its own, which begins with its turn.
+        draft.turn.wait(writer.learnt().0, writer.reach()).await;
         let write = async {
             if !self.is_spill_noted() && draft.group != layout.first_group() {
                 self.note_spill().await?;
@@ -430,6 +455,7 @@ impl File {
         let Shared { servers, surveys, reach, .. } = &*self.shared;
         let asking = READER.scope(self.user, self.ask_groups(route));
         let outline = servers.in_time(surveys[route as usize].share(asking)).await?;
+        self.shared.writer.note_reach(outline.reach);
         let mut reach = reach.lock();
         *reach = outline.reach.max(*reach);
         Ok(outline)

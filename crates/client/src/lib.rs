@@ -30,6 +30,7 @@ mod stragglers;
 mod survey;
 mod wallet;
 mod write;
+mod write_order;
 
 pub use error::{Error, Result};
 pub use file::{File, Measure};
@@ -44,3 +45,4 @@ pub use servers::{Options, Servers};
 pub use session::{Buffering, Closing, Handle};
 pub use survey::Proxy;
 pub use wallet::Wallet;
+pub use write_order::{Turn, WriteOrder};

@@ -6,8 +6,7 @@
 //! before it sends that change.
 //!
 //! The answer travels with the task, so that it need not pass through every function. Work that moves to a task of
-//! its own must take [`Liveness::current`] with it. Work that has no caller, such as a buffered write that has
-//! returned, is never stopped.
+//! its own must take [`Liveness::current`] with it. Work that has no caller is never stopped.
 
 use std::sync::Arc;
 
@@ -19,12 +18,34 @@ tokio::task_local! {
 
 /// Tells whether one caller still lives. The default always says so.
 #[derive(Clone, Default)]
-pub struct Liveness(Option<Arc<dyn Fn() -> bool + Send + Sync>>);
+pub struct Liveness {
+    is_alive: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+    has_returned: bool,
+}
 
 impl Liveness {
     /// `is_alive` must not block, and must say no from the moment that anyone else can know of the death.
     pub fn new(is_alive: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self(Some(Arc::new(is_alive)))
+        Self { is_alive: Some(Arc::new(is_alive)), has_returned: false }
+    }
+
+    /// For a buffered write. It has returned, so even once its caller has gone it is stored if it overwrites nothing.
+    /// That relies on every truncate waiting for the buffer.
+    pub(crate) fn of_buffered(is_alive: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { has_returned: true, ..Self::new(is_alive) }
+    }
+
+    pub(crate) fn has_returned(&self) -> bool {
+        self.has_returned
+    }
+
+    /// The same caller, who also counts as gone once `is_waiting` says no.
+    pub(crate) fn and(self, is_waiting: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self::new(move || is_waiting() && self.is_alive())
+    }
+
+    fn is_alive(&self) -> bool {
+        self.is_alive.as_ref().is_none_or(|is_alive| is_alive())
     }
 
     /// That of the call which is being worked on.
@@ -39,9 +60,6 @@ impl Liveness {
 
     /// Fails with [`Error::CallerGone`] unless the caller of the current call lives at this instant.
     pub fn check() -> Result<()> {
-        match Self::current().0 {
-            Some(is_alive) if !is_alive() => Err(Error::CallerGone),
-            _ => Ok(()),
-        }
+        if Self::current().is_alive() { Ok(()) } else { Err(Error::CallerGone) }
     }
 }

@@ -27,6 +27,7 @@ use protocol::guest::Receipt;
 use protocol::namespace::BAR_USE_TIMEOUT;
 use protocol::quorum::{Standing, Tally, may_write_if_vacant};
 use protocol::read_lease::SERVER_TERM;
+use protocol::size::Reach;
 use protocol::store::{Ack, Refusal, Write, WriteMode};
 use protocol::users::{Limit, ROOT};
 use protocol::{
@@ -41,7 +42,7 @@ use crate::peer::{Miss, Trailing};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
 use crate::stragglers::{self, Target};
-use crate::{Error, Liveness, Result, Servers};
+use crate::{Error, Liveness, Result, Servers, Turn};
 
 /// How long a write waits before it asks again those that failed.
 const RETRY: Duration = Duration::from_millis(100);
@@ -69,6 +70,8 @@ pub(crate) struct Writer {
     after: Mutex<Timestamp>,
     /// Whether its last write overwrote. The next one then begins with an intent, so as not to send its bytes twice.
     expects_overwrite: AtomicBool,
+    /// The file reaches at least this far, by the sizes that were seen and the records that were written.
+    reach: Mutex<Reach>,
 }
 
 /// A record that has no version yet.
@@ -80,6 +83,7 @@ pub(crate) struct Draft {
     pub(crate) held_back: HeldBack,
     /// The generation that it must stay in, because its offset is a size that was measured then.
     pub(crate) pinned: Option<Generation>,
+    pub(crate) turn: Turn,
 }
 
 /// Why members have refused a record for the time being.
@@ -129,6 +133,7 @@ impl Writer {
             last: Mutex::new(Version { generation, writer: id, ..Version::default() }),
             after: Mutex::new(after),
             expects_overwrite: AtomicBool::new(false),
+            reach: Mutex::default(),
         }
     }
 
@@ -141,6 +146,15 @@ impl Writer {
     pub(crate) fn learnt(&self) -> (Generation, Timestamp) {
         let generation = self.last.lock().generation;
         (generation, *self.after.lock())
+    }
+
+    pub(crate) fn reach(&self) -> Reach {
+        *self.reach.lock()
+    }
+
+    pub(crate) fn note_reach(&self, reach: Reach) {
+        let mut known = self.reach.lock();
+        *known = reach.max(*known);
     }
 
     /// Returns once the record is complete, and above every record that was complete when it began.
@@ -160,21 +174,28 @@ impl Writer {
             }
             admit(roster.group.epoch).await?;
             match self.write_in_epoch(servers, &roster, draft).await {
-                Ok(()) => return Ok(()),
+                Ok(header) => {
+                    self.note_reach(Reach::from(&header));
+                    draft.turn.pass_on();
+                    return Ok(());
+                }
                 Err(stop) => attempts.after(stop, servers, &roster).await?,
             }
         }
     }
 
+    /// Returns the header of the record that stands for the write.
     async fn write_in_epoch(
         &self,
         servers: &Servers,
         roster: &Arc<Roster>,
         draft: &Draft,
-    ) -> std::result::Result<(), Stop> {
+    ) -> std::result::Result<Header, Stop> {
         let attempt = async |header: &Header, mode, holders| {
+            draft.turn.wait(header.version.generation, self.reach()).await;
             // The version is fixed before this look, so it owes nothing to what began after the caller's death.
-            if !sabotaged(Sabotage::WriteForDeadCaller) {
+            let is_harmless = mode == WriteMode::IfVacant && Liveness::current().has_returned();
+            if !is_harmless && !sabotaged(Sabotage::WriteForDeadCaller) {
                 Liveness::check()?;
             }
             let mut heard =
@@ -194,7 +215,7 @@ impl Writer {
         let mut above =
             if sabotaged(Sabotage::SkipSecondRound) { first.floor } else { first.highest.max(first.floor) };
         if first.is_complete && above <= header.version {
-            return Ok(());
+            return Ok(header);
         }
         let mut holders = first.holders;
         loop {
@@ -202,7 +223,7 @@ impl Writer {
                 tracing::debug!(rare = "record sent after its intent", ?header);
                 above = attempt(&header, WriteMode::Unconditional, mem::take(&mut holders)).await?.floor;
                 if above <= header.version {
-                    return Ok(());
+                    return Ok(header);
                 }
             }
             tracing::debug!(rare = "second round", ?header, ?above);
@@ -220,7 +241,10 @@ impl Writer {
     fn first_mode(&self, draft: &Draft) -> WriteMode {
         if !draft.needs_intent() {
             WriteMode::Unconditional
-        } else if may_write_if_vacant(draft.stripe.code) && !self.expects_overwrite.load(Relaxed) {
+        } else if may_write_if_vacant(draft.stripe.code)
+            // With its caller gone, a buffered write can land in no other way.
+            && (!self.expects_overwrite.load(Relaxed) || Liveness::check().is_err())
+        {
             WriteMode::IfVacant
         } else {
             WriteMode::Intent

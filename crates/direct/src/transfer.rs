@@ -1,12 +1,13 @@
 //! One call's reads or writes. They are cut into *batches*, each one stretch of one chunk, and so one record.
 //!
 //! Each batch is a task, so some are encoded while others are on the wire. Extents that follow one another in
-//! the file share a batch. Memory beyond what a short read returns is left as it was.
+//! the file share a batch. Those that make the file longer land in order: see [`WriteOrder`].
+//! Memory beyond what a short read returns is left as it was.
 
 use std::sync::Arc;
 use std::{io, slice};
 
-use client::File;
+use client::{File, Turn, WriteOrder};
 use layout::{Layout, MAX_FILE_SIZE};
 use protocol::guest::Right;
 use tokio::task::JoinSet;
@@ -84,14 +85,18 @@ impl Plan {
     /// The extents' memory must last for as long as the errand does.
     pub(crate) async fn carry_out(self, errand: Errand) -> io::Result<End> {
         let Self { visit, tether, right, batches, size } = self;
-        let mut flight = Flight::default();
-        for batch in batches {
+        let (mut flight, mut order, count) = (Flight::default(), WriteOrder::default(), batches.len());
+        for (nth, batch) in batches.into_iter().enumerate() {
             while flight.bytes >= visit.window.size() {
                 flight.land_one().await?;
             }
             if flight.end.is_some_and(|end| end <= batch.offset()) {
                 continue;
             }
+            if right == Right::Write {
+                order.look(&visit.file, batch.offset(), count - nth).await;
+            }
+            let turn = order.next(batch.offset()..batch.end());
             let (visit, errand, cost) = (visit.clone(), errand.clone(), batch.len().max(LEAST_BATCH));
             let tether = tether.clone();
             flight.bytes += cost;
@@ -99,7 +104,7 @@ impl Plan {
                 let (_errand, began) = (errand, Instant::now());
                 let end = match right {
                     Right::Read => tether.hold(batch.read(&visit.file, size)).await?,
-                    Right::Write => tether.hold(batch.write(&visit)).await?.map(|()| None),
+                    Right::Write => tether.hold(batch.write(&visit, turn)).await?.map(|()| None),
                 };
                 let end = end.map_err(|error| io::Error::from_raw_os_error(error.errno()))?;
                 visit.window.note(cost, began.elapsed());
@@ -167,14 +172,14 @@ impl Batch {
         (self.end() - self.offset()) as usize
     }
 
-    async fn write(self, Visit { file, annex, .. }: &Visit) -> client::Result<()> {
+    async fn write(self, Visit { file, annex, .. }: &Visit, turn: Turn) -> client::Result<()> {
         // SAFETY: the task's errand keeps the caller, whose memory this is, waiting.
         let parts =
             Vec::from_iter(self.0.iter().map(|part| unsafe { slice::from_raw_parts(part.base, part.len) }));
         let allocate = |length| annex.pool.lend(length);
         let sent = match parts[..] {
-            [only] => file.write_in(self.offset(), only, &allocate),
-            _ => file.write_in(self.offset(), &parts.concat(), &allocate),
+            [only] => file.write_in(self.offset(), only, &allocate, turn),
+            _ => file.write_in(self.offset(), &parts.concat(), &allocate, turn),
         };
         sent.await
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use client::Liveness;
-use fuser::{Errno, LockType, ReplyEmpty, ReplyWrite, Request};
+use fuser::{Errno, FileHandle, LockOwner, LockType, ReplyEmpty, ReplyWrite, Request};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
@@ -69,6 +69,22 @@ impl Door {
             death => death,
         };
         self.start_here(self.answering(request, reply, give_up, work));
+    }
+
+    /// Answers a `close`.
+    pub(crate) fn answer_flush(
+        &self,
+        request: &Request,
+        reply: ReplyEmpty,
+        file: FileHandle,
+        owner: LockOwner,
+    ) {
+        let give_up = match (on_death(&Caller::of(request)), self.volume.files.get(file)) {
+            (GiveUpOn::Death(thread), Ok(open)) => GiveUpOn::DeathInClose(thread, open.handle.clone()),
+            (give_up, _) => give_up,
+        };
+        let flush = async move |volume: Arc<Volume>, caller| volume.flush(&caller, file, owner).await;
+        self.start_here(self.answering(request, reply, give_up, flush));
     }
 
     fn start_here(&self, mut answering: BoxFuture<'static, ()>) {

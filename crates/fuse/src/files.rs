@@ -26,7 +26,7 @@ const MAX_OPEN_PER_USER: usize = 1 << 17;
 
 /// An exiting process stops waiting for a buffer that has stored nothing for this long. It counts from before the wait, so
 /// a process with many files does not wait this long for each.
-const EXIT_STALL_MAX: Duration = Duration::from_secs(5);
+pub(crate) const EXIT_STALL_MAX: Duration = Duration::from_secs(5);
 
 /// One open file description.
 pub(crate) struct OpenFile {
@@ -189,6 +189,7 @@ async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
     while handle.stalled_for() < EXIT_STALL_MAX || is_exiting().await != Some(true) {
         tokio::time::sleep(EXIT_STALL_MAX / 20).await;
     }
+    handle.leave_buffered_writes(EXIT_STALL_MAX).await;
     tracing::warn!(file = %handle.id(), "a process exits before its buffered writes are on disk");
 }
 

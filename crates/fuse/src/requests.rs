@@ -313,7 +313,7 @@ impl Filesystem for Door {
     }
 
     fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        self.answer_here(request, reply, async move |volume, caller| volume.flush(&caller, file, owner).await);
+        self.answer_flush(request, reply, file, owner);
     }
 
     fn release(

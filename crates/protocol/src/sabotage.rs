@@ -34,6 +34,8 @@ rules! {
     ForgetIntents,
     /// A writer goes on after its caller has died.
     WriteForDeadCaller,
+    /// A call's records beyond the end of the file are sent all at once.
+    GrowOutOfOrder,
     /// A writer keeps its generation when it hears of a later truncate.
     IgnoreGeneration,
     /// A writer ignores a compaction's floor.

@@ -23,6 +23,7 @@ mod disks;
 mod doubts;
 mod excuses;
 mod faults;
+mod growth;
 #[cfg(test)]
 mod handovers;
 mod inspection;

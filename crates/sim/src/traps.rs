@@ -54,6 +54,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::WriteForDeadCaller => {
             stage(seed, Tracing::Off, |dice| dead_writers::plan(dice, "2+2"), dead_writers::client_goes_on)
         }
+        Sabotage::GrowOutOfOrder => {
+            stage(seed, Tracing::Off, crate::growth::plan, crate::growth::first_chunk_is_held_up)
+        }
         Sabotage::OddVoters => stage(seed, Tracing::Off, voters::plan, voters::forget_a_create),
         Sabotage::TrustRestartedVoters => {
             stage(seed, Tracing::Off, voters::plan, voters::forget_a_create_twice)

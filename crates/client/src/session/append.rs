@@ -1,11 +1,13 @@
 //! Appends. Each takes a lock of a family of its own, measures the file, and writes there.
 
+use std::sync::Arc;
+
 use protocol::namespace::{Access, Lock, LockFamily, LockMode, LockOwner, Refusal};
 
 use super::buffer::WHOLE_FILE;
 use super::{Change, Handle};
-use crate::Result;
 use crate::file::Guard;
+use crate::{Liveness, Result};
 
 impl Handle {
     /// Like [`Self::append`], but never buffered.
@@ -32,10 +34,14 @@ impl Handle {
             return Err(Refusal::Lapsed.into());
         }
 
-        // The append finishes even if the caller stops waiting. Until then `change` keeps the caller's own locks.
+        // The append goes on even if the caller stops waiting, for as long as that cannot undo a later write. Until it
+        // ends, `change` keeps the caller's own locks.
         let (bytes, (done, result)) = (bytes.to_vec(), tokio::sync::oneshot::channel());
+        let waiting = Arc::new(());
+        let waiter = Arc::downgrade(&waiting);
+        let liveness = Liveness::current().and(move || waiter.strong_count() > 0);
         self.0.client.host().detach(async move {
-            let end = turn.write_at_end(&bytes, change).await;
+            let end = liveness.scope(turn.write_at_end(&bytes, change)).await;
             let _caller_is_gone = done.send(end);
         });
         result.await.unwrap_or(Err(Refusal::Lapsed.into()))

@@ -6,6 +6,7 @@ mod addresses;
 mod buffers;
 mod chaos;
 mod copies;
+mod dead_writers;
 mod disks;
 mod failover;
 mod folders;

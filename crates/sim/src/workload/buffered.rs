@@ -15,7 +15,8 @@ impl Workload {
     pub(crate) fn check(&self) -> Result<Summary, Violation> {
         let ledger = self.0.ledger.lock();
         if !self.0.plan.buffered {
-            return checker::check(&ledger.history);
+            let summary = checker::check(&ledger.history)?;
+            return checker::check_growth(&ledger.history).map(|()| summary);
         }
         let with_hindsight = |(event, caller): (&Event, &Caller)| {
             let (machine, later) =

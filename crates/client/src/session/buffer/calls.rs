@@ -114,6 +114,23 @@ impl Handle {
         state.last_progress.filter(|_| !state.runs.is_empty()).map_or(Duration::ZERO, |time| time.elapsed())
     }
 
+    /// For a process that is about to go, though it could not wait for its buffered writes.
+    ///
+    /// Its successor may already have the file open on another node, where nothing waits for this buffer. So this waits
+    /// for the writes that were buffered beside other nodes, unless the buffer stalls for `stall_max`. Those that are
+    /// left are then stored only if they overwrite nothing, and are reported as lost otherwise.
+    pub async fn leave_buffered_writes(&self, stall_max: Duration) {
+        let (buffer, count) = (self.buffer(), self.buffer().state.lock().shared);
+        while buffer.state.lock().runs.has_any_of_first(count) {
+            if self.stalled_for() >= stall_max {
+                let state = &mut *buffer.state.lock();
+                state.orphaned = state.orphaned.max(count);
+                return;
+            }
+            tokio::time::sleep(stall_max / 100).await;
+        }
+    }
+
     /// Fails if this descriptor must not be told that the file ends at `size`, because buffered writes were lost.
     pub fn check_size(&self, size: u64) -> Result<()> {
         self.check_read(size..u64::MAX)
@@ -350,6 +367,9 @@ impl Handle {
         }
         state.size.cache.apply(offset, bytes);
         (state.accepted, state.last_write) = (state.accepted + 1, Some(stamp.time));
+        if state.buffering == Buffering::WriteOnly {
+            state.shared = state.accepted;
+        }
         state.written = Timestamp(session.host.wall_nanos().max(self.learnt().1.0.saturating_add(1)));
         state.outdate_reads(&range);
         let needs_sender = !mem::replace(&mut state.has_sender, true);

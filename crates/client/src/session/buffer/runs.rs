@@ -102,6 +102,18 @@ impl Runs {
         before_end.is_some_and(|(start, run)| start + run.bytes.len() as u64 > range.start)
     }
 
+    /// Whether a run that is no younger than write `number` ends at `offset`.
+    pub fn has_older_ending_at(&self, offset: u64, number: u64) -> bool {
+        let in_flight =
+            self.in_flight.range(..offset).next_back().map(|(at, run)| (at, run.bytes.len(), run.number));
+        let waiting =
+            self.waiting.range(..offset).next_back().map(|(at, run)| (at, run.bytes.len(), run.stamp.number));
+        in_flight
+            .into_iter()
+            .chain(waiting)
+            .any(|(start, len, older)| start + len as u64 == offset && older <= number)
+    }
+
     /// The parts that lie in `range`, with their offsets. Where two overlap, the newer comes later.
     pub fn parts(&self, range: Range<u64>) -> Vec<(u64, &[u8])> {
         let clip = |start: u64, len: usize| {

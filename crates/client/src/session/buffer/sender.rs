@@ -13,7 +13,7 @@ use super::runs::{InFlight, Waiting};
 use super::{Buffer, Cache, Memory, State};
 use crate::file::Guard;
 use crate::session::{Change, Session};
-use crate::{Error, File, Result};
+use crate::{Error, File, Liveness, Result};
 
 /// How long a run may wait to grow. It leaves time to be on disk within a second.
 const RUN_AGE_MAX: Duration = Duration::from_millis(500);
@@ -94,9 +94,13 @@ impl Sender {
         let permits = timeout(self.session.deadline, admission).await;
         let file = self.file.guarded(Arc::new(Begun(Mutex::new(Some(change))))).for_user(user);
         let (session, buffer) = (self.session.clone(), self.buffer.clone());
+        let liveness = {
+            let (buffer, number) = (buffer.clone(), buffer.state.lock().runs.in_flight[&offset].number);
+            Liveness::of_buffered(move || number >= buffer.state.lock().orphaned)
+        };
         self.session.host.detach(async move {
             let outcome = match permits {
-                Ok(_permits) => file.write(offset, &bytes).await,
+                Ok(_permits) => liveness.scope(file.write(offset, &bytes)).await,
                 Err(_) => Err(Error::Unavailable),
             };
             if let Err(error) = &outcome {
@@ -127,7 +131,10 @@ impl State {
             } else {
                 is_under_pressure(run.charge.user).then_some(Reason::MemoryPressure)?
             };
-            let must_wait = self.runs.overlaps_flight(offset..offset + run.bytes.len() as u64);
+            let must_wait = self.runs.overlaps_flight(offset..offset + run.bytes.len() as u64)
+                || run.stamp.number >= self.shared
+                    && offset > self.size.at_least
+                    && self.runs.has_older_ending_at(offset, run.stamp.number);
             (!must_wait).then_some((reason, run.stamp.number, offset))
         });
         due.min().map(|(.., offset)| offset)

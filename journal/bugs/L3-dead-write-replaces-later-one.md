@@ -1,0 +1,46 @@
+# L3. A killed or failed write replaced a later, fsynced one
+
+Status: fixed
+
+## How it showed
+
+A job was killed, or its write failed, during a short network stall. The next job wrote and fsynced the same range, which then read as the dead job's bytes.
+
+## Cause
+
+A record that arrived late won if its version was higher, and the later writer could not know of it. The version was higher because (a) the mount went on
+for a process that had been reaped, (b) the dead job knew of a later truncate, (c) its clock was ahead, or (d) its buffer was sent after its death.
+
+## Fix
+
+**A record never lands above another unless its version was on a quorum while its caller still lived.** [ARCHITECTURE.md](../../ARCHITECTURE.md#records) has the
+protocol. A first attempt is stored only in a vacant range, and otherwise counts as an *intent*, which later writers go above. The client looks at
+its caller through a pidfd before each round. An append's own task looks too. No clock decides anything.
+
+The model (S8) showed that this alone is not enough, and that three more rules are needed:
+
+- **Versions rise with epochs.** Otherwise a settler can fill a dead record in over a later write, once a restart has erased the intent or a seat has changed hands.
+- **Only a member that has caught up** stores a first attempt.
+- **If k < m there is no such attempt**, because the m - 1 members that miss the later write could decode it.
+
+For (d), an exclusive buffer was already safe, since the next open waits for it. Under `--disjoint` the next job need wait for nothing. So a killed process now waits
+for that buffer as an exiting one does. If it stalls for 5 s, what is left is stored only where it overwrites nothing, and is otherwise reported as lost.
+
+Two things are impossible. A job that nobody has seen die cannot be told from a live one. And a dead write may appear late where nobody has written
+since: to prevent that, every read would have to fence it. [SEMANTICS.md](../../docs/SEMANTICS.md#writes-that-failed) says both.
+
+## Test
+
+`dead_writers::` in `crates/sim` (five codes) and in `crates/node/tests/service`. The sabotages `SkipIntent`, `ForgetIntents` and `WriteForDeadCaller` are caught.
+In the model, `dead-writer-*` pass, and each of eight weaker rules fails S8. An exhaustive run with a replacement and three epochs at 2+2 did not finish;
+random walks cover that.
+
+Scenarios that cut a writer off before an overwrite no longer sent its record. They now strike between its rounds (`after_intent` in `sim/src/traps.rs`).
+
+## Cost
+
+- A first write takes one round, as before, and one more lookup in the chunk's summary.
+- An overwrite takes a round of headers more, which waits for no disk, or two if another's version is higher. The first overwrite after a first write sends its bytes twice.
+- With k < m, such as 1+2, every write takes that round. So does one that meets a member which is catching up.
+- A version has 8 more bytes in the index. The wire and disk formats change.
+- Under `--disjoint`, a killed process can take 5 s to go while the cluster is stalled, and its unsynced overwrites are then lost.
