@@ -279,7 +279,7 @@ impl Servers {
     }
 
     /// What these groups together know of a file's size.
-    pub(crate) async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
+    pub async fn outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
         let question = HowLong::of(file);
         self.canvass(&question, groups).await?;
         Ok(question.known.into_inner())

@@ -168,7 +168,7 @@ impl File {
         self.shared.writer.learnt()
     }
 
-    /// The latest era in which its layout is known to be right. `None` from a restore until the next write.
+    /// The latest era in which its layout is known to be right. `None` from a restore until its next use.
     pub fn era(&self) -> Option<Era> {
         self.shared.layout_check.current_era()
     }
@@ -325,6 +325,9 @@ impl File {
     async fn read_prefetched(&self, offset: u64, len: usize) -> Result<Option<Vec<Bytes>>> {
         let Some(reader) = &self.reader else { return Ok(None) };
         let parts = reader.read(self, offset, len).await;
+        if parts.is_some() {
+            self.check_layout().await?;
+        }
         if let (Some(_), Some(guard)) = (&parts, &self.guard) {
             guard.admit_read().await?;
         }
@@ -445,16 +448,24 @@ impl File {
         }
         // Any read may straddle two records, however large they are.
         has_small_records.store(all.records > rows + 2, SeqCst);
+        self.check_layout().await?;
         if let Some(guard) = &self.guard {
             guard.admit_read().await?;
         }
         Ok(all)
     }
 
+    /// Fails if the answers that have just come may be from the wrong groups.
+    async fn check_layout(&self) -> Result<()> {
+        let Shared { servers, id, layout, layout_check, .. } = &*self.shared;
+        layout_check.admit_answer(*id, layout, servers.era()).await
+    }
+
     async fn survey(&self, route: Route) -> Result<Outline> {
         let Shared { servers, surveys, reach, .. } = &*self.shared;
         let asking = READER.scope(self.user, self.ask_groups(route));
         let outline = servers.in_time(surveys[route as usize].share(asking)).await?;
+        self.check_layout().await?;
         self.shared.writer.note_reach(outline.reach);
         let mut reach = reach.lock();
         *reach = outline.reach.max(*reach);

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use host::Host;
 use parking_lot::{Mutex, RwLock};
 use protocol::cluster::FetchGroups;
+use protocol::history::Era;
 use protocol::store::{Learn, Priority, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{Group, GroupId, Seat, Seats, ServerId};
@@ -90,6 +91,8 @@ struct Shared {
     fetching: tokio::sync::Mutex<()>,
     /// A moving mean, in microseconds.
     usual_read: AtomicU64,
+    /// The highest epoch that any group has been learnt in.
+    highest_epoch: AtomicU64,
     skipped: AtomicU64,
     read_ahead_memory: Arc<Memory>,
     /// Each write that has returned, but is not yet marked, holds a receiver.
@@ -134,6 +137,7 @@ impl Servers {
             epochs_learnt: AtomicU64::new(0),
             directory: Arc::default(),
             fetching: Default::default(),
+            highest_epoch: AtomicU64::new(0),
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
             read_ahead_memory: Arc::default(),
@@ -148,6 +152,7 @@ impl Servers {
         if known || !group.is_well_formed() {
             return;
         }
+        self.0.highest_epoch.fetch_max(group.epoch.0.into(), std::sync::atomic::Ordering::SeqCst);
         let members = group.members.iter().map(|member| self.peer(member.server, &member.address)).collect();
         let formers = group.code.seats().flat_map(|seat| {
             group
@@ -194,6 +199,11 @@ impl Servers {
             }
         }
         Ok(())
+    }
+
+    /// No server has answered in a later era than this.
+    pub fn era(&self) -> Era {
+        Era::of_epoch(protocol::Epoch(self.0.highest_epoch.load(std::sync::atomic::Ordering::SeqCst) as u32))
     }
 
     /// Learns every group ahead of need. Otherwise a job's nodes all ask for them at once, in its first open.

@@ -12,12 +12,14 @@
 use std::collections::BTreeSet;
 
 use client::namespace::Refusal;
-use client::{Client, Result};
+use client::{Client, File, LayoutCheck, Result};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use layout::{Chunk, Code, Layout, MAX_CHUNK};
+use protocol::history::Era;
 use protocol::namespace::{LinkOrphan, PlanOrphan};
 use protocol::quorum::Tally;
+use protocol::size::Reach;
 use protocol::store::{Lookup, Measure};
 use protocol::{Fact, FileId, GroupId, Seats};
 
@@ -25,6 +27,9 @@ use crate::members::Members;
 use crate::{Problem, Report, restored};
 
 const LOOKUPS_AT_ONCE: usize = 32;
+
+/// A chunk's group, and its offset in the file.
+type Spot = (GroupId, u64);
 
 /// Links a file that has these chunks and no inode, unless it was deleted.
 pub async fn link(
@@ -63,16 +68,38 @@ async fn link_whole(
     let Some(located) = located else { return Ok(Err("one of its groups stopped answering".into())) };
     let found: Vec<(GroupId, Chunk)> = located.into_iter().flatten().collect();
 
-    let layout = match find_layout(client, members, file, &found).await? {
+    // A chunk with no bytes, as `fallocate` makes, has no header to find. But its group and its offset are known.
+    let is_bare = |&(group, start): &Spot| !found.iter().any(|(id, it)| (*id, it.start) == (group, start));
+    let bare: Vec<_> = chunks.iter().copied().filter(is_bare).collect();
+
+    let mut inferred = find_layout(client, members, file, &found, &bare).await?;
+    if inferred.is_err() && !bare.is_empty() {
+        inferred = find_layout(client, members, file, &found, &[]).await?;
+    }
+    let layout = match inferred {
         Ok(layout) => layout,
         Err(reason) => return Ok(Err(reason)),
     };
     // The layout may differ from the original where the file has holes, so its groups may lack these facts.
-    if found.iter().any(|(group, _)| *group != layout.first_group()) {
+    if chunks.iter().any(|(group, _)| *group != layout.first_group()) {
         client.servers().announce(vec![(layout.first_group(), file, Fact::Spilled)]).await?;
     }
     restored::spread_last_cut(client, members, file, &layout.groups).await?;
+    if let Err(error) = keep_size(client, file, chunks, &layout).await {
+        return Ok(Err(format!("its size cannot be found or kept: {error}")));
+    }
     Ok(client.meta().call(LinkOrphan { id: file, layout }).await?.map_err(|refusal| refusal.to_string()))
+}
+
+/// Gives the file, under its new layout, the size that the groups with its chunks know.
+///
+/// `fallocate` stores a record without bytes. That does not tell the unit, so the layout may have to leave its group out.
+async fn keep_size(client: &Client, file: FileId, chunks: &[(GroupId, u64)], layout: &Layout) -> Result<()> {
+    let (servers, holders) = (client.servers(), BTreeSet::from_iter(chunks.iter().map(|&(group, _)| group)));
+    let outline = servers.outline(file, &Vec::from_iter(holders)).await?;
+    let Reach { generation, end } = outline.reach;
+    let check = LayoutCheck::valid_in(Era::MAX);
+    File::new(servers, file, layout.clone(), check, generation, outline.written).extend(end).await
 }
 
 /// Tries each of the cluster's codes, the widest first.
@@ -81,13 +108,14 @@ async fn find_layout(
     members: &Members,
     file: FileId,
     found: &[(GroupId, Chunk)],
+    bare: &[Spot],
 ) -> Result<std::result::Result<Layout, String>> {
     let unit = found.first().map(|(_, chunk)| chunk.unit);
-    let first = found.iter().find(|(_, chunk)| chunk.start == 0).map(|&(id, _)| (id, members.group(id).code));
+    let first = spots(found, bare).find(|&(_, start)| start == 0).map(|(id, _)| (id, members.group(id).code));
     let mut reason = "no layout fits its chunks".to_owned();
     for code in members.codes().into_iter().rev() {
         let inferred = match client.meta().call(PlanOrphan { id: file, unit, code: Some(code) }).await? {
-            Ok(usual) => infer(&usual, first.filter(|&(_, first_code)| first_code != code), found),
+            Ok(usual) => infer(&usual, first.filter(|&(_, first_code)| first_code != code), found, bare),
             Err(refusal) => {
                 reason = format!("the metadata service has no layout for it: {refusal}");
                 continue;
@@ -95,7 +123,9 @@ async fn find_layout(
         };
         let Some(layout) = inferred else { continue };
         // A first chunk alone does not tell the code of the others, and a wrong guess may make it too short.
-        let beyond = match first.filter(|_| found.len() == 1 && layout.chunk < MAX_CHUNK) {
+        let beyond = match first
+            .filter(|_| matches!(found, [(_, only)] if only.start == 0) && layout.chunk < MAX_CHUNK)
+        {
             Some((group, _)) => locate(members, file, group, 0, layout.chunk).await,
             None => Some(None),
         };
@@ -106,6 +136,10 @@ async fn find_layout(
         }
     }
     Ok(Err(reason))
+}
+
+fn spots(found: &[(GroupId, Chunk)], bare: &[Spot]) -> impl Iterator<Item = Spot> {
+    found.iter().map(|(group, chunk)| (*group, chunk.start)).chain(bare.iter().copied())
 }
 
 /// How a chunk is laid out, if it has a record that ends after byte `after`. `None` unless a witness set answers.
@@ -158,9 +192,13 @@ async fn is_in_one_group(members: &Members, file: FileId, chunks: &[(GroupId, u6
 ///
 /// A file with the default striping has the groups that existed when it was made, so those lists are tried first.
 /// A file with a stripe count has some groups in an order of its own, which its chunks give away.
-fn infer(usual: &Layout, first: Option<(GroupId, Code)>, found: &[(GroupId, Chunk)]) -> Option<Layout> {
-    let dealt: Vec<_> =
-        found.iter().copied().filter(|(_, chunk)| first.is_none() || chunk.start > 0).collect();
+fn infer(
+    usual: &Layout,
+    first: Option<(GroupId, Code)>,
+    found: &[(GroupId, Chunk)],
+    bare: &[Spot],
+) -> Option<Layout> {
+    let dealt: Vec<_> = spots(found, bare).filter(|&(_, start)| first.is_none() || start > 0).collect();
     if dealt.iter().any(|(group, _)| usual.groups.binary_search(group).is_err()) {
         return None;
     }
@@ -173,7 +211,11 @@ fn infer(usual: &Layout, first: Option<(GroupId, Code)>, found: &[(GroupId, Chun
             let piece = layout.piece_at(chunk.start);
             (piece.group, piece.chunk) == (*group, *chunk)
         };
-        found.iter().all(is_placed) && layout.check().is_ok()
+        let is_at = |&(group, start): &Spot| {
+            let piece = layout.piece_at(start);
+            (piece.group, piece.chunk.start) == (group, start)
+        };
+        found.iter().all(is_placed) && bare.iter().all(is_at) && layout.check().is_ok()
     };
     let counts = 1..=usual.groups.len();
     let default_stripings = counts.clone().rev().map(|count| usual.groups[..count].to_vec());
@@ -182,11 +224,11 @@ fn infer(usual: &Layout, first: Option<(GroupId, Code)>, found: &[(GroupId, Chun
 }
 
 /// A list of `count` groups, in which each group that has a chunk takes the place to which that chunk is dealt.
-fn arrange(usual: &Layout, count: usize, found: &[(GroupId, Chunk)]) -> Option<Vec<GroupId>> {
+fn arrange(usual: &Layout, count: usize, found: &[Spot]) -> Option<Vec<GroupId>> {
     let by_place = Layout { groups: (0..count as u32).map(GroupId).collect(), ..usual.clone() };
     let mut places = vec![None; count];
-    for (group, chunk) in found {
-        let place = &mut places[by_place.piece_at(chunk.start).group.0 as usize];
+    for (group, start) in found {
+        let place = &mut places[by_place.piece_at(*start).group.0 as usize];
         (place.get_or_insert(*group) == group).then_some(())?;
     }
     let used: BTreeSet<_> = places.iter().flatten().copied().collect();
@@ -213,11 +255,11 @@ mod tests {
                     };
                     let plain = Layout { groups: groups.clone(), ..usual.clone() };
                     let found = place(&plain);
-                    assert_eq!(infer(&usual, None, &found).as_ref().map(place), Some(found));
+                    assert_eq!(infer(&usual, None, &found, &[]).as_ref().map(place), Some(found));
 
                     let found = place(&plain.with_first_group(GroupId(9), Code::COPIES));
                     let first = (indexes[0] == 0).then_some((GroupId(9), Code::COPIES));
-                    assert_eq!(infer(&usual, first, &found).as_ref().map(place), Some(found));
+                    assert_eq!(infer(&usual, first, &found, &[]).as_ref().map(place), Some(found));
                 }
             }
         }

@@ -4,9 +4,11 @@
 //! of its own. A restored service always begins with a new leadership, so the same backup can be restored any number
 //! of times, noticed or not. Ids are consecutive within a leadership, so tombstones still merge into few runs.
 //!
-//! An id that the tables know, live or buried, is skipped. A forgotten id comes again only if two random runs overlap
-//! in a space of 2^52. With a million ids forgotten and a thousand leaderships since, the chance is 1 in 4 million.
+//! The top four bits of a file id are the era, so after a restore no forgotten id comes again, whatever is drawn, until
+//! sixteen more restores have passed. An id that the tables know, live or buried, is skipped. That leaves chance to cover a
+//! restore which no storage server reveals. It forgets at most the last second's ids, and two runs must overlap in 2^48.
 
+use protocol::history::Era;
 use protocol::namespace::{LeaseId, ROOT, Refusal};
 use protocol::{FileId, Sabotage, sabotaged};
 use vault::{Error, Tables};
@@ -18,6 +20,9 @@ use crate::{cluster, history};
 
 /// A leadership's leases start in the lower half of its era's range, so that they never run out of it.
 const LEASE_START_MASK: u64 = (1 << 39) - 1;
+
+/// The bits of a file id below its era.
+const RANDOM_BITS: u32 = FileId::BITS - 4;
 
 /// Only false tombstones, which cover nearly every id, could defeat this many random draws.
 const DRAWS_MAX: usize = 64;
@@ -34,10 +39,15 @@ pub fn next_file(tables: &Tables) -> Result<FileId, Stop> {
             return Ok(FileId(id));
         }
         draw = xxh3_64(&(draw ^ counts.leadership).to_le_bytes());
-        id = draw >> (u64::BITS - FileId::BITS);
+        id = start(history::era(tables)?, draw);
     }
     tracing::error!("no file id is free");
     Err(Refusal::Invalid.into())
+}
+
+/// A random place in an era's range of file ids.
+fn start(era: Era, draw: u64) -> u64 {
+    (u64::from(era.0) << RANDOM_BITS | draw >> (u64::BITS - RANDOM_BITS)) % (1 << FileId::BITS)
 }
 
 /// Takes [`next_file`] for a new inode.
@@ -73,7 +83,7 @@ fn counts(tables: &Tables) -> Result<Counts, Error> {
         counts.leadership = stamp.leadership;
         counts.last_lease = stamp.era.base() + (stamp.leadership & LEASE_START_MASK);
         if !sabotaged(Sabotage::CountFileIds) {
-            counts.last_inode = stamp.leadership >> (u64::BITS - FileId::BITS);
+            counts.last_inode = start(stamp.era, stamp.leadership);
         }
     }
     Ok(counts)

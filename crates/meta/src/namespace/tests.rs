@@ -476,3 +476,21 @@ async fn a_truncate_under_a_lock_is_refused_once_it_is_cancelled_or_its_lease_ha
     tree.change::<()>(Change::EndLease(EndLease(lease))).unwrap();
     assert_eq!(truncate(&mut tree, 3), Err(Refusal::Lapsed));
 }
+
+#[tokio::test]
+async fn a_restored_leader_repeats_no_file_id_even_if_it_draws_the_same_number() {
+    use protocol::history::{Era, RecoveryId};
+    let first_id = async |recovery| {
+        let tree = Tree::new().await;
+        let command = crate::history::Command::TakeOver {
+            leadership: u64::MAX / 3,
+            recovery,
+            stamps: Vec::new(),
+            announced: Era(0),
+        };
+        crate::history::apply(&mut tree.vault.lock(), command).unwrap();
+        super::ids::next_file(&tree.vault.lock()).ok().unwrap()
+    };
+    let (forgotten, restored) = (first_id(RecoveryId(0)).await, first_id(RecoveryId(1)).await);
+    assert!(forgotten.0.abs_diff(restored.0) >= 1 << 48, "{forgotten} and {restored}");
+}
