@@ -21,4 +21,5 @@ There are max(2D + 6, 2m + 2) voters, as far as the domains allow (`meta/src/vot
 ## Cost
 
 A commit waits for five disks of eight, or six of ten, where it waited for four of six. With seven servers every one votes, so four of them down stop the service, where two of the four
-could be servers that did not vote. A code with too few domains for 2m + 2 voters, such as 1+4 on five, still has fewer.
+could be servers that did not vote. A code with too few domains for 2m + 2 voters, such as 3+4 on seven, still has fewer.
+At first a full or dead server kept its vote among eight when nobody could take it, and a full one stopped all creates. The service now goes back to six instead.

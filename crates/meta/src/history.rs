@@ -28,10 +28,13 @@ use crate::{Deposed, cluster};
 const PRESENT: Table<(), Present> = Table::new(14);
 /// By the random number of each earlier leadership: the position at which it ended.
 const LEADERSHIPS: Table<u64, u64> = Table::new(15);
+/// The latest era of which most storage servers have stored a stamp. See [`crate::witnesses`].
+const ESTABLISHED: Table<(), Era> = Table::new(13);
 
 /// A new leader asks at most this many servers, and goes on when half have answered.
 const POLL_SERVERS_MAX: usize = 64;
-/// With most servers silent, it goes on after this long. Those servers are checked when they return.
+/// With most servers silent, it goes on after this long. Those servers are checked when they return, and
+/// names wait for half of them.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Where the service is in its history.
@@ -47,6 +50,8 @@ pub enum Command {
     TakeOver { leadership: u64, recovery: RecoveryId, stamps: Vec<Stamp>, announced: Era },
     /// What a storage server remembers.
     Remind(Remind),
+    /// Most storage servers have stored a stamp of this era.
+    Establish(Era),
 }
 
 impl crate::Proposal for Command {
@@ -63,6 +68,11 @@ pub(crate) fn stamp(tables: &Tables) -> Result<Stamp, Error> {
 
 pub(crate) fn era(tables: &Tables) -> Result<Era, Error> {
     Ok(stamp(tables)?.era)
+}
+
+/// Whether most storage servers have left the histories that came before this era's.
+pub(crate) fn is_established(tables: &Tables) -> Result<bool, Error> {
+    Ok(tables.get(ESTABLISHED, &())?.unwrap_or_default() == era(tables)?)
 }
 
 /// Counts a command that is about to be applied.
@@ -99,6 +109,7 @@ pub(crate) fn apply(tables: &mut Tables, command: Command) -> Result<Stamp, Erro
             tables.put(PRESENT, &(), &Present { stamp: Stamp { leadership, ..before.stamp }, recovery });
             move_past(tables, forgotten)?;
         }
+        Command::Establish(era) => tables.put(ESTABLISHED, &(), &era),
         Command::Remind(Remind { seen, groups, graves }) => {
             let forgotten = forgotten_era(tables, seen.as_slice())?;
             move_past(tables, forgotten.max(cluster::forgotten_era(tables, &groups)?))?;

@@ -26,6 +26,7 @@ mod office;
 mod rendezvous;
 mod service;
 mod voters;
+mod witnesses;
 
 pub use addresses::{check_vacant, is_running};
 pub use cluster::Tuning;

@@ -6,17 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 use protocol::meta::{Format, Request, RequestId, ServiceRequest};
-use protocol::status::Status;
+use protocol::status::{Health, Status};
 use protocol::wire;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::backup::{Schedule, Views};
 use crate::context::Context;
 use crate::format::{self, Charter};
 use crate::voters::{Standing, Volunteers, Whip};
+use crate::witnesses::Witnesses;
 use crate::{Deposed, Leader, cluster, namespace};
 
 /// How often the leader greets the servers that are silent.
@@ -25,11 +26,16 @@ const SUMMONS: Duration = Duration::from_secs(5);
 /// How long the lone voter that `stripeline recover` made waits for others before it serves the namespace.
 const LONE_VOTER_WAIT: Duration = Duration::from_secs(10);
 
+/// A request that has taken this long is confirmed with the storage servers again, before it is answered.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+
 pub(crate) struct Office {
     pub leader: Leader,
     context: Arc<Context>,
     cluster: Arc<cluster::Service>,
-    namespace: Arc<namespace::Service>,
+    witnesses: Witnesses,
+    /// Started once the storage servers have shown that this history may serve.
+    namespace: SetOnce<Arc<namespace::Service>>,
     volunteers: Arc<Volunteers>,
     formatted: watch::Sender<bool>,
     views: Views,
@@ -45,13 +51,14 @@ impl Office {
         charter: &Charter,
     ) -> Result<Self, Deposed> {
         let cluster = cluster::Service::start(leader.clone(), tuning)?;
-        let namespace = namespace::Service::start(leader.clone(), cluster.clone())?;
+        let witnesses = Witnesses::new(leader.clone(), context.clone(), cluster.clone());
         let formatted = watch::Sender::new(charter.finished);
         Ok(Self {
             leader,
             context,
             cluster,
-            namespace,
+            witnesses,
+            namespace: SetOnce::new(),
             volunteers: Arc::default(),
             views: Views::default(),
             backups: Schedule::default(),
@@ -88,7 +95,11 @@ impl Office {
             }
             Request::Cluster(protocol::cluster::Request::GetStatus(_)) => {
                 self.count("GetStatus");
-                let status = self.cluster.status().await?;
+                let mut status = self.cluster.status().await?;
+                if let Some(finding) = self.witnesses.finding()? {
+                    status.findings.insert(0, finding);
+                    status.health = status.health.max(Health::Unavailable);
+                }
                 Ok(wire::encode(&Status { backup: self.backups.status(&self.leader)?, ..status }))
             }
             Request::Cluster(request) => {
@@ -102,7 +113,15 @@ impl Office {
                     drop(self.formatted.subscribe().wait_for(|formatted| *formatted).await);
                 }
                 self.await_fellow_voters().await;
-                self.namespace.handle(id, caller, request).await
+                let namespace = self.namespace.wait().await;
+                let began = Instant::now();
+                let (reply, ()) =
+                    try_join(namespace.handle(id, caller, request), self.witnesses.confirm()).await?;
+                // A lock may be granted long after it was asked for.
+                if began.elapsed() > LONG_WAIT {
+                    self.witnesses.confirm().await?;
+                }
+                Ok(reply)
             }
         }
     }
@@ -119,6 +138,14 @@ impl Office {
         }
     }
 
+    async fn keep_names(&self) -> Result<Infallible, Deposed> {
+        self.witnesses.establish().await?;
+        self.witnesses.confirm().await?;
+        let namespace = namespace::Service::start(self.leader.clone(), self.cluster.clone())?;
+        assert!(self.namespace.set(namespace).is_ok(), "the namespace is started once in a tenure");
+        self.witnesses.resign_when_stalled().await
+    }
+
     async fn keep_backups(&self) -> Result<Infallible, Deposed> {
         drop(self.formatted.subscribe().wait_for(|formatted| *formatted).await);
         self.backups.run(&self.leader, &self.views, || self.cluster.candidates()).await
@@ -133,6 +160,7 @@ impl Office {
         tokio::select! {
             biased;
             () = self.cluster.run() => Err(Deposed),
+            deposed = self.keep_names() => deposed,
             deposed = self.keep_voters(format) => deposed,
             deposed = self.keep_backups() => deposed,
             never = self.summon() => Ok(never),
@@ -145,7 +173,7 @@ impl Office {
             tracing::warn!("cannot make the groups yet: {reason}");
             sleep(Duration::from_secs(1)).await;
         }
-        self.namespace.format().await
+        self.namespace.wait().await.format().await
     }
 
     async fn keep_voters(&self, format: Format) -> Result<Infallible, Deposed> {

@@ -23,6 +23,8 @@ pub struct Group {
     pub founded: Seats,
     /// Orders its descriptors across a restore of the service.
     pub lineage: Lineage,
+    /// Set while a restored service cannot rule out that these members have been replaced. They then serve nothing.
+    pub unconfirmed: bool,
 }
 
 /// The server in one seat.

@@ -183,7 +183,12 @@ impl Seats {
             Err(Refusal::Ahead(_)) if sabotaged(Sabotage::AcceptOldEpoch) => {}
             checked => checked?,
         }
-        self.member(at.group).ok_or(Refusal::NotReady)
+        self.confirmed_member(at.group)
+    }
+
+    /// The member, unless others may have taken its group's writes since the copy that the service was restored from.
+    pub(crate) fn confirmed_member(&mut self, group: GroupId) -> Answer<&mut Member> {
+        self.member(group).filter(|member| !member.group.unconfirmed).ok_or(Refusal::NotReady)
     }
 
     /// The book that `own` keeps for a seat that it has left, if it is in exactly that epoch. If it lost the
@@ -491,7 +496,16 @@ mod tests {
         let mut lineage = Lineage::default();
         changes.iter().for_each(|&(era, epoch)| lineage.record(era, epoch));
         let (code, members) = ("1+2".parse().unwrap(), [first, ServerId(2), ServerId(3)].map(member).into());
-        Group { id: GroupId(1), epoch, code, members, settler: Seat(0), founded: Default::default(), lineage }
+        Group {
+            id: GroupId(1),
+            epoch,
+            code,
+            members,
+            settler: Seat(0),
+            founded: Default::default(),
+            lineage,
+            unconfirmed: false,
+        }
     }
 
     #[test]

@@ -108,7 +108,7 @@ impl Server {
         act: impl FnOnce(&mut Member, &mut Book) -> Result<T>,
     ) -> Answer<Seen<T>> {
         let mut seats = self.seats.lock();
-        self.act(seats.member(group).ok_or(Refusal::NotReady)?, act)
+        self.act(seats.confirmed_member(group)?, act)
     }
 
     /// Waits until all that a step saw or did is on disk.

@@ -174,10 +174,14 @@ fn one_surviving_voter_brings_back_every_file_under_a_mounted_client() {
     let open = fs::File::options().read(true).write(true).open(mount.join("kept")).unwrap();
     cluster.kill_all(lost).unwrap();
     cluster.wipe(META).unwrap();
+    // The code can do without two servers, so the third loses only its voter.
+    let ([lost @ .., emptied], all_lost) = (lost, lost);
+    fs::remove_dir_all(cluster.home(emptied).join("voter")).unwrap();
+    cluster.start(emptied).unwrap();
 
     let status = Running::start(&mut command(&cluster, "status --json --timeout 1s")).finish();
     let status: Value = serde_json::from_str(&status.stdout).unwrap();
-    let mut missing: Vec<_> = lost.iter().chain([&laggard]).map(|&node| cluster.address(node)).collect();
+    let mut missing: Vec<_> = all_lost.iter().chain([&laggard]).map(|&node| cluster.address(node)).collect();
     missing.sort();
     assert_eq!((&status["health"], &status["missing_voters"]), (&json!("unavailable"), &json!(missing)));
     assert_refused(&mut recover(&cluster, laggard, "--yes"), 1, "has a better copy");
@@ -364,6 +368,78 @@ fn a_write_through_an_old_descriptor_is_refused_or_shows_in_lost_and_found() {
         refused += usize::from(!acknowledged);
     }
     assert!(refused > 0, "every layout was inferred rightly");
+}
+
+/// Makes files of two groups each that the backup lacks, and restores it. `fsck` has yet to run.
+fn forget_narrow_files(
+    cluster: &Cluster,
+    runtime: &tokio::runtime::Runtime,
+    fill: impl AsyncFn(usize, &client::Handle),
+) -> (Client, Vec<client::Handle>) {
+    let (backup, client) =
+        (back_up(cluster), runtime.block_on(async { connect(cluster, &Host::real()).await }));
+    let options = OpenOptions {
+        striping: Striping { count: Some(2), ..Striping::default() },
+        ..OpenOptions::default()
+    };
+    let create = async |nth: usize| {
+        let file = client.create_path(&nth.to_string(), options).await.unwrap();
+        fill(nth, &file).await;
+        file
+    };
+    let files = Vec::from_iter((0..40).map(|nth| runtime.block_on(create(nth))));
+    cluster.kill_all(daemons(6)).unwrap();
+    cluster.wipe(META).unwrap();
+    succeed(&mut recover(cluster, META, &format!("--yes --from {backup}")));
+    start_all(cluster, daemons(6));
+    await_groups(cluster, 6);
+    (client, files)
+}
+
+#[test]
+fn a_read_through_an_old_descriptor_is_refused_or_shows_what_was_written_in_lost_and_found() {
+    let (cluster, runtime) = (launch(plan(6, "2+2", "1h")), tokio::runtime::Runtime::new().unwrap());
+    let (client, files) =
+        forget_narrow_files(&cluster, &runtime, async |_, file| file.write(0, b"head").await.unwrap());
+    for file in &files {
+        assert_eq!(runtime.block_on(file.read(0, 100)).unwrap(), b"head"[..], "it can still be saved");
+    }
+    json(&cluster, "fsck");
+
+    let (mut refused, tail) = (0, 4 * MIB as u64);
+    for file in files {
+        let path = format!("lost+found/{}", file.id());
+        with_client(&cluster, async |other| {
+            other.open_path(&path).await.unwrap().write(tail, b"tail").await.unwrap()
+        });
+        runtime.block_on(async {
+            let reopened = async { client.open_path(&path).await?.read(tail, 100).await };
+            for outcome in [file.read(tail, 100).await, reopened.await] {
+                refused += usize::from(outcome.is_err());
+                assert!(matches!(outcome.as_deref(), Ok(b"tail") | Err(Error::Stale)), "{outcome:?}");
+            }
+            let size = file.measure().await.map(|it| it.size);
+            assert!(matches!(size, Err(Error::Stale)) || size.unwrap() == tail + 4);
+        });
+    }
+    assert!(refused > 0, "every layout was inferred rightly");
+}
+
+#[test]
+fn a_file_in_lost_and_found_keeps_the_size_that_fallocate_gave_it() {
+    let (cluster, runtime) = (launch(plan(6, "2+2", "1h")), tokio::runtime::Runtime::new().unwrap());
+    let head = |nth: usize| &b"head"[..nth % 2 * 4];
+    let (_client, files) = forget_narrow_files(&cluster, &runtime, async |nth, file| {
+        file.write(0, head(nth)).await.unwrap();
+        file.extend(6 * MIB as u64).await.unwrap();
+    });
+    json(&cluster, "fsck");
+    for (nth, file) in files.iter().enumerate() {
+        let mut expected = head(nth).to_vec();
+        expected.resize(6 * MIB, 0);
+        assert_holds(&cluster, &format!("lost+found/{}", file.id()), &expected);
+    }
+    json(&cluster, "fsck");
 }
 
 #[test]

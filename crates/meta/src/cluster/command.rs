@@ -237,6 +237,7 @@ fn add_groups(tables: &mut Tables, charter: Charter, lists: &[NewGroup]) -> Resu
             settler: Seat(0),
             founded: code.seats().collect(),
             lineage: lineage.clone(),
+            unconfirmed: false,
         });
     }
     tables::list_groups(tables, &groups)?;

@@ -3,20 +3,21 @@
 //! Each server keeps the latest descriptor of every group that it is in or has left, and sends them all before it may
 //! register in a new era. The service adopts a descriptor whose members changed later than those of its own.
 //!
-//! The latest descriptor may be known only to servers that are down. So a group's members stay as they are until the
-//! group is *confirmed*: until a read quorum of them has registered. A change of members takes effect only once a
-//! fence quorum has it on disk, and the two quorums intersect, so by then the service has heard of every change that
-//! took effect. This is the first phase of Paxos, with the era as the ballot.
+//! The latest descriptor may be known only to servers that are down. So a group's members stay as they are, and serve
+//! nothing, until the group is *confirmed*: until one more than a read quorum of them has registered. A change of members
+//! takes effect only once a fence quorum has it on disk, and those two sets share two members. So by then the service has
+//! heard of every change that took effect, even if one disk is old or empty.
+//! This is the first phase of Paxos, with the era as the ballot.
 //!
 //! For example, at 2+2 the backup lists A, B, C and D. Later C and D died, and K and L replaced them. After the
 //! restore only C and D come up at first. If they were allowed to rebuild A and B, the group would lose every write
-//! since they died. But a read quorum is three, so the service waits for A or B, either of which tells it of K and L.
+//! since they died. So the service waits for both A and B, either of which tells it of K and L.
 
 use layout::GroupId;
 use protocol::cluster::{Grave, GroupList, Register, Remind};
 use protocol::history::{Era, Stamp};
 use protocol::quorum::{Standing, read_quorum};
-use protocol::{Boot, Epoch, FileId, Group, Member, ServerId};
+use protocol::{Boot, Epoch, FileId, Group, ServerId};
 use vault::{Error, Tables};
 
 use super::survey::Survey;
@@ -66,20 +67,10 @@ pub fn in_use_again(tables: &Tables, seen: Option<Stamp>, graves: &[Grave]) -> R
     Ok(None)
 }
 
-/// Whether one of these groups can have completed a write in this era. That takes k + 1 members that have registered,
-/// and need not wait for the group to be confirmed.
+/// Whether one of these groups can have completed a write in this era.
 pub(super) fn may_be_written(tables: &Tables, groups: &[GroupId]) -> Result<bool, Error> {
     let era = history::era(tables)?;
-    for group in tables::groups(tables, groups)? {
-        let mut registered = 0;
-        for member in &group.members {
-            registered += usize::from(tables.get(SERVERS, &member.server.0)?.is_some_and(|it| it.era == era));
-        }
-        if is_confirmed(&group, era) || registered > group.code.k() {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    Ok(tables::groups(tables, groups)?.iter().any(|group| is_confirmed(group, era)))
 }
 
 /// Whether a server may know something that the tables lack.
@@ -110,7 +101,8 @@ pub fn forgotten_era(tables: &Tables, reported: &[Group]) -> Result<Option<Era>,
 pub fn begin_era(tables: &mut Tables, era: Era) -> Result<(), Error> {
     super::cuts::begin_era(tables)?;
     for group in tables::all_groups(tables)? {
-        tables::put_group(tables, Group { epoch: group.epoch.next().max(era.first_epoch()), ..group });
+        let epoch = group.epoch.next().max(era.first_epoch());
+        tables::put_group(tables, Group { epoch, unconfirmed: !is_confirmed(&group, era), ..group });
     }
     if let Some(charter) = tables.get(CHARTER, &())? {
         tables.put(CHARTER, &(), &Charter { groups: charter.groups.max(era.first_group().0), ..charter });
@@ -138,6 +130,7 @@ pub fn learn(tables: &mut Tables, reported: Vec<Group>, buried: &[Grave]) -> Res
 fn adopt(tables: &mut Tables, mut group: Group, own: Epoch) -> Result<(), Error> {
     tracing::info!(rare = "group learnt", group = %group.id, "learnt a group's members from a storage server");
     group.epoch = group.epoch.max(own).next().max(history::era(tables)?.first_epoch());
+    group.unconfirmed = !is_confirmed(&group, history::era(tables)?);
     let address = |server: Server| if server.duty == Duty::Gone { String::new() } else { server.address };
     for member in &mut group.members {
         let server = known_or_added(tables, member.server, &member.address)?;
@@ -179,15 +172,23 @@ pub fn is_confirmed(group: &Group, era: Era) -> bool {
 }
 
 /// Whether enough members have said what they remember. A member that an administrator has given up on counts.
-/// A member that has lost its disk remembers nothing.
+/// A member that has lost its disk remembers nothing, but one such may be the one that the others outvote.
 pub fn can_confirm(survey: &Survey, group: &Group) -> bool {
     let has_spoken = |&seat: &_| {
         let member = group.member(seat);
         let remembers = |standing| standing >= Standing::Joining || !member.formers.is_empty();
         survey.is_gone(member.server) || survey.report(group, seat).is_some_and(|it| remembers(it.standing))
     };
-    let everyone = group.code.seats().all(|seat| survey.report(group, seat).is_some());
-    everyone || group.code.seats().filter(has_spoken).count() >= read_quorum(group.code)
+    let is_empty = |seat: &_| {
+        !has_spoken(seat)
+            && (survey.report(group, *seat).is_some() || survey.is_displaced(group.member(*seat).server))
+    };
+    let (spoken, empty) =
+        (group.code.seats().filter(has_spoken).count(), group.code.seats().filter(is_empty).count());
+    // With several empty members, only the rest of the servers could know more.
+    let is_heard = |&id: &ServerId| survey.is_up(id) || survey.is_gone(id);
+    let everyone = spoken + empty == group.code.n() && survey.roster.servers.keys().all(is_heard);
+    everyone || spoken + empty.min(1) > read_quorum(group.code)
 }
 
 /// The command that confirms every group that can be.
@@ -205,6 +206,7 @@ pub fn confirm(tables: &mut Tables, decided: &[(GroupId, (Era, Epoch))]) -> Resu
         let Some(mut group) = group.filter(|group| group.lineage.last() == last_change) else { continue };
         group.epoch = group.epoch.next();
         group.lineage.record(era, group.epoch);
+        group.unconfirmed = false;
         tables::put_group(tables, group);
     }
     Ok(())
@@ -226,16 +228,20 @@ pub fn addresses(tables: &Tables) -> Result<Vec<String>, Error> {
 pub fn findings(survey: &Survey) -> Vec<String> {
     let waiting = survey.unconfirmed_groups().filter(|group| !can_confirm(survey, group));
     let describe = |group: &Group| {
-        let is_missed = |member: &&Member| !survey.is_up(member.server) && !survey.is_gone(member.server);
-        let silent: Vec<_> = group.members.iter().filter(is_missed).collect();
+        let is_missed = |it: &&Server| !survey.is_up(it.id) && !survey.is_gone(it.id);
+        let mut silent: Vec<_> = survey.roster.servers.values().filter(is_missed).collect();
+        if silent.iter().any(|it| group.seat_of(it.id).is_some()) {
+            silent.retain(|it| group.seat_of(it.id).is_some());
+        }
         let outlook = match group.members.iter().filter(|member| survey.is_up(member.server)).count() {
             left if left < group.code.k() => "the group's data is out of reach without them",
             _ => "writes that only they had are then lost",
         };
-        let silent: Vec<_> = silent.iter().map(|it| format!("{} at {}", it.server, it.address)).collect();
+        let silent: Vec<_> = silent.iter().map(|it| format!("{} at {}", it.id, it.address)).collect();
         format!(
-            "group {} is not rebuilt, because the metadata was restored and only {} may know its latest members; \
-             start them, or `stripeline server remove --force` those that are gone for good: {outlook}",
+            "group {} serves nothing and is not rebuilt, because the metadata was restored and only {} may know \
+             its latest members; start them, or `stripeline server remove --force` those that are gone for good: \
+             {outlook}",
             group.id,
             silent.join(", ")
         )

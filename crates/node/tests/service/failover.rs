@@ -282,17 +282,22 @@ fn learners_keep_their_vaults_through_an_outage_for_they_may_have_been_made_vote
         make(&link, 100).await;
         // A fifth server brings six seats. Its newcomers catch up, and just miss the entry that seats them.
         site.start("s4").await;
-        site.world.next_rare("snapshot installed").await;
-        sleep(seconds(1) / 20).await;
+        site.world.next_rare("voters changed").await;
         site.power_off("m0 s4");
         sleep(seconds(1)).await;
         site.power_off("s0 s1 s3");
         site.start("s0 s1 s3").await;
+        // Three restarted voters would wait for the fourth, whether or not the change has begun.
+        let give_up = async || link.give_up_voters(&["s2:1".into()]).await;
+        sleep(seconds(5)).await;
+        assert!(give_up().await.is_err(), "the change of voters has not begun");
         assert!(timeout(seconds(45), count(&link)).await.is_err(), "the change of voters has not begun");
         site.power_off("s1");
         site.start("m0 s4").await;
         sleep(seconds(120)).await;
         site.start("s1").await;
+        sleep(seconds(1)).await;
+        _ = give_up().await;
         assert_eq!(timeout(seconds(50), count(&link)).await, Ok(101));
     });
 }

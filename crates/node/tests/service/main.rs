@@ -19,6 +19,7 @@ mod losses;
 mod opens;
 mod permits;
 mod restored_truncates;
+mod restores;
 mod site;
 mod truncates;
 mod voters;

@@ -9,22 +9,22 @@ use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, await_leader, await_voters, count, make, make_all, scenario, seconds, voters};
 
-fn everyone(site: &Site) -> Vec<String> {
+pub fn everyone(site: &Site) -> Vec<String> {
     site.nodes.keys().cloned().collect()
 }
 
-fn without(names: &[String], left_out: &[&str]) -> Vec<String> {
+pub fn without(names: &[String], left_out: &[&str]) -> Vec<String> {
     names.iter().filter(|name| !left_out.contains(&name.as_str())).cloned().collect()
 }
 
 /// Cuts the power of every node, and copies the disks of these.
-fn cold_copies(site: &Site, names: &[String]) -> Vec<(String, Image)> {
+pub fn cold_copies(site: &Site, names: &[String]) -> Vec<(String, Image)> {
     site.power_off(&everyone(site).join(" "));
     names.iter().map(|name| (name.clone(), site.world.node(name).snapshot())).collect()
 }
 
 /// Cuts the power of every node, and starts these from the copies of their voters.
-async fn restore(site: &mut Site, copies: &[(String, Image)]) {
+pub async fn restore(site: &mut Site, copies: &[(String, Image)]) {
     site.power_off(&everyone(site).join(" "));
     for (name, image) in copies {
         site.world.node(name).restore_directory(image, "/node/voter");
@@ -41,7 +41,7 @@ async fn hold_elections(site: &mut Site, link: &MetaLink, names: &[String]) {
     }
 }
 
-async fn names(link: &MetaLink) -> Vec<u32> {
+pub async fn names(link: &MetaLink) -> Vec<u32> {
     let listed = link.call(List { directory: ROOT, after: Cookie::DOT_DOT, limit: MAX_PAGE }).await;
     let listed = listed.unwrap().unwrap().into_iter();
     let mut names: Vec<_> = listed.map(|it| str::from_utf8(&it.name).unwrap().parse().unwrap()).collect();
@@ -49,7 +49,7 @@ async fn names(link: &MetaLink) -> Vec<u32> {
     names
 }
 
-async fn await_health(link: &MetaLink) {
+pub async fn await_health(link: &MetaLink) {
     while !link.call(GetStatus).await.is_ok_and(|status| status.health == Health::Ok && status.voters_whole) {
         sleep(seconds(1)).await;
     }

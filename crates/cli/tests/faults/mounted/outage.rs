@@ -76,7 +76,8 @@ fn with_too_many_servers_down_calls_fail_at_the_deadline_but_a_truncate_waits() 
 
 #[test]
 fn a_process_that_waits_for_servers_can_be_killed() -> Result<()> {
-    let mut trial = Trial::start(binary(), with_deadline("1h"), PLAIN)?;
+    // At 4+2, three servers could still tell a size.
+    let mut trial = Trial::start(binary(), Plan { code: Some("3+3".into()), ..with_deadline("1h") }, PLAIN)?;
     let down = too_many(&trial)?;
     Job::new(&mut trial, 8)?.checkpoint("checkpoint")?;
     trial.cluster.kill_all(down)?;
@@ -105,7 +106,7 @@ fn a_process_that_waits_for_servers_can_be_killed() -> Result<()> {
 
 #[test]
 fn a_stat_that_waits_for_servers_does_not_keep_its_directory_locked() -> Result<()> {
-    let mut trial = Trial::start(binary(), Plan { code: Some("2+4".into()), ..with_deadline("1h") }, PLAIN)?;
+    let mut trial = Trial::start(binary(), Plan { code: Some("3+3".into()), ..with_deadline("1h") }, PLAIN)?;
     let (voters, others) = voters_and_others(&trial)?;
     // The three servers that are left keep the metadata service going, and are too few for a size.
     let down = [&voters[..2], &others].concat();

@@ -42,16 +42,20 @@ async fn an_impossible_unit_is_refused() {
 }
 
 #[tokio::test]
-async fn after_a_restore_a_group_may_be_written_as_soon_as_a_write_quorum_has_registered() {
+async fn after_a_restore_a_group_may_be_written_as_soon_as_it_is_confirmed() {
     let mut cluster = Cluster::formatted(3).await;
     let (recovery, (stamps, announced)) = (protocol::history::RecoveryId(1), Default::default());
     let restore = crate::history::Command::TakeOver { leadership: 7, recovery, stamps, announced };
     crate::history::apply(&mut cluster.vault.lock(), restore).unwrap();
-    let after_each_registration = [0, 1].map(|server| {
-        cluster.start(server);
-        super::super::restore::may_be_written(&cluster.vault.lock(), &[layout::GroupId(0)]).unwrap()
-    });
-    assert_eq!(after_each_registration, [false, true]);
+    (0..3).for_each(|server| cluster.start(server));
+    let (id, mut tables) = (layout::GroupId(0), cluster.vault.lock());
+    let group = |tables: &vault::Tables| super::super::tables::groups(tables, &[id]).unwrap().remove(0);
+    let may_be_written =
+        |tables: &vault::Tables| super::super::restore::may_be_written(tables, &[id]).unwrap();
+    assert!(group(&tables).unconfirmed && !may_be_written(&tables));
+    let last_change = group(&tables).lineage.last();
+    super::super::restore::confirm(&mut tables, &[(id, last_change)]).unwrap();
+    assert!(!group(&tables).unconfirmed && may_be_written(&tables));
 }
 
 #[tokio::test]
