@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use client::MetaLink;
 use futures::future::join_all;
+use protocol::cluster::{GetStatus, Retire, Retirement};
 use protocol::namespace::{Find, Place, ROOT};
 use simhost::{Image, Latency, Stop, World};
 use tokio::time::{sleep, timeout};
@@ -37,6 +38,12 @@ fn random_faults_lose_no_name_and_repeat_no_request() {
             done.set(true);
         };
         let (made, ()) = tokio::join!(join_all(loads), faults);
+        // A second wiped server gets no vote until an operator has confirmed that one of the two disks is lost.
+        let status = admin.call(GetStatus).await.unwrap();
+        let displaced = status.servers.iter().filter(|server| server.displaced_from.is_some());
+        for server in displaced.skip(1) {
+            admin.call(Retire { server: server.id, how: Retirement::Force }).await.unwrap().unwrap();
+        }
         if servers > 4 {
             timeout(seconds(60), await_leader(&admin, "m0")).await.expect("the metadata node leads again");
         }
