@@ -122,8 +122,11 @@ fn check_needless(survey: &Survey, leaver: ServerId) -> Result<(), Objection> {
     let needy: Vec<_> = needy.collect();
     let Some(&(group, (sound, needed))) = needy.first() else { return Ok(()) };
     let is_undecodable = |group: &Group| {
-        let has_shard =
-            |&seat: &Seat| survey.report(group, seat).is_some_and(|it| it.standing >= Standing::Joining);
+        // A replacement has the headers long before it has the fragments.
+        let has_shard = |&seat: &Seat| {
+            let is_filled = |report: &SeatReport| group.member(seat).formers.is_empty() || report.wanted == 0;
+            survey.report(group, seat).is_some_and(|it| it.standing >= Standing::Joining && is_filled(it))
+        };
         group.code.seats().filter(has_shard).count() < group.code.k()
     };
     let undecodable = needy.iter().filter(|(group, _)| is_undecodable(group)).count();
