@@ -26,7 +26,6 @@
 struct Rules {
   // Bounds. With `walks`, that many random runs are sampled in place of the exhaustive search.
   int groups = 1, callers = 1, bars = 2, elections = 0, oldDisks = 0, replacements = 0, restores = 0, walks = 0;
-  int byHand = 1;  // whether the restore may go unnoticed
   int check = 7;  // a bit for each property
   // Rules, each of which can be taken out.
   int refuses = 1;         // a barred member takes no write
@@ -41,6 +40,7 @@ struct Rules {
   int sameLength = 1;      // callers share a cut only if they want its length
   int stamps = 1;          // bars, cuts and lifts carry the leader's stamp, and only a member's own leader is obeyed
   int anchors = 1;         // the first group is stamped before a cut is sent, and before a leader sends anything
+  int inheritsStamps = 1;  // a member that catches up shows its peers' stamps to the leader
   int eraDrops = 1;        // a new era drops the step that is under way
   int endsLost = 1;        // the service ends bars that it has forgotten
   int asksAll = 1;         // it lifts one only when every member has said that it has no cut
@@ -187,6 +187,11 @@ void steps(const State& s, bool progress, Visit to) {
     if (m.standing != CAUGHT_UP) for (int set : {3, 5, 6, 7}) if (s.hasWitnesses(g, set)) step("a member catches up", [&](State& n) {
       for (int peer = 0; peer < MEMBERS; peer++) if (set >> peer & 1) me(n).learn(s.members[g][peer], rules.inherits);
       me(n).standing = CAUGHT_UP;
+      // It obeys no leader until that has checked its peers' stamps too.
+      for (int peer = 0; peer < MEMBERS; peer++) {
+        Stamp heard = s.members[g][peer].stamp;
+        if (rules.inheritsStamps && set >> peer & 1 && heard.era == t.era && !s.covers(heard)) me(n).stamp = heard;
+      }
       // An answer counts with the standing that it was given in, so the member is asked again.
       n.forgetAnswers(g, 1 << seat);
     });
@@ -257,7 +262,7 @@ void steps(const State& s, bool progress, Visit to) {
 
   if (s.elections < rules.elections) step("an election", [&](State& n) { n.elections++, n.elect(); });
   if (rules.restores && !s.hasCopy) step("the tables are copied", [&](State& n) { n.hasCopy = 1, n.copy = t; });
-  if (s.hasCopy && !s.restoredAt) for (bool isNoticed : {!rules.byHand, true}) step(isNoticed ? "recover" : "copies are put back", [&](State& n) {
+  if (s.hasCopy && !s.restoredAt) for (bool isNoticed : {false, true}) step(isNoticed ? "recover" : "copies are put back", [&](State& n) {
     n.elect();
     n.tables = s.copy, n.copy = {}, n.restoredAt = n.leadership, n.pastCopy = 0;
     if (isNoticed) n.beginEra();
@@ -417,9 +422,10 @@ int main(int count, char** arguments) {
 #define RULE(name) {#name, &rules.name}
   std::map<std::string, int*> names = {
       RULE(groups), RULE(callers), RULE(bars), RULE(elections), RULE(oldDisks), RULE(replacements), RULE(restores),
-      RULE(byHand), RULE(walks), RULE(check), RULE(refuses), RULE(barComplete), RULE(checksCaller), RULE(barStands), RULE(lifts),
+      RULE(walks), RULE(check), RULE(refuses), RULE(barComplete), RULE(checksCaller), RULE(barStands), RULE(lifts),
       RULE(noTimer), RULE(inherits), RULE(namesCut), RULE(liftsCarryCut),
-      RULE(sameLength), RULE(stamps), RULE(anchors), RULE(eraDrops),
+      RULE(sameLength), RULE(stamps), RULE(anchors), RULE(inheritsStamps),
+      RULE(eraDrops),
       RULE(endsLost), RULE(asksAll), RULE(awaitsFormers), RULE(erasApart), RULE(saysForgotten)};
   for (int nth = 1; nth < count; nth++) {
     std::string argument = arguments[nth];

@@ -17,15 +17,14 @@ network, in the log, queued behind another cut, or refused under a read lease.
 Bar, then commit: see "Size, truncate, delete" in ARCHITECTURE.md. Cuts are no longer queued or merged. Every acknowledgement names the
 file's newest cut. An append, and a `fallocate` that finds the file long enough, wait for a bar before they trust the size.
 
-The design that we began with had three gaps. `model/truncates.cc` found the first, and shows the others if their rules are taken out.
+The design that we began with had four gaps. `model/truncates.cc` found the first and the last, and shows each if its rule is taken out.
 
 - A member can have a bar, miss its cut, and then get the lift of the next bar. It would acknowledge a write without naming the cut.
   So a lift brings the cut before it.
 - A restored service cannot just lift a bar that it has forgotten, because the cut may be on one member. It asks them all.
 - Copies that are put back by hand can hold a bar whose cut was sent. So one group gets a later stamp before any cut goes out.
-
-One limit remains, which the model shows as `truncates-both-go-back-unnoticed`. It takes a code with fewer data than parity fragments, such as 1+2,
-copies of all voters from the moment between a bar and its commit, put back by hand, an old disk on one server that saw the cut, and silence from the other.
+- At 1+2 only two members need have that stamp, and one may lose it to an old disk. So a member that catches up shows its peers' stamps to the
+  leader before it obeys that leader. Only the model tests this rule.
 
 ## Test
 

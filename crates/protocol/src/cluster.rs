@@ -179,6 +179,8 @@ pub struct Heartbeat {
     pub seen: Stamp,
     /// Some of the bars that stand here, so that the service can end those that it has forgotten.
     pub bars: Vec<(crate::FileId, crate::Generation)>,
+    /// Other leaders' stamps, from the peers that it has caught up from. They may show a restore that its own does not.
+    pub peer_stamps: Vec<Stamp>,
 }
 
 /// How one seat is doing.

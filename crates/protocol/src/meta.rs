@@ -105,6 +105,7 @@ pub struct Ask {
 
 /// What can be asked of a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every question is a call, so a box would save nothing")]
 pub enum Question {
     /// Whether it leads, and if not, who does.
     Locate,

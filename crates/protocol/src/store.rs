@@ -416,6 +416,8 @@ pub struct Page {
     pub followed: Cursor,
     /// The tombstones that it has acted on. A joiner must have these too.
     pub graves: GraveCursor,
+    /// Its server's stamp. A joiner may have lost one that was as late.
+    pub stamp: Option<Stamp>,
 }
 
 impl Page {

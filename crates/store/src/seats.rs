@@ -57,6 +57,9 @@ pub(crate) struct Member {
     /// When the read leases that its predecessor granted have ended: one term after its fence lifted.
     pub(crate) earlier_leases_end: Option<Instant>,
     pub(crate) lease_horizon: LeaseHorizon,
+    /// Stamps that its peers had while it joined, and that its own leader has yet to check. Until then it takes nothing
+    /// from that leader, who would otherwise count it as a witness that nothing was forgotten.
+    pub(crate) peer_stamps: Vec<protocol::history::Stamp>,
     /// See [`Trust::heir`].
     pub(crate) heir: bool,
     /// How many of its formers, the latest first, this run has no more to learn from.
@@ -131,6 +134,10 @@ impl Seats {
 
     pub(crate) fn member(&mut self, group: GroupId) -> Option<&mut Member> {
         self.members.get_mut(&group)
+    }
+
+    pub(crate) fn members_mut(&mut self) -> impl Iterator<Item = &mut Member> {
+        self.members.values_mut()
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
@@ -461,6 +468,7 @@ fn join(
         standing,
         fenced: trust.fenced,
         earlier_leases_end: None,
+        peer_stamps: Vec::new(),
         lease_horizon,
         heir: trust.heir,
         formers_read: 0,

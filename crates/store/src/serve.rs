@@ -426,7 +426,11 @@ impl Server {
                     return Ok(Err(Refusal::NotReady));
                 }
                 let admitted = match (stamp, fact) {
-                    (Some(stamp), _) if !self.follow_leader(book, stamp)? => Err(Refusal::NotReady),
+                    (Some(stamp), _)
+                        if !member.peer_stamps.is_empty() || !self.follow_leader(book, stamp)? =>
+                    {
+                        Err(Refusal::NotReady)
+                    }
                     (Some(_), Fact::Bar(bar)) => book.admit_bar(file, bar)?,
                     (None, Fact::Bar(_) | Fact::Lift(..)) => Err(Refusal::Denied),
                     _ => Ok(()),

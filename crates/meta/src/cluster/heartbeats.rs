@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::cluster::{Heartbeat, Orders, Register, Registered, SeatReport};
+use protocol::cluster::{Heartbeat, Orders, Register, Registered, Remind, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
 use protocol::quorum::Standing;
 use protocol::{At, Group, Seats, ServerId};
@@ -150,6 +150,13 @@ impl Service {
             self.leader.confirm().await?;
             return Ok(None);
         }
+        for &seen in report.peer_stamps.iter().filter(|it| it.era >= self.leader.era()) {
+            if !self.leader.peek(|tables| history::covers(tables, seen))? {
+                // That begins a new era, and so ends this leadership.
+                _ = self.remind(Remind { seen: Some(seen), groups: Vec::new(), graves: Vec::new() }).await?;
+                return Ok(None);
+            }
+        }
         if self.attendance.lock().hear(report.clone(), Instant::now(), &self.tuning) {
             self.steward_bell.notify_one();
         }
@@ -160,7 +167,8 @@ impl Service {
         let behind = self.leader.peek(graves::latest)?.0.saturating_sub(report.graves.0);
         let mut overdue = behind > if joining { 0 } else { graves::PAGE as u64 };
         // A server takes bars and cuts only from the leader whose stamp it has.
-        overdue |= !self.leader.peek(history::stamp)?.has_leader_of(&report.seen);
+        overdue |=
+            !self.leader.peek(history::stamp)?.has_leader_of(&report.seen) || !report.peer_stamps.is_empty();
         loop {
             let groups = news_for(&*self.roster()?, &report);
             if self.attendance.lock().may_reply(report.server, &groups, overdue) {

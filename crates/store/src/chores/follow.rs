@@ -97,7 +97,7 @@ async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
     post.server.vault.room().await;
     let learnt = post.step(|member, book| {
         member.learn_from(peer, &page, book);
-        Ok(())
+        member.note_peer_stamp(&page, book)
     });
     learnt.ok()?;
     let mut has_heard_all = true;
@@ -161,6 +161,18 @@ impl Member {
         if !page.fenced || self.group.member(peer).follows_forced_removal() {
             self.note_unfenced(peer, book);
         }
+    }
+
+    fn note_peer_stamp(&mut self, page: &Page, book: &Book) -> Result<()> {
+        let Some(heard) = page.stamp.filter(|_| self.standing != Standing::CaughtUp) else { return Ok(()) };
+        // Its own leader has forgotten none of the stamps that it gave out itself.
+        if book::stamp(book.tables)?.is_none_or(|own| !own.has_leader_of(&heard)) {
+            self.peer_stamps.retain(|it| !it.has_leader_of(&heard) || it.position > heard.position);
+            if !self.peer_stamps.iter().any(|it| it.has_leader_of(&heard)) {
+                self.peer_stamps.push(heard);
+            }
+        }
+        Ok(())
     }
 
     /// Notes that whoever could serve a read from this seat in an earlier epoch has left it.
@@ -245,7 +257,7 @@ pub(super) fn page_of(
         Start::Log(cursor) => book.excerpt(*cursor, None)?,
     };
     let (followed, graves) = (book.cursor(seat)?, book::graves(book.tables)?.read);
-    Ok(Page { standing, fenced, heir, news, next, last, followed, graves })
+    Ok(Page { standing, fenced, heir, news, next, last, followed, graves, stamp: book::stamp(book.tables)? })
 }
 
 impl Member {

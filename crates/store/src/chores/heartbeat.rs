@@ -129,13 +129,18 @@ async fn report(server: &Arc<Server>) -> Result<()> {
             // The service may answer at once, with tombstones that cannot be stored.
             sleep(RETRY).await;
         }
-        let shown = heartbeat.seen;
+        let (shown, peer_stamps) = (heartbeat.seen, heartbeat.peer_stamps.clone());
         match server.config.meta.call(heartbeat).await {
             // The old leader has delivered something meanwhile, and the new one must show that it knows of that too.
             Ok(Some(orders))
                 if !orders.stamp.has_leader_of(&shown)
                     && server.config.meta.stamp().is_some_and(|own| own != shown) => {}
-            Ok(Some(orders)) => obey(server, orders).await?,
+            Ok(Some(orders)) => {
+                obey(server, orders).await?;
+                for member in server.seats.lock().members_mut() {
+                    member.peer_stamps.retain(|stamp| !peer_stamps.contains(stamp));
+                }
+            }
             Ok(None) => return Ok(()),
             Err(error) => {
                 tracing::debug!("no heartbeat: {error}");
@@ -199,6 +204,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         clients: server.clients.lock().take(),
         users: server.shares.take_loads(),
         seen: server.config.meta.stamp().unwrap_or_default(),
+        peer_stamps: seats.members().flat_map(|member| member.peer_stamps.iter().copied()).collect(),
         bars: book::standing_bars(&tables, || server.host.random())?,
     };
     Ok((heartbeat, tables.lsn()))
