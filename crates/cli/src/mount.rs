@@ -38,6 +38,9 @@ pub struct Mount {
     /// Do not raise fs.fuse.max_pages_limit while mounting, though large calls are then slower
     #[arg(long)]
     keep_page_limit: bool,
+    /// Take no loop device, though `sync` and `syncfs` may then not wait for buffered writes
+    #[arg(long)]
+    no_block_device: bool,
     /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
     #[arg(long)]
     no_capabilities: bool,
@@ -110,6 +113,7 @@ impl Mount {
         let options = fuse::Options {
             shared_maps: self.shared_maps,
             keep_page_limit: self.keep_page_limit,
+            no_block_device: self.no_block_device,
             no_capabilities: self.no_capabilities,
         };
         let mount = fuse::mount(client.clone(), &self.dir, options)?;

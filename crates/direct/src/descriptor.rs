@@ -2,12 +2,12 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use layout::Layout;
 use protocol::guest::{self, LARGE_BUFFER, Question, Right, SMALL_BUFFER, Shift, Told};
 use protocol::{Group, GroupId, wire};
-use rustix::fs::{AtFlags, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, FileType, StatxFlags, fdatasync, makedev, statx};
 use rustix::io::Errno;
 use transport::Credential;
 
@@ -18,13 +18,16 @@ pub(crate) type Pass = protocol::guest::Pass<Credential>;
 /// How many groups are asked for at a time. Fewer may fit in the answer.
 const GROUPS: usize = 256;
 
-/// The minor number of the last device that proved to be some other file system.
-static FOREIGN: AtomicU32 = AtomicU32::new(u32::MAX);
+/// A mount has a nameless device, or a loop device.
+const MAJORS: [u32; 2] = [0, 7];
+
+/// The last device that proved to be some other file system.
+static FOREIGN: AtomicU64 = AtomicU64::new(u64::MAX);
 
 /// An open file that may be on a mount.
 pub(crate) struct Descriptor<'a> {
     fd: BorrowedFd<'a>,
-    device: u32,
+    device: u64,
     cached_size: u64,
 }
 
@@ -41,19 +44,43 @@ pub fn declare_disjoint(fd: BorrowedFd) {
     }
 }
 
+/// Waits for all buffered writes of the mount that a file or directory is on, if it is on one.
+pub fn sync_mount(fd: BorrowedFd) -> io::Result<()> {
+    let descriptor = Descriptor::recognize(fd).or_else(|| Descriptor::of_kind(fd, FileType::Directory));
+    descriptor
+        .filter(Descriptor::is_of_mount)
+        .map_or(Ok(()), |it| Ok(it.try_ask(&Question::SyncAll).map(drop)?))
+}
+
+/// Waits for a file's buffered writes, if it is on a mount.
+pub fn sync_file(fd: BorrowedFd) -> io::Result<()> {
+    Descriptor::recognize(fd).filter(Descriptor::is_of_mount).map_or(Ok(()), |_| Ok(fdatasync(fd)?))
+}
+
+/// Whether this is a directory on a mount.
+pub fn is_directory_of_mount(fd: BorrowedFd) -> bool {
+    Descriptor::of_kind(fd, FileType::Directory).is_some_and(|directory| directory.is_of_mount())
+}
+
 impl<'a> Descriptor<'a> {
-    /// Rules out nearly everything else with one system call, which no file system is asked about.
+    /// Rules out nearly everything but a mount's regular files with one system call, which no file system is asked about.
     pub(crate) fn recognize(fd: BorrowedFd<'a>) -> Option<Self> {
+        Self::of_kind(fd, FileType::RegularFile)
+    }
+
+    fn of_kind(fd: BorrowedFd<'a>, kind: FileType) -> Option<Self> {
         let (flags, wanted) =
             (AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::SIZE);
         let cached = statx(fd, c"", flags, wanted).ok()?;
-        let is_file = FileType::from_raw_mode(cached.stx_mode.into()) == FileType::RegularFile;
-        let may_be_fuse = cached.stx_dev_major == 0 && cached.stx_dev_minor != FOREIGN.load(Relaxed);
-        (is_file && may_be_fuse).then_some(Self {
-            fd,
-            device: cached.stx_dev_minor,
-            cached_size: cached.stx_size,
-        })
+        let device = makedev(cached.stx_dev_major, cached.stx_dev_minor);
+        let may_be_fuse = MAJORS.contains(&cached.stx_dev_major) && device != FOREIGN.load(Relaxed);
+        let is_wanted = FileType::from_raw_mode(cached.stx_mode.into()) == kind && may_be_fuse;
+        is_wanted.then_some(Self { fd, device, cached_size: cached.stx_size })
+    }
+
+    /// One whose process has died counts, so that a sync fails there.
+    fn is_of_mount(&self) -> bool {
+        matches!(self.try_ask(&Question::Hello), Ok(_) | Err(Errno::NOTCONN | Errno::CONNABORTED))
     }
 
     /// The size that the kernel believed in when the call began.

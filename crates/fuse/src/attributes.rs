@@ -19,6 +19,7 @@ impl Volume {
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
         let mut attributes = self.current(caller, node).await.map_err(Failure::of_inode)?;
+        self.follow_move(caller, &attributes).await?;
         self.observe(&attributes);
         if let Some(handle) = handle {
             self.files.get(handle)?.handle.check_size(attributes.size)?;
@@ -34,7 +35,7 @@ impl Volume {
     async fn current(&self, caller: &Caller, node: INodeNo) -> client::Result<Attributes> {
         let call = Glance::at(caller).await;
         let (id, route) = (file_of(node), &mut self.routes.of(caller).route);
-        route.enter(call, id);
+        route.enter(call, id, &self.routes.mount_point);
         let is_open = self.lanes.is_open(node);
         let is_own = matches!(caller.previous, Some((Step::Created, _))) && !self.lanes.is_shared(node);
         if let Some(attributes) = route.attributes(id, &self.told).filter(|_| is_own || !is_open) {

@@ -181,8 +181,8 @@ impl Glance {
         isolation::run(caller.uid, OPTIONAL_JOB_TIMEOUT, look).await?
     }
 
-    pub(crate) fn has_path(&self) -> bool {
-        self.path.is_some()
+    pub(crate) fn is_below(&self, directory: &Path) -> bool {
+        self.path.as_ref().is_some_and(|path| path.starts_with(directory))
     }
 
     pub(crate) fn starts_at(&self, directory: FileId) -> bool {

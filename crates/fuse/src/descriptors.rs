@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use protocol::FileId;
-use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 
 use crate::isolation::{self, JOB_TIMEOUT};
@@ -155,6 +155,20 @@ impl Kept {
         let device = rustix::fs::makedev(kept.stx_dev_major, kept.stx_dev_minor);
         Ok(Self { device, file: file_of(INodeNo(kept.stx_ino)), size: kept.stx_size })
     }
+}
+
+/// Has the kernel look up each name of a path below the mount point. It follows no link, and enters no other mount.
+pub(crate) fn walk_below(mount_point: PathBuf, device: Option<Dev>, path: PathBuf) -> io::Result<()> {
+    finish(apart(move || {
+        let top = rustix::fs::open(mount_point, OFlags::PATH, Mode::empty())?;
+        if Some(rustix::fs::fstat(&top)?.st_dev) != device {
+            return Err(io::Error::other("the mount has been detached or covered"));
+        }
+        let only_here = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+        let step =
+            |directory, name| rustix::fs::openat2(directory, name, OFlags::PATH, Mode::empty(), only_here);
+        Ok(path.iter().try_fold(top, step).map(drop)?)
+    })?)
 }
 
 fn link(thread: Thread, number: RawFd) -> PathBuf {

@@ -20,7 +20,7 @@ const LAYOUT_PAGE: usize = LARGE_BUFFER / 8;
 /// An ioctl, in the kernel's terms.
 pub(crate) struct Ioctl {
     node: INodeNo,
-    file: FileHandle,
+    file: Option<FileHandle>,
     question: Option<Question>,
     room: usize,
 }
@@ -34,10 +34,10 @@ impl Ioctl {
         command: u32,
         input: &[u8],
     ) -> Self {
-        let is_ours = command == guest::ioctl(input.len()) && !flags.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        let is_ours = command == guest::ioctl(input.len());
         Self {
             node,
-            file,
+            file: (!flags.contains(IoctlFlags::FUSE_IOCTL_DIR)).then_some(file),
             room: input.len(),
             question: is_ours.then(|| postcard::from_bytes(input).ok()).flatten(),
         }
@@ -47,7 +47,13 @@ impl Ioctl {
 impl Volume {
     pub(crate) async fn answer_guest(&self, caller: &Caller, ioctl: Ioctl) -> Result<Vec<u8>> {
         let question = ioctl.question.ok_or(Errno::ENOTTY)?;
-        let file = self.files.get(ioctl.file)?;
+        if matches!(question, Question::SyncAll) {
+            self.client.sync_all().await?;
+        }
+        if matches!(question, Question::Hello | Question::SyncAll) {
+            return Ok(wire::encode(&Told::<Credential>::Noted).into());
+        }
+        let file = self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?;
         if file.node() != ioctl.node {
             return Err(Errno::EBADF.into());
         }
@@ -93,6 +99,7 @@ impl Volume {
                 file.handle.declare_disjoint().await?;
                 Told::Noted
             }
+            Question::Hello | Question::SyncAll => Told::Noted,
             Question::Propose(shift) => {
                 self.trails.leave(caller, Step::Proposed(shift));
                 Told::Noted

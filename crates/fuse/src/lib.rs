@@ -12,6 +12,8 @@
 //! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
 //! - `appends` sees the flags and the whole length of the call behind a write;
+//! - `block_device` has the kernel pass `syncfs` on;
+//! - `moves` tells the kernel where another node has moved a directory;
 //! - `rollbacks` keeps the kernel from truncating a file after a failed write;
 //! - `splices` keeps `sendfile` out of the page cache;
 //! - `descriptors` acts for `sizes`, `resizes` and `splices` on a caller's own open file;
@@ -24,6 +26,7 @@
 
 mod appends;
 mod attributes;
+mod block_device;
 mod budget;
 mod calls;
 mod credentials;
@@ -37,6 +40,7 @@ mod isolation;
 mod lanes;
 mod locks;
 mod mount;
+mod moves;
 mod names;
 mod page_limit;
 mod patience;
@@ -77,6 +81,8 @@ pub struct Options {
     pub keep_page_limit: bool,
     /// Gives no process a capability, so that the preload library and the C API go through the kernel.
     pub no_capabilities: bool,
+    /// Takes no loop device. Otherwise root does, because most kernels pass `syncfs` and `sync` on only to a mount that has one.
+    pub no_block_device: bool,
 }
 
 /// Why a mount, or a question put to one, failed.

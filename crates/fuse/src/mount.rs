@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use client::Client;
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use rustix::fs::Dev;
 use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
@@ -22,7 +23,7 @@ use crate::descriptors::Kept;
 use crate::door::Door;
 use crate::page_limit::RaisedLimit;
 use crate::volume::Volume;
-use crate::{Error, Options};
+use crate::{Error, Options, block_device};
 
 /// Each reader encodes the writes that it takes, and keeps a buffer for the largest.
 const MAX_READERS: usize = 4;
@@ -33,7 +34,9 @@ const LINGER: Duration = Duration::from_secs(2);
 /// A mounted file system.
 pub struct Mount {
     directory: PathBuf,
-    unmounter: SessionUnmounter,
+    device: Dev,
+    /// None if the mount was not made by `fuser`.
+    unmounter: Option<SessionUnmounter>,
     /// Closed when the kernel ends the connection.
     serving: watch::Receiver<()>,
 }
@@ -50,11 +53,27 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
 
     let volume = Arc::new(Volume::new(client, directory.canonicalize().map_err(failed)?, options));
     let raised = if options.keep_page_limit { None } else { RaisedLimit::try_raise() };
-    let mut session = Session::new(Door::new(volume.clone()), directory, &config()).map_err(failed)?;
+    let (door, config) = (Door::new(volume.clone()), config());
+    let on_device =
+        (config.acl == SessionACL::All && !options.no_block_device).then(|| block_device::mount(directory));
+    let refused = |error: &_| {
+        tracing::warn!(
+            "`sync` may not wait for buffered writes, because the mount has no loop device: {error}"
+        )
+    };
+    let connection = on_device.and_then(|mounted| mounted.inspect_err(refused).ok());
+    let is_on_device = connection.is_some();
+    let session = match connection {
+        Some(connection) => {
+            Session::from_fd(door, connection, config.acl, config).inspect_err(|_| drop(unmount(directory)))
+        }
+        None => Session::new(door, directory, &config),
+    };
+    let mut session = session.map_err(failed)?;
     drop(raised);
     volume.kernel.get_or_init(|| session.notifier());
 
-    let unmounter = session.unmount_callable();
+    let unmounter = (!is_on_device).then(|| session.unmount_callable());
     let (alive, serving) = watch::channel(());
     let serve = move || {
         if let Err(error) = session.run() {
@@ -65,7 +84,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     std::thread::Builder::new().name("fuse".into()).spawn(serve).map_err(failed)?;
     let device = Kept::at(directory).map_err(failed)?.device;
     volume.device.get_or_init(|| device);
-    Ok(Mount { directory: directory.to_owned(), unmounter, serving })
+    Ok(Mount { directory: directory.to_owned(), device, unmounter, serving })
 }
 
 impl Mount {
@@ -77,7 +96,16 @@ impl Mount {
 
     /// Unmounts, even if files are open. Calls on those fail once this process has gone.
     pub async fn unmount(mut self) -> Result<(), Error> {
-        self.unmounter.unmount().map_err(|error| Error::Unmount(self.directory.clone(), error))?;
+        match &mut self.unmounter {
+            Some(unmounter) => {
+                unmounter.unmount().map_err(|error| Error::Unmount(self.directory.clone(), error))?
+            }
+            // Somebody may have detached it, and mounted another.
+            None if Kept::at(&self.directory).is_ok_and(|kept| kept.device == self.device) => {
+                unmount(&self.directory)?
+            }
+            None => {}
+        }
         if tokio::time::timeout(LINGER, self.ended()).await.is_err() {
             tracing::warn!("unmounted {} while it was in use", self.directory.display());
         }
@@ -85,7 +113,7 @@ impl Mount {
     }
 }
 
-/// Detaches the mount on `directory`, whether its process is alive, stuck or dead.
+/// Detaches the mount on `directory`, whether its process is alive or dead. If that is stopped, this may wait for it.
 pub fn unmount(directory: &Path) -> Result<(), Error> {
     let outcome = match rustix::mount::unmount(directory, UnmountFlags::DETACH) {
         Err(Errno::PERM) => unmount_as_user(directory),

@@ -61,6 +61,8 @@ impl Filesystem for Door {
         if self.volume.options.shared_maps {
             config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).map_err(lacks)?;
         }
+        // Only some kernels offer it, and a mount on a block device does not need it.
+        let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
         let refused = |_| io::Error::other("the limits on requests were refused");
         config.set_max_write(max_request() as u32).map_err(refused)?;
         config.set_max_background(MAX_BACKGROUND).map_err(|most| refused(most.into()))?;
@@ -77,8 +79,14 @@ impl Filesystem for Door {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = owned(name);
         self.answer_question(request, reply, async move |volume, caller| {
-            volume.lookup(&caller, parent, &name).await
+            let found = volume.lookup(&caller, parent, &name).await?;
+            volume.directories.note(Place::new(file_of(parent), &name), &found.attributes);
+            Ok(found)
         });
+    }
+
+    fn forget(&self, _: &Request, node: INodeNo, lookups: u64) {
+        self.volume.directories.forget(file_of(node), lookups);
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -119,7 +127,9 @@ impl Filesystem for Door {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(request, reply, async move |volume, caller| {
             let client = volume.client_for(&caller);
-            Ok(volume.found(client.mkdir(file_of(parent), &name, permissions).await?))
+            let made = client.mkdir(file_of(parent), &name, permissions).await?;
+            volume.directories.note(Place::new(file_of(parent), &name), &made);
+            Ok(volume.found(made))
         });
     }
 
@@ -310,6 +320,10 @@ impl Filesystem for Door {
 
     fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
         self.answer(request, reply, async move |volume, _| Ok(volume.files.get(file)?.handle.sync().await?));
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.answer(request, reply, async |volume, _| Ok(volume.client.sync_all().await?));
     }
 
     fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

@@ -10,7 +10,7 @@
 //! - It never takes back what the kernel has been told since: see [`Told`].
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use client::Client;
@@ -49,11 +49,15 @@ pub(crate) struct Route {
 
 impl Route {
     /// Takes note of the call that a request for attributes comes from, and drops what may be from another.
-    pub(crate) fn enter(&mut self, call: Option<Glance>, id: FileId) {
+    pub(crate) fn enter(&mut self, call: Option<Glance>, id: FileId, mount_point: &Path) {
         if call.is_some() && self.call.is_some() && call != self.call {
             self.beginnings.clear();
         }
-        let is_same = call == self.call && call.as_ref().is_some_and(Glance::has_path);
+        // A path that enters through a link or mount outside, such as `/proc/self/fd/3`, may enter elsewhere next time.
+        let is_anchored = |call: &Glance| {
+            call.is_below(mount_point) || self.beginnings.iter().any(|&it| call.starts_at(it))
+        };
+        let is_same = call == self.call && call.as_ref().is_some_and(is_anchored);
         let may_begin = self.beginnings.contains(&id) || call.as_ref().is_some_and(|call| call.starts_at(id));
         if !is_same || may_begin || self.beginnings.len() == MAX_BEGINNINGS {
             self.clear();
@@ -124,7 +128,7 @@ impl Route {
 
 /// Each thread's route, between its requests.
 pub(crate) struct Routes {
-    mount_point: PathBuf,
+    pub mount_point: PathBuf,
     threads: Mutex<HashMap<Thread, (Route, Instant)>>,
 }
 

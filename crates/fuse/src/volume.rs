@@ -13,6 +13,7 @@ use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::intake::Parking;
 use crate::lanes::Lanes;
+use crate::moves::Directories;
 use crate::patience::Patience;
 use crate::recent_users::RecentUsers;
 use crate::resizes::Resizes;
@@ -44,6 +45,7 @@ pub(crate) struct Volume {
     pub device: OnceLock<Dev>,
     pub files: OpenFiles,
     pub lanes: Lanes,
+    pub directories: Directories,
     pub padding: Padding,
     pub resizes: Resizes,
     pub announcements: Announcements,
@@ -69,6 +71,7 @@ impl Volume {
             device: OnceLock::new(),
             files: OpenFiles::default(),
             lanes: Lanes::default(),
+            directories: Directories::default(),
             padding: Padding::default(),
             resizes: Resizes::default(),
             announcements: Announcements::default(),

@@ -10,6 +10,7 @@ mod call;
 mod opens;
 mod position;
 mod sizes;
+mod unasked;
 
 use std::ffi::{c_int, c_uint, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};

@@ -190,6 +190,10 @@ pub enum Question {
     Spill,
     /// The descriptor is to count as write-only when permits to buffer are granted: `stripeline run --disjoint`.
     Disjoint,
+    /// Is this a mount at all? A directory may be asked this too.
+    Hello,
+    /// Every buffered write of the mount is to be on disk, as for `syncfs`. Likewise.
+    SyncAll,
 }
 
 /// A move of the file position that happens in one step, or not at all.

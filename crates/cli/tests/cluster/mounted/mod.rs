@@ -18,6 +18,7 @@ mod stalls;
 mod syscalls;
 mod tools;
 mod trouble;
+mod unasked;
 mod walks;
 
 use std::fs::{self, File};

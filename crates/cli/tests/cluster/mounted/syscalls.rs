@@ -238,6 +238,14 @@ pub fn as_user_in<T: Send>(user: u32, groups: &[u32], work: impl FnOnce() -> T +
     std::thread::scope(|scope| scope.spawn(become_user).join().unwrap())
 }
 
+/// Writes a whole file out, and waits for that.
+pub fn sync_file_range(file: &File) -> io::Result<()> {
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: no memory is involved.
+    check(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) })
+}
+
 /// Truncates by name, with no descriptor.
 pub fn truncate(path: &Path, size: u64) -> io::Result<()> {
     let path = CString::new(path.as_os_str().as_bytes())?;

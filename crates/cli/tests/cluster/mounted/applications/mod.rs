@@ -7,6 +7,7 @@ mod mpi;
 mod package;
 mod permits;
 mod preload;
+mod unasked;
 mod wiretap;
 
 use std::fs::{self, Permissions};

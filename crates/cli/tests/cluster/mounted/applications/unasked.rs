@@ -1,0 +1,38 @@
+//! Calls that the kernel answers by itself, and that the preload library takes up or refuses.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+
+use super::super::succeed;
+use super::super::trouble::freeze;
+use super::Site;
+
+/// The call succeeds while writes can reach the disks, and fails once they cannot.
+fn assert_waits_for_buffers(call: &str) {
+    let site = Site::with_mount_flags(&["--buffered", "--deadline", "3s", "--no-block-device"]);
+    let mut program = site.run(site.build("cc -o program $1/syncs.c"));
+    let mut program =
+        program.args([call, "file"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    assert_eq!(BufReader::new(program.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "ready");
+    freeze(&site.cluster);
+    writeln!(program.stdin.take().unwrap()).unwrap();
+    assert!(program.wait().unwrap().success());
+}
+
+#[test]
+fn syncfs_waits_for_buffered_writes_even_on_a_mount_that_the_kernel_does_not_tell() {
+    assert_waits_for_buffers("syncfs");
+}
+
+#[test]
+fn sync_file_range_waits_for_buffered_writes() {
+    assert_waits_for_buffers("sync_file_range");
+}
+
+#[test]
+fn flock_on_a_directory_of_a_mount_is_refused() {
+    let site = Site::new();
+    assert!(!site.run("flock").args([".", "true"]).output().unwrap().status.success());
+    succeed(site.run("flock").args(["file", "true"]));
+    succeed(site.run("flock").arg(site.workshop.path()).arg("true"));
+}

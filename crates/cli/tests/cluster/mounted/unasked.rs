@@ -1,0 +1,168 @@
+//! Calls that the kernel would answer without asking the mount.
+
+use std::ffi::CString;
+use std::fs::{self, File, Permissions};
+use std::io::{Seek, SeekFrom, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use harness::{Node, wait_until};
+use rustix::fs::{AtFlags, Mode, OFlags, openat, syncfs, unlinkat};
+
+use super::trouble::freeze;
+use super::{directories, files, launch, on_both, open, shell, succeed, syscalls};
+use crate::fixture::{BINARY, Running};
+
+#[test]
+fn as_root_syncfs_saves_buffered_writes_or_fails() {
+    let cluster = launch(&["--buffered", "--deadline", "3s"]);
+    let [here, there] = on_both(&cluster, "file");
+    let mut file = open(&here);
+    file.write_all(b"saved").unwrap();
+    syncfs(&file).unwrap();
+    assert_eq!(fs::metadata(there).unwrap().len(), 5);
+    freeze(&cluster);
+    file.write_all(b"only buffered").unwrap();
+    assert_eq!(syncfs(&file), Err(rustix::io::Errno::IO));
+}
+
+/// The end of its namespace unmounts it, and the kernel waits for a mount on a block device to agree to that.
+#[test]
+fn as_root_a_mount_that_is_alone_in_its_mount_namespace_can_be_killed() {
+    let (cluster, point) = (launch(&[]), tempfile::tempdir().unwrap());
+    let script = r#"exec unshare --mount "$2" mount "$1""#;
+    let mut command = shell(script, &[point.path(), BINARY.as_ref()]);
+    command.envs(cluster.command().get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let mount = Running::start(command.stdin(Stdio::null()));
+    let table = format!("/proc/{}/mounts", mount.id());
+    let line = format!("{} fuseblk.stripeline", point.path().display());
+    wait_until("a mount on a block device", || Ok(fs::read_to_string(&table).unwrap().contains(&line)))
+        .unwrap();
+    succeed(&mut shell(&format!("kill -9 {}", mount.id()), &[]));
+    assert_eq!(mount.finish().status, None);
+}
+
+/// Whether a call succeeds though a write before it cannot have left the mount's buffer.
+fn confirms_buffered_write(flags: &[&str], sync: fn(&File) -> bool) -> bool {
+    let cluster = launch(&[flags, &["--buffered", "--deadline", "3s"]].concat());
+    let mut file = open(&on_both(&cluster, "file")[0]);
+    file.write_all(b"saved").unwrap();
+    freeze(&cluster);
+    file.write_all(b"only buffered").unwrap();
+    let is_confirmed = sync(&file);
+    cluster.kill(Node::Mount(0)).unwrap();
+    is_confirmed
+}
+
+#[test]
+#[should_panic(expected = "C4: syncfs confirmed bytes that were only buffered")]
+fn known_bug_c4_syncfs_does_not_reach_a_mount_with_no_block_device() {
+    let is_confirmed = confirms_buffered_write(&["--no-block-device"], |file| syncfs(file).is_ok());
+    assert!(!is_confirmed, "C4: syncfs confirmed bytes that were only buffered");
+}
+
+#[test]
+#[should_panic(expected = "D10: sync_file_range confirmed bytes that were only buffered")]
+fn known_bug_d10_sync_file_range_does_not_reach_the_mount() {
+    let is_confirmed = confirms_buffered_write(&[], |file| syscalls::sync_file_range(file).is_ok());
+    assert!(!is_confirmed, "D10: sync_file_range confirmed bytes that were only buffered");
+}
+
+#[test]
+#[should_panic(expected = "D11: two nodes hold one exclusive lock")]
+fn known_bug_d11_flock_on_a_directory_holds_on_one_node_only() {
+    let [here, there] = directories("locked-directory").map(|path| File::open(path).unwrap());
+    here.lock().unwrap();
+    assert!(there.try_lock().is_err(), "D11: two nodes hold one exclusive lock");
+}
+
+#[test]
+fn dot_dot_leads_to_the_new_parent_after_another_mount_moves_a_directory() {
+    let [here, there] = directories("moves");
+    succeed(
+        shell("mkdir -p old/job/step new/deep; echo old > old/x; echo new > new/deep/x", &[])
+            .current_dir(&there),
+    );
+    let [job, step] = ["old/job", "old/job/step"].map(|path| File::open(here.join(path)).unwrap());
+    let read = |from: &File, path: &str| {
+        std::io::read_to_string(File::from(openat(from, path, OFlags::RDONLY, Mode::empty()).unwrap()))
+            .unwrap()
+    };
+    fs::rename(there.join("old/job"), there.join("new/deep/renamed")).unwrap();
+    assert_eq!(read(&step, "../../x"), "new\n");
+    fs::rename(there.join("new/deep/renamed"), there.join("old/job")).unwrap();
+    assert_eq!(read(&job, "../x"), "old\n");
+
+    fs::rename(there.join("old/job"), there.join("new/deep/job")).unwrap();
+    unlinkat(&job, "../x", AtFlags::empty()).unwrap();
+    assert!(there.join("old/x").exists() && !there.join("new/deep/x").exists());
+}
+
+#[test]
+#[should_panic(expected = "D12: the working directory has its old path")]
+fn known_bug_d12_getcwd_gives_the_old_path_after_another_mount_moves_the_directory() {
+    let [here, there] = directories("moved-cwd");
+    fs::create_dir(there.join("old")).unwrap();
+    let script = r#"mv "$1/old" "$1/new"; readlink /proc/$$/cwd"#;
+    let path = succeed(shell(script, &[&there]).current_dir(here.join("old")));
+    assert!(path.ends_with("/new\n"), "D12: the working directory has its old path");
+}
+
+#[test]
+#[should_panic(expected = "D13: a read missed a write that had returned")]
+fn known_bug_d13_libaio_reads_nothing_beyond_the_size_that_the_kernel_keeps() {
+    let [here, there] = files("unasked-read");
+    here.write_all_at(b"new", 0).unwrap();
+    let seen = syscalls::read_asynchronously(&there, 0).unwrap();
+    assert_eq!(seen, b"new", "D13: a read missed a write that had returned");
+}
+
+/// The kernel drops the seek's reply for an older one, which a starved thread has only just taken.
+#[test]
+#[should_panic(expected = "K1: a seek gave an old size")]
+fn known_bug_k1_with_shared_maps_a_seek_can_give_an_old_size_beside_a_stat() {
+    let cluster = launch(&["--shared-maps"]);
+    let [here, there] = on_both(&cluster, "file").map(|path| open(&path));
+    let (done, core) = (AtomicBool::new(false), syscalls::this_core());
+    let is_old = |size: u64| {
+        here.set_len(size).unwrap();
+        (&there).seek(SeekFrom::End(0)).unwrap() != size
+    };
+    let was_old = thread::scope(|scope| {
+        let (done, there) = (&done, &there);
+        for policy in [libc::SCHED_OTHER, libc::SCHED_IDLE, libc::SCHED_IDLE, libc::SCHED_IDLE] {
+            scope.spawn(move || {
+                syscalls::confine_to(core, policy).unwrap();
+                while !done.load(Relaxed) {
+                    if policy == libc::SCHED_IDLE {
+                        there.metadata().unwrap();
+                    }
+                }
+            });
+        }
+        // About one in ten is.
+        let was_old = (1..=5000).any(is_old);
+        done.store(true, Relaxed);
+        was_old
+    });
+    assert!(!was_old, "K1: a seek gave an old size");
+}
+
+#[test]
+fn as_root_a_repeated_call_that_a_link_outside_leads_further_in_sees_a_new_mode() {
+    const USER: u32 = 61_003;
+    let [here, there] = directories("repeated-call");
+    fs::create_dir_all(there.join("d/d/d")).unwrap();
+    let top = File::open("/").unwrap();
+    let mut entrance = OwnedFd::from(File::open(&here).unwrap());
+    let inner = File::open(here.join("d")).unwrap();
+    let path = CString::new(format!("/proc/self/fd/{}/d/d", entrance.as_raw_fd())).unwrap();
+    for (mode, is_allowed) in [(0o700, false), (0o755, true)] {
+        fs::set_permissions(there.join("d"), Permissions::from_mode(mode)).unwrap();
+        assert_eq!(syscalls::as_user(USER, || syscalls::stat_at(&top, &path)).is_ok(), is_allowed);
+        rustix::io::dup2(&inner, &mut entrance).unwrap();
+    }
+}

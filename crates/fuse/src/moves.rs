@@ -1,0 +1,148 @@
+//! Tells the kernel when another node has moved a directory that is in use here.
+//!
+//! The kernel follows `..` in its own tree of names, which only a lookup corrects. A process that works in a moved
+//! directory never looks that directory up, so `rm ../x` would remove the old parent's file. But before each step from a
+//! directory the kernel asks for its attributes, and a move changes its `ctime`. If the directory is then no longer where
+//! the kernel has it, the mount itself walks to the new place before it answers.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use client::namespace::{Attributes, Cookie, Kind, Place, ROOT, Refusal, Time};
+use fuser::Errno;
+use parking_lot::Mutex;
+use protocol::FileId;
+
+use crate::descriptors::walk_below;
+use crate::isolation::{self, JOB_TIMEOUT};
+use crate::trails::{Caller, Thread};
+use crate::volume::{Result, Volume};
+
+/// The directory may be moved again, or the kernel may find a lock taken, while the mount walks.
+const ATTEMPTS: usize = 5;
+/// Directories are nested no deeper than 256. A path that seems longer was put together while they moved.
+const DEPTH_MAX: usize = 512;
+const PAGE: u32 = 1024;
+
+/// The directories that the kernel knows.
+#[derive(Default)]
+pub(crate) struct Directories(Mutex<HashMap<FileId, Known>>);
+
+#[derive(Clone)]
+struct Known {
+    /// How often the kernel was told of it. It forgets as many.
+    lookups: u64,
+    place: Place,
+    /// Its `ctime` when it was last seen there. None if the kernel may have failed to move it there.
+    confirmed: Option<Time>,
+}
+
+impl Directories {
+    /// Takes note of a name that the kernel is about to be given.
+    pub(crate) fn note(&self, place: Place, found: &Attributes) {
+        if found.kind != Kind::Directory {
+            return;
+        }
+        let mut directories = self.0.lock();
+        let earlier = directories.get(&found.id);
+        let is_certain = earlier.is_none_or(|it| it.confirmed.is_some() && it.place.parent == place.parent);
+        let lookups = earlier.map_or(0, |it| it.lookups) + 1;
+        directories.insert(found.id, Known { lookups, place, confirmed: is_certain.then_some(found.ctime) });
+    }
+
+    pub(crate) fn forget(&self, id: FileId, lookups: u64) {
+        if let Entry::Occupied(mut known) = self.0.lock().entry(id) {
+            known.get_mut().lookups = known.get().lookups.saturating_sub(lookups);
+            if known.get().lookups == 0 {
+                known.remove();
+            }
+        }
+    }
+
+    fn get(&self, id: FileId) -> Option<Known> {
+        self.0.lock().get(&id).cloned()
+    }
+
+    /// False if the kernel has since been told of another place.
+    fn confirm(&self, directory: &Attributes, place: &Place) -> bool {
+        let mut directories = self.0.lock();
+        let known = directories.get_mut(&directory.id).filter(|known| known.place == *place);
+        known.map(|known| known.confirmed = Some(directory.ctime)).is_some()
+    }
+}
+
+impl Volume {
+    /// Returns once the kernel has this inode in its true place, if it is a directory.
+    pub(crate) async fn follow_move(&self, caller: &Caller, directory: &Attributes) -> Result<()> {
+        let Some(known) = self.directories.get(directory.id) else { return Ok(()) };
+        if known.confirmed == Some(directory.ctime)
+            || directory.links == 0
+            || caller.thread.is_some_and(Thread::is_ours)
+        {
+            return Ok(());
+        }
+        if known.confirmed.is_some() && self.is_at(directory.id, &known.place).await? {
+            self.directories.confirm(directory, &known.place);
+            return Ok(());
+        }
+        for _ in 0..ATTEMPTS {
+            let Some(places) = self.way_up(directory.id).await? else { continue };
+            let path: PathBuf = places.iter().rev().map(|place| OsStr::from_bytes(&place.name)).collect();
+            let (top, device) = (self.routes.mount_point.clone(), self.device.get().copied());
+            match isolation::require(caller.uid, JOB_TIMEOUT, move || walk_below(top, device, path)).await? {
+                Ok(()) if self.directories.confirm(directory, &places[0]) => return Ok(()),
+                Ok(()) => {}
+                Err(error) => tracing::debug!("cannot walk to a directory that was moved: {error}"),
+            }
+        }
+        tracing::warn!(
+            "a call failed, because the kernel cannot be told where a directory was moved; change to it again"
+        );
+        Err(Errno::ESTALE.into())
+    }
+
+    async fn is_at(&self, id: FileId, place: &Place) -> Result<bool> {
+        Ok(self.found_at(place.parent, &place.name).await? == Some(id))
+    }
+
+    async fn found_at(&self, parent: FileId, name: &[u8]) -> Result<Option<FileId>> {
+        match self.client.find(parent, name).await {
+            Err(client::Error::Refused(Refusal::NotFound)) => Ok(None),
+            found => Ok(Some(found?.id)),
+        }
+    }
+
+    /// The places of a directory and of those above it. None if one is moved or removed meanwhile.
+    async fn way_up(&self, mut id: FileId) -> Result<Option<Vec<Place>>> {
+        let mut places = Vec::new();
+        while id != ROOT {
+            let Some(place) = self.place_of(id).await?.filter(|_| places.len() < DEPTH_MAX) else {
+                return Ok(None);
+            };
+            id = place.parent;
+            places.push(place);
+        }
+        Ok(Some(places))
+    }
+
+    async fn place_of(&self, id: FileId) -> Result<Option<Place>> {
+        if let Some(known) = self.directories.get(id)
+            && self.is_at(id, &known.place).await?
+        {
+            return Ok(Some(known.place));
+        }
+        let Some(parent) = self.found_at(id, b"..").await? else { return Ok(None) };
+        let mut after = Cookie(0);
+        loop {
+            let page = self.client.readdir(parent, after, PAGE).await?;
+            if let Some(entry) = page.iter().find(|entry| entry.id == id) {
+                return Ok(Some(Place::new(parent, &entry.name)));
+            }
+            let Some(last) = page.last() else { return Ok(None) };
+            after = last.cookie;
+        }
+    }
+}

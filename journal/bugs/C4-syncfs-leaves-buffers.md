@@ -1,0 +1,30 @@
+# C4. `syncfs` confirmed bytes that were only in memory
+
+Status: partly fixed
+
+## How it showed
+
+`syncfs` returned 0 on a buffered file, the mount was killed, and the file had its old bytes.
+
+## Cause
+
+The kernel sends `FUSE_SYNCFS` only to a `fuseblk` or virtiofs mount, or from FUSE 7.47 to root's if it asks. Linux 7.3 has 7.46. For any other it returns success by itself.
+
+## Fix
+
+Root mounts as `fuseblk`, on an empty loop device (`fuse/src/block_device.rs`), and also asks for `FUSE_HAS_SYNCFS`. The mount drains every buffer, and fails while a loss is unreported.
+The preload library does the same by an ioctl, on any mount.
+
+A first try, with a scratch file system, hung for good when its process was killed as the last in its mount namespace: the exit unmounts before it closes `/dev/fuse`, and waits for an answer to `FUSE_DESTROY`.
+The mount now holds its namespace by a descriptor, which turns that order round.
+
+**Still open** for a mount that cannot have a loop device, outside `stripeline run`. No request is sent, and a dirty mapped page does not make `syncfs` wait either.
+
+## Test
+
+`cli/tests/cluster/mounted/unasked.rs`: `as_root_syncfs_saves_buffered_writes_or_fails`, the kill, and `known_bug_c4_…`, which is the same scene without the device. `applications/unasked.rs` has the preload library.
+
+## Cost
+
+One loop device for each mount, and a new type in the mount table. `sync` on a node now waits for its buffers, up to the deadline. While a mount's process is stopped, `sync` and `umount` wait for it.
+The preload library makes one ioctl in vain on a file system that is on another loop device. Two new questions from guests.
