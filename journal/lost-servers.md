@@ -21,6 +21,8 @@ would then count as caught up, and that case would heal unaided. This needs the 
 
 ## Keeping the price to those bytes
 
+Since this was written, a dropped write's bytes fail to read where they gave zeros ([L6](bugs/L6-failed-write-leaves-zeros.md)), and a lease lapses file by file ([L4](bugs/L4-one-loss-blocks-saved-bytes.md)).
+
 **The size.** A checkpoint's writes are at the end of its slabs, so a write in doubt often decides the size, and `stat` waited with the readers.
 
 | Option | Why not |

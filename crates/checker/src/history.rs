@@ -5,7 +5,6 @@
 
 use crate::{Contents, Stamp};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::fmt;
 
 /// A request. `file` is the file's id, as [`Outcome::File`] gives it; a name is a whole path.
@@ -126,8 +125,6 @@ pub struct Ticket(usize);
 pub struct History {
     events: Vec<Event>,
     latest: u64,
-    /// Each file that a server extended over a write in doubt, with the size that it gave it.
-    pub(crate) extensions: BTreeSet<(u64, u64)>,
 }
 
 impl History {
@@ -161,17 +158,6 @@ impl History {
             event.start = event.start.saturating_sub(error);
             event.end = event.end.saturating_add(error);
         }
-    }
-
-    /// Notes each file that a server's log says it extended over a write in doubt. A write to that file that did not
-    /// succeed, and that ends at the logged size, may then leave it that long without its bytes. Nothing else is judged
-    /// differently.
-    pub fn note_writes_in_doubt(&mut self, log: &str) {
-        let lines = log.lines().filter(|line| line.contains("extending a file over a write"));
-        self.extensions.extend(lines.filter_map(|line| {
-            let field = |name| line.split(' ').find_map(|word| word.strip_prefix(name)?.parse::<u64>().ok());
-            field("file=").zip(field("size="))
-        }));
     }
 
     /// Every call.

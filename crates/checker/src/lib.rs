@@ -42,8 +42,7 @@ use timeline::Timeline;
 /// Like [`check`], by the contract of buffered writes. `callers` has one entry for each event.
 pub fn check_buffered(history: &History, callers: &[Caller]) -> Result<Summary, Violation> {
     for unsynced in [Unsynced::Pending, Unsynced::Kept] {
-        let mut relaxed = buffered::relax(history, callers, unsynced);
-        relaxed.extensions.clone_from(&history.extensions);
+        let relaxed = buffered::relax(history, callers, unsynced);
         check(&relaxed)?;
     }
     Ok(Summary::of(history))
@@ -57,7 +56,6 @@ pub fn check_growth(history: &History) -> Result<(), Violation> {
             by_file.entry(file).or_default().push(event);
         }
     }
-    by_file.retain(|file, _| !history.extensions.iter().any(|(extended, _)| extended == file));
     by_file.into_values().try_for_each(|events| growth::check(&Timeline::new(events)))
 }
 
@@ -74,11 +72,10 @@ pub fn check(history: &History) -> Result<Summary, Violation> {
             None => on_names.push(event),
         }
     }
-    for (file, events) in by_file {
+    for events in by_file.into_values() {
         let timeline = Timeline::new(events);
         bytes::check(&timeline)?;
-        let extensions = history.extensions.iter().filter(|(extended, _)| *extended == file);
-        size::check(&timeline, &Vec::from_iter(extensions.map(|&(_, size)| size)))?;
+        size::check(&timeline)?;
     }
     names::check(on_names)?;
     Ok(Summary::of(history))

@@ -8,7 +8,7 @@
 use crate::timeline::{Step, Timeline};
 use crate::{Call, Event, Kind, Outcome, Violation};
 
-pub(crate) fn check(timeline: &Timeline, extended_to: &[u64]) -> Result<(), Violation> {
+pub(crate) fn check(timeline: &Timeline) -> Result<(), Violation> {
     let mut standing: Vec<Claim> = Vec::new();
     for Step { ended, concurrent, observation } in timeline.steps() {
         for claim in ended.into_iter().map(Claim::of) {
@@ -17,7 +17,7 @@ pub(crate) fn check(timeline: &Timeline, extended_to: &[u64]) -> Result<(), Viol
         }
         let beside: Vec<_> = concurrent.into_iter().map(Claim::of).collect();
         condense(&mut standing, &beside);
-        let sizes = Sizes { standing: &standing, beside: &beside, observation, extended_to };
+        let sizes = Sizes { standing: &standing, beside: &beside, observation };
         match (&observation.call, &observation.outcome) {
             (&Call::Read { offset, len, .. }, Outcome::Data(contents)) => {
                 let end = offset + contents.len();
@@ -117,8 +117,6 @@ struct Sizes<'a> {
     standing: &'a [Claim<'a>],
     beside: &'a [Claim<'a>],
     observation: &'a Event,
-    /// See [`crate::History::note_writes_in_doubt`].
-    extended_to: &'a [u64],
 }
 
 impl<'a> Sizes<'a> {
@@ -142,9 +140,7 @@ impl<'a> Sizes<'a> {
     /// A write that ends the file never shows as a hole: a reader sees its last byte or a shorter file.
     fn may_be_at_least(&self, size: u64, ends_in_zero: bool) -> Result<(), Violation> {
         let reaches = |claim: &Claim| {
-            let may_be_hole =
-                claim.cause != Cause::Write || self.extended_to.contains(&size) && !claim.event.is_definite();
-            claim.size > size || claim.size == size && (may_be_hole || !ends_in_zero)
+            claim.size > size || claim.size == size && (claim.cause != Cause::Write || !ends_in_zero)
         };
         if self.claims().any(reaches) { Ok(()) } else { Err(self.too_long(size)) }
     }

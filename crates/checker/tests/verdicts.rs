@@ -398,16 +398,9 @@ fn write_only_nodes_overwrite_each_other_in_order_only_after_a_sync() {
 }
 
 #[test]
-fn only_a_failed_write_may_end_a_file_with_a_hole_and_only_where_a_server_extended_it() {
-    let is_accepted = |outcome, log: &str| {
+fn no_write_ends_a_file_with_a_hole_even_if_it_failed() {
+    for outcome in [Outcome::Done, Outcome::Failed("its client died".into())] {
         let write = event(0..1, Call::Write { file: FILE, offset: 0, len: 10, stamp: Stamp(1) }, outcome);
-        let mut history = History::from_iter([write, read(2..3, &[(HOLE, 10)])]);
-        history.note_writes_in_doubt(log);
-        check(&history).is_ok()
-    };
-    let failed = || Outcome::Failed("its client died".into());
-    let extended = |file, size| format!("WARN extending a file over a write file={file} size={size}\n");
-    assert!(is_accepted(failed(), &extended(FILE, 10)));
-    assert!(!is_accepted(failed(), "") && !is_accepted(Outcome::Done, &extended(FILE, 10)));
-    assert!(!is_accepted(failed(), &extended(FILE + 1, 10)) && !is_accepted(failed(), &extended(FILE, 9)));
+        assert!(check(&History::from_iter([write, read(2..3, &[(HOLE, 10)])])).is_err());
+    }
 }

@@ -393,7 +393,7 @@ impl Servers {
             }
             match question.judge_all(roster, &answers) {
                 Ok(()) => return Ok(()),
-                Err(Doubt::Undecided(header)) if impatient => return Err(Stop::Undecided(header)),
+                Err(Doubt::Undecided(header)) if impatient => return Err(Stop::SizeUndecided(header)),
                 Err(_) => {}
             }
             // Those that answered are asked again too, for they may have caught up since.

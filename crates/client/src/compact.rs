@@ -68,6 +68,10 @@ impl Servers {
             return Err(Stop::Again);
         }
         let Some(range) = coverage.live else { return Ok(()) };
+        if coverage.unwritten.is_some_and(|span| span.start < piece.chunk.start + u64::from(range.end)) {
+            // The new record would turn those bytes into zeros.
+            return Err(Stop::Again);
+        }
         let live = &bytes[(range.start - piece.range.start) as usize..][..range.len()];
         let stripe =
             Stripe { code: roster.group.code, chunk: piece.chunk, range, salt: self.host().random() as u32 };

@@ -42,6 +42,9 @@ pub enum Error {
     /// The call would have passed over buffered bytes that this client could not store.
     #[error("buffered writes to file {0} were lost on this node; write it again, or delete it")]
     Lost(protocol::FileId),
+    /// The file was extended over a write to these bytes, which was then ruled out: see [`protocol::Unwritten`].
+    #[error("a write to bytes {0:?} never finished; write them again, or truncate the file")]
+    Unwritten(std::ops::Range<u64>),
 }
 
 impl Error {
@@ -54,7 +57,7 @@ impl Error {
             | Self::Meta(_)
             | Self::CallerGone => libc::EIO,
             Self::Refused(refusal) => refusal.errno(),
-            Self::Lost(_) => libc::EIO,
+            Self::Lost(_) | Self::Unwritten(_) => libc::EIO,
             Self::Stale => libc::ESTALE,
             Self::Full => libc::ENOSPC,
             Self::OverLimit(_) => libc::EDQUOT,

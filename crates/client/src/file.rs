@@ -350,7 +350,7 @@ impl File {
             let is_inside =
                 |holes: &Range<u64>| holes.end <= known.end && coverage.generation <= known.generation;
             if coverage.holes.as_ref().is_none_or(is_inside) {
-                return Ok(len);
+                return coverage.unwritten.map_or(Ok(len), |span| Err(Error::Unwritten(span)));
             }
             attempts.pause().await;
             known = survey.await?.reach;

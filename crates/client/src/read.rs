@@ -42,6 +42,8 @@ pub(crate) struct Coverage {
     pub(crate) oldest_generation: Option<Generation>,
     /// From the first hole's file offset to the last one's end. Holes were filled with zeros.
     pub(crate) holes: Option<Range<u64>>,
+    /// The file offsets of the first of those holes that must not be given for zeros: see [`protocol::Unwritten`].
+    pub(crate) unwritten: Option<Range<u64>>,
     /// From the first byte that a record covers to the last, in the chunk.
     pub(crate) live: Option<Range<u32>>,
     /// The latest time of those records.
@@ -64,6 +66,7 @@ impl Coverage {
     pub(crate) fn include(&mut self, other: Self) {
         self.records += other.records;
         other.holes.into_iter().for_each(|holes| self.note_holes(holes));
+        other.unwritten.into_iter().for_each(|span| self.note_unwritten(span));
         self.note_generation(other.generation);
         other.oldest_generation.into_iter().for_each(|oldest| self.note_generation(oldest));
     }
@@ -79,6 +82,10 @@ impl Coverage {
     fn note_holes(&mut self, more: Range<u64>) {
         let holes = self.holes.get_or_insert(more.clone());
         *holes = holes.start.min(more.start)..holes.end.max(more.end);
+    }
+
+    fn note_unwritten(&mut self, span: Range<u64>) {
+        self.unwritten = self.unwritten.take().filter(|first| first.start < span.start).or(Some(span));
     }
 
     fn note_generation(&mut self, generation: Generation) {
@@ -312,6 +319,7 @@ impl Reading<'_> {
     /// Fills the holes with zeros, and notes where they and the records are.
     fn note_coverage(&self, plan: &Plan, start: u32, out: &mut [u8], coverage: &mut Coverage) {
         let mut holes = Ranges::new(start..plan.end);
+        let in_file = |offset| self.piece.chunk.start + u64::from(offset);
         for source in &plan.sources {
             source.spans.iter().for_each(|span| drop(holes.take(span)));
             let live = coverage.live.get_or_insert(hull(source));
@@ -320,9 +328,11 @@ impl Reading<'_> {
         }
         for hole in holes.take(&(start..plan.end)) {
             out[(hole.start - start) as usize..(hole.end - start) as usize].fill(0);
-            let in_file = |offset| self.piece.chunk.start + u64::from(offset);
             coverage.note_holes(in_file(hole.start)..in_file(hole.end));
         }
+        plan.unwritten
+            .iter()
+            .for_each(|span| coverage.note_unwritten(in_file(span.start)..in_file(span.end)));
         coverage.records += plan.sources.len();
         coverage.note_generation(plan.generation);
     }

@@ -37,6 +37,8 @@ pub(crate) enum Stop {
     Again,
     /// Start over in a while: this record is neither complete nor absent.
     Undecided(Header),
+    /// Likewise, and it decides the file's size.
+    SizeUndecided(Header),
     Failed(Error),
 }
 
@@ -239,9 +241,12 @@ impl Attempts {
         match stop {
             Stop::Failed(error) => return Err(error),
             Stop::Undecided(header) if self.0 >= TRIES_BEFORE_SETTLING => {
-                demand_decision(servers, roster, header)
+                demand_decision(servers, roster, header, false)
             }
-            Stop::Undecided(_) | Stop::Again => {}
+            Stop::SizeUndecided(header) if self.0 >= TRIES_BEFORE_SETTLING => {
+                demand_decision(servers, roster, header, true)
+            }
+            Stop::Undecided(_) | Stop::SizeUndecided(_) | Stop::Again => {}
         }
         self.pause().await;
         Ok(())
@@ -263,9 +268,9 @@ impl Attempts {
 }
 
 /// The record's writer has had time to finish, so it may be dead. Any member can see to the record.
-fn demand_decision(servers: &Servers, roster: &Roster, header: Header) {
+fn demand_decision(servers: &Servers, roster: &Roster, header: Header, is_for_size: bool) {
     tracing::debug!(rare = "reader waits for a settler", group = %roster.group.id, ?header);
-    let decide = Decide { group: roster.group.id, header };
+    let decide = Decide { group: roster.group.id, header, is_for_size };
     let calls: Vec<_> =
         roster.group.code.seats().map(|seat| roster.peer(seat).call(decide.clone(), Bytes::new())).collect();
     servers.host().detach(tokio::time::timeout(STUCK, futures::future::join_all(calls)).map(drop));

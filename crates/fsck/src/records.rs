@@ -86,7 +86,7 @@ impl Findings {
 
 /// As a reader would, so that the members give its writer no more time.
 async fn ask_to_decide(members: &Members, group: &Group, header: &Header) {
-    let decide = Decide { group: group.id, header: header.clone() };
+    let decide = Decide { group: group.id, header: header.clone(), is_for_size: false };
     join_all(group.members.iter().map(|member| members.ask(group, &member.address, decide.clone()))).await;
 }
 
@@ -196,12 +196,18 @@ async fn look_up_in(
         }
         answers.iter_mut().for_each(|(_, found)| found.records.retain(|record| record.header != header));
     };
+    // While its write is undecided, such a range is reported as that.
+    let unwritten = plan.unwritten.iter().filter(|_| problems.is_empty() && passed_over.is_empty());
+    let in_file = |span: &Range<u32>| chunk + u64::from(span.start)..chunk + u64::from(span.end);
+    let unwritten =
+        unwritten.map(|span| Problem::Unwritten { path: object.path.to_owned(), range: in_file(span) });
+    let unwritten = Vec::from_iter(unwritten);
+    problems.extend(unwritten);
     let describe = |(header, may_be_filled): (Header, bool)| {
         let mut live = Ranges::new(header.range());
         let later = plan.sources.iter().filter(|source| source.header.version > header.version);
         later.flat_map(|source| &source.spans).for_each(|span| drop(live.take(span)));
-        let in_file = |span: Range<u32>| chunk + u64::from(span.start)..chunk + u64::from(span.end);
-        let ranges = live.take(&(range.start..plan.end)).into_iter().map(in_file).collect();
+        let ranges = live.take(&(range.start..plan.end)).iter().map(in_file).collect();
         Undecided { header, ranges, may_be_filled, has_lasted: false }
     };
     let undecided = passed_over.into_iter().map(describe).collect();

@@ -48,6 +48,8 @@ pub enum Problem {
     Stranded { path: String, range: Range<u64> },
     /// The same, but a server that has been replaced may know whether it did. Reads wait for its return or removal.
     InDoubt { path: String, range: Range<u64> },
+    /// The file was extended over a write in doubt, which was then ruled out. Reads of this range fail.
+    Unwritten { path: String, range: Range<u64> },
     /// No member of one of its groups knows of its last truncate, so bytes that were cut off may be back.
     LostTruncate { path: String },
     /// The fragments of this range pass their checksums, yet the parity is not that of the data.
@@ -93,6 +95,7 @@ impl Problem {
             | Self::Unreachable { path, range }
             | Self::Stranded { path, range }
             | Self::InDoubt { path, range }
+            | Self::Unwritten { path, range }
             | Self::WrongParity { path, range } => (path, None, range.start),
             Self::Unchecked { path, group } | Self::Misplaced { path, group, .. } => (path, Some(*group), 0),
             Self::LostTruncate { path } | Self::Orphan { path, .. } | Self::Dangling { path } => {
@@ -122,6 +125,12 @@ impl fmt::Display for Problem {
                 write!(
                     out,
                     "{path}: bytes {range:?} were being written when a server stopped, and wait for that server"
+                )
+            }
+            Self::Unwritten { path, range } => {
+                write!(
+                    out,
+                    "{path}: a write to bytes {range:?} never finished; write them again, or truncate the file"
                 )
             }
             Self::LostTruncate { path } => {

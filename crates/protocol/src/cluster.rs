@@ -219,6 +219,10 @@ pub struct SeatReport {
     pub lacks_compaction: bool,
     /// Peers that have not yet collected news of something that they may lack.
     pub uninformed: Seats,
+    /// Whether an undecided write can be neither filled in nor ruled out without the word of a silent member.
+    pub needs_a_member: bool,
+    /// Whether one could be filled in, but for a member whose disk is full.
+    pub awaits_room: bool,
     /// Peers that did not answer its last request.
     pub silent: Seats,
 }

@@ -31,5 +31,5 @@ pub use group::{At, Former, Group, Member, Seats};
 pub use ids::{Boot, Epoch, FileId, Generation, ProcessId, ServerId, Timestamp, WriterId};
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
-pub use record::{Cut, Fact, Header, Holding, MAX_MARKS, Mark, Sighting, Version};
+pub use record::{Cut, Fact, Header, Holding, MAX_MARKS, Mark, Sighting, Unwritten, Version};
 pub use sabotage::*;

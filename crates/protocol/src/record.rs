@@ -94,6 +94,30 @@ impl Cut {
     }
 }
 
+/// Bytes that a file has only because a write to them was in doubt when its size was asked for.
+///
+/// That write may have returned, so the size had to cover it, and a size never shrinks without a truncate. If the write
+/// is then ruled out, these bytes are no hole: reading them fails until they are written or cut off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unwritten {
+    /// That of the write. Only the cuts of later generations cover these bytes.
+    pub generation: Generation,
+    /// The file offset of the first byte.
+    pub start: u64,
+    /// The file offset at which the write ends, in the same chunk.
+    pub end: u64,
+}
+
+impl Unwritten {
+    /// Its bytes in the chunk that starts at file offset `chunk`, less those that `cuts` cover.
+    pub fn range_in<'a>(&self, chunk: u64, cuts: impl Iterator<Item = &'a Cut>) -> Range<u32> {
+        let later = cuts.filter(|cut| cut.generation > self.generation);
+        let end = later.map(|cut| cut.from).fold(self.end, u64::min).max(self.start);
+        let in_chunk = |offset: u64| u32::try_from(offset.saturating_sub(chunk)).unwrap_or(u32::MAX);
+        in_chunk(self.start)..in_chunk(end)
+    }
+}
+
 /// Something about a file in a group that is true for good once anyone says it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fact {
@@ -119,6 +143,8 @@ pub enum Fact {
     /// It brings the last cut before it. A member may have that cut's bar and not the cut, and would otherwise
     /// acknowledge a write without naming the cut that covers it.
     Lift(Generation, Option<Cut>),
+    /// The file is about to be extended over a write in doubt.
+    Unwritten(Unwritten),
 }
 
 impl Fact {

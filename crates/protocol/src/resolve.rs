@@ -19,6 +19,8 @@ pub struct Plan {
     pub generation: Generation,
     /// The records that supply bytes. What they leave is covered by no record.
     pub sources: Vec<Source>,
+    /// The parts of what they leave that are no hole, in order: see [`crate::Unwritten`].
+    pub unwritten: Vec<Range<u32>>,
 }
 
 /// A complete record, and the bytes for which it is the highest.
@@ -65,7 +67,26 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
             Verdict::Undecided => return Err(Doubt::Undecided(header.clone())),
         }
     }
-    Ok(Plan { end, generation, sources })
+    let unwritten = unwritten(chunk, range.start..end, answers, &sources);
+    Ok(Plan { end, generation, sources, unwritten })
+}
+
+fn unwritten(
+    chunk: u64,
+    range: Range<u32>,
+    answers: &[(Seat, &Found)],
+    sources: &[Source],
+) -> Vec<Range<u32>> {
+    let mut facts = answers.iter().flat_map(|(_, found)| &found.unwritten).peekable();
+    if facts.peek().is_none() {
+        return Vec::new();
+    }
+    let mut holes = Ranges::new(range);
+    sources.iter().flat_map(|source| &source.spans).for_each(|span| drop(holes.take(span)));
+    let cuts = || answers.iter().flat_map(|(_, found)| &found.cuts);
+    let mut spans = Vec::from_iter(facts.flat_map(|fact| holes.take(&fact.range_in(chunk, cuts()))));
+    spans.sort_by_key(|span| span.start);
+    spans
 }
 
 /// How far the answers reach into `range`, if up to there they all have the same records and have marked them.
@@ -87,8 +108,8 @@ mod tests {
     use crate::{Cut, Sighting};
 
     fn found(records: &[Sighting]) -> Found {
-        let (generation, cuts, sent) = Default::default();
-        Found { standing: CaughtUp, end: 100, generation, cuts, records: records.to_vec(), sent }
+        let (generation, cuts, sent, unwritten) = Default::default();
+        Found { standing: CaughtUp, end: 100, generation, cuts, records: records.to_vec(), sent, unwritten }
     }
 
     /// The counter of the record that supplies each span of bytes 0..100, in the order of the bytes.
@@ -142,6 +163,23 @@ mod tests {
         assert_eq!(with(vec![cut(1, CHUNK + 30)]), Ok(vec![(9, 0..30), (1, 60..70)]));
         assert_eq!(with(vec![cut(1, 0), cut(2, CHUNK + 65)]), Ok(vec![(1, 60..65)]));
         assert_eq!(with(vec![cut(1, 1 << 40)]), Ok(vec![(9, 0..60), (1, 60..70), (9, 70..100)]));
+    }
+
+    #[test]
+    fn bytes_are_unwritten_until_a_record_or_a_later_cut_covers_them() {
+        let fact = crate::Unwritten { generation: Generation(1), start: CHUNK + 20, end: CHUNK + 80 };
+        let with = |generation, from| {
+            let cuts =
+                vec![Cut { generation: Generation(generation), from: CHUNK + from, size: CHUNK + from }];
+            let (told, cut) = (Found { unwritten: vec![fact], ..found(&[]) }, Found { cuts, ..found(&[]) });
+            let records = found(&[marked(&header(0, 1, 0..100)), marked(&header(1, 1, 30..40))]);
+            let mut answers = [told, cut, records];
+            answers[2].cuts.push(Cut { generation: Generation(1), from: CHUNK + 20, size: CHUNK + 20 });
+            resolve(code(), CHUNK, 0..100, &Vec::from_iter(code().seats().zip(&answers))).unwrap().unwritten
+        };
+        assert_eq!(with(1, 20), [20..30, 40..80]);
+        assert_eq!(with(2, 50), [20..30, 40..50]);
+        assert_eq!(with(2, 10), []);
     }
 
     #[test]

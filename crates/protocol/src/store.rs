@@ -17,7 +17,7 @@ use crate::size::Outline;
 use crate::users::Limit;
 use crate::{
     At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId, Sighting,
-    Version,
+    Unwritten, Version,
 };
 
 crate::calls! {
@@ -244,6 +244,8 @@ pub struct Found {
     pub records: Vec<Sighting>,
     /// Indexes into `records`, each with the blocks of its fragment that were sent.
     pub sent: Vec<(u32, Range<u32>)>,
+    /// The parts of the range that are no hole, even if no record covers them.
+    pub unwritten: Vec<Unwritten>,
 }
 
 impl Found {
@@ -353,6 +355,8 @@ pub struct Decide {
     pub group: GroupId,
     /// The record.
     pub header: Header,
+    /// Whether it is the file's size that waits. If the record stays undecided, the file is then extended over it.
+    pub is_for_size: bool,
 }
 
 /// A place in a member's header log. Each start brings a new epoch, so an old disk never reuses one.
@@ -452,6 +456,8 @@ pub struct Polled {
     pub votes: Vec<Vote>,
     /// The records to which the member knows that a [`Fact::Settled`] applies.
     pub settled: BTreeSet<Version>,
+    /// How many bytes of new fragments it has room for.
+    pub room: u64,
 }
 
 /// What a member has of a record.

@@ -3,6 +3,7 @@
 //! The write is on k - 1 of the survivors. The silent server and an old disk could have completed it, so it is *in
 //! doubt*. Only its bytes and its writer's lock may wait, and everything must heal once the server is back or has been removed.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use client::namespace::{Lock, LockFamily, LockMode, OpenOptions, Permissions, ROOT, Striping};
@@ -12,7 +13,8 @@ use protocol::status::Health;
 use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, Daemon};
+use crate::cluster::{Cluster, Daemon, Role};
+use crate::excuses::Target;
 use crate::regressions::passes;
 use crate::traps::{SECOND, after_intent, members_then_spares, servers, set_paths};
 use crate::workload::{Worker, Workload};
@@ -63,6 +65,15 @@ async fn gets_lock(worker: &mut Worker) -> bool {
     locked.map(|locked| locked.expect("the service is up")).is_ok()
 }
 
+/// The first bytes that a failed write has left unreadable. The rest of the file must be readable at once.
+async fn unwritten(worker: &Worker) -> Option<Range<u64>> {
+    match worker.open.as_ref().expect("it is open").read(0, 100_000).await {
+        Ok(_) => None,
+        Err(client::Error::Unwritten(range)) => Some(range),
+        Err(error) => panic!("{error}"),
+    }
+}
+
 /// Checks that ten minutes decide nothing, and that only reads of the bytes in doubt, and the lock, wait.
 async fn use_all_the_rest(cluster: &Cluster, workload: &Workload, silent: &Daemon) -> Worker {
     sleep(SECOND * 600).await;
@@ -101,7 +112,8 @@ fn a_write_in_doubt_holds_up_only_its_bytes_and_its_lock_and_is_dropped_once_its
             assert_eq!(retire(Retirement::Force).await, Ok(Ok(())));
             inspection::await_health(cluster).await?;
             assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT), "a size does not shrink");
-            worker.read(0, SIZE + IN_DOUBT).await.expect("the write is ruled out");
+            assert_eq!(unwritten(&worker).await, Some(SIZE..SIZE + IN_DOUBT), "the write is ruled out");
+            worker.read(0, SIZE).await.expect("these bytes were written");
             assert!(gets_lock(&mut worker).await);
             Ok(())
         });
@@ -280,6 +292,152 @@ fn a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer() {
             next.client.unlink(ROOT, name.as_bytes()).await.expect("all is well");
         }
         next.client.shutdown().await;
+        Ok(())
+    });
+}
+
+/// Does what `status` advises for the awaited server.
+async fn remove_awaited(cluster: &Cluster) {
+    let status = inspection::status(cluster).await.expect("the service is up");
+    let server = status.servers.iter().find(|server| server.awaited).expect("it is awaited").id;
+    assert!(
+        status.findings[0].contains(&format!("stripeline server remove {server} --force")),
+        "{:?}",
+        status.findings
+    );
+    assert_eq!(cluster.service().call(Retire { server, how: Retirement::Force }).await, Ok(Ok(())));
+}
+
+#[test]
+fn the_bytes_of_a_dropped_write_that_a_size_has_covered_never_read_as_zeros() {
+    passes(2, plan("2+2", 5), async |cluster, workload| {
+        let dead = cut_power_during_a_write(cluster, workload).await;
+        cluster.scrap(&dead);
+        let worker = use_all_the_rest(cluster, workload, &dead).await;
+        remove_awaited(cluster).await;
+        inspection::await_health(cluster).await?;
+        let end = SIZE + IN_DOUBT;
+        assert!(worker.read(0, end).await.is_none(), "zeros that nobody wrote were read");
+        let report = fsck::check(&worker.client, "/", |_| {}).await.expect("the servers are up");
+        assert_eq!(report.problems, [fsck::Problem::Unwritten { path: "/a".into(), range: SIZE..end }]);
+
+        // Small records on both sides of the range invite a compaction, which would fill it with zeros.
+        for offset in (0..SIZE + 10).chain(end - 10..end + 50) {
+            worker.write(offset, 1).await.expect("all is well");
+        }
+        sleep(SECOND * 600).await;
+        servers(cluster).iter().for_each(Node::power_off);
+        inspection::await_health(cluster).await?;
+        assert_eq!(unwritten(&worker).await, Some(SIZE + 10..end - 10));
+
+        worker.truncate(SIZE + 50).await.expect("all is well");
+        worker.truncate(end).await.expect("all is well");
+        assert_eq!(unwritten(&worker).await, Some(SIZE + 10..SIZE + 50));
+        worker.read(SIZE + 50, IN_DOUBT).await.expect("a truncate has made these zeros");
+        worker.write(SIZE + 10, 40).await.expect("all is well");
+        assert_eq!(unwritten(&worker).await, None);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_dropped_write_that_no_size_has_covered_leaves_nothing_behind() {
+    passes(2, plan("2+2", 5), async |cluster, workload| {
+        // An open asks for the size.
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        let dead = cut_power_during_a_write(cluster, workload).await;
+        cluster.scrap(&dead);
+        sleep(SECOND * 120).await;
+        worker.write(cluster.plan.span - 1, 1).await.expect("this byte is not in doubt");
+        assert!(worker.read(SIZE, 1).await.is_none(), "the write may have returned");
+        remove_awaited(cluster).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("the write has left a hole");
+        Ok(())
+    });
+}
+
+/// Something else has taken most of the reserve on one disk, and another member is down. An append then reaches k
+/// members, and can be neither filled in nor ruled out.
+#[test]
+fn a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_deleted() {
+    let plan = |dice: &Dice| Plan { shrunken: true, ..plan("2+2", 4)(dice) };
+    passes(2, plan, async |cluster, workload| {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        worker.write(0, SIZE).await.expect("all is well");
+        sleep(SECOND * 30).await;
+        let all = members_then_spares(cluster, &worker);
+        let _full = workload.excuses().disturb(Target::Space);
+        all[0].set_foreign_bytes(1 << 30);
+        let down =
+            cluster.daemons().into_iter().find(|daemon| daemon.node == all[1]).expect("it is a server");
+        down.node.power_off();
+        let calls = async {
+            // It also takes whatever the server gives up.
+            for _ in 0..40 {
+                all[0].set_capacity(all[0].used() + vault::Options::tiny().reserve_bytes * 3 / 8);
+                sleep(SECOND).await;
+            }
+            assert!(worker.write(SIZE, IN_DOUBT).await.is_none(), "only k members can take it");
+            sleep(SECOND * 60).await;
+            assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT), "the size waits for room");
+            let findings = inspection::status(cluster).await.expect("the service is up").findings;
+            assert!(findings.iter().any(|finding| finding.contains("awaits room")), "{findings:?}");
+            worker.read(0, SIZE).await.expect("these bytes are not in doubt");
+            worker.truncate(SIZE / 2).await.expect("that needs no room");
+            worker.read(0, SIZE + IN_DOUBT).await.expect("the write is cut off");
+            worker.unlink("a").await.expect("that needs no room");
+        };
+        join(cluster.hold_down(&down, SECOND * 400), calls).await;
+        all[0].set_capacity(Node::DEFAULT_CAPACITY);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_that_no_spare_can_replace_is_awaited_and_its_removal_ends_the_doubt() {
+    passes(2, plan("4+2", 6), async |cluster, workload| {
+        let dead = cut_power_during_a_write(cluster, workload).await;
+        cluster.scrap(&dead);
+        sleep(SECOND * 120).await;
+        assert_eq!(awaited(cluster).await, [dead.address()]);
+        remove_awaited(cluster).await;
+        sleep(SECOND * 30).await;
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("it opens");
+        assert_eq!(worker.stat().await, Some(SIZE), "the write is ruled out");
+        assert!(gets_lock(&mut worker).await);
+        cluster.add(Role::Store);
+        Ok(())
+    });
+}
+
+/// The writer of an overwrite dies when it has reached k members. One of those is lost, and another member restarts.
+#[test]
+#[should_panic(expected = "L4: saved bytes under an overwrite in doubt wait for an operator")]
+fn known_bug_l4_saved_bytes_can_be_read_under_an_overwrite_in_doubt() {
+    passes(1, plan("2+2", 6), async |cluster, workload| {
+        let machine = cluster.world.node("writer");
+        let mut writer = workload.worker_on(cluster, &machine).await;
+        writer.create("a", false).await.expect("all is well");
+        writer.write(0, IN_DOUBT).await.expect("all is well");
+        sleep(SECOND * 30).await;
+        let all = members_then_spares(cluster, &writer);
+        let cut = || all[2..].iter().for_each(|server| cluster.world.cut(&machine, server));
+        let overwrite = after_intent(cluster, &machine, writer.write(0, IN_DOUBT), cut);
+        assert!(timeout(SECOND / 2, overwrite).await.is_err(), "it reaches only k members");
+        machine.power_off();
+        machine.reset_connections(1.0);
+        all[2].power_off();
+        cluster.scrap(&cluster.daemons().into_iter().find(|it| it.node == all[0]).expect("it is a server"));
+
+        sleep(SECOND * 600).await;
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("it opens");
+        let read = worker.read(0, IN_DOUBT).await;
+        assert!(read.is_some(), "L4: saved bytes under an overwrite in doubt wait for an operator");
         Ok(())
     });
 }

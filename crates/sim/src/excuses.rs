@@ -109,6 +109,9 @@ impl Excuses {
             Error::Stale | Error::Refused(Refusal::NotFound) => {
                 may_have_lapsed() && history.events().iter().any(may_remove_a_name)
             }
+            Error::Unwritten(range) => {
+                call.open.is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, plan))
+            }
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
             Error::Lost(file) => first_write(history, call.client, file.0, 0).is_some_and(|since| {
                 plan.buffered && self.may_have_failed_a_write(call.machine, since, plan)
@@ -178,6 +181,17 @@ pub(crate) fn first_write(history: &History, client: u32, file: u64, since: u64)
     let first =
         own.find(|event| matches!(event.call, Call::Write { file: written, .. } if written == file))?;
     Some(Duration::from_nanos(first.start))
+}
+
+/// Whether a write to this byte has not succeeded. One that was buffered may have been lost after it returned.
+fn has_unfinished_write(history: &History, file: u64, byte: u64, plan: &Plan) -> bool {
+    history.events().iter().any(|event| match event.call {
+        Call::Write { file: written, offset, len, .. } => {
+            let may_have_failed = plan.buffered || event.outcome != checker::Outcome::Done;
+            written == file && (offset..offset + len).contains(&byte) && may_have_failed
+        }
+        _ => false,
+    })
 }
 
 fn may_remove_a_name(event: &Event) -> bool {

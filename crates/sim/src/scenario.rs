@@ -105,7 +105,6 @@ async fn run(
         ended = life => ended,
         never = cluster.supervise() => match never {},
     };
-    workload.note_writes_in_doubt(world);
     // A wrong answer matters more than whatever else went wrong, and often explains it.
     let summary = workload.check().map_err(Failure::Broken)?;
     workload.complaint().map_or(ended, |error| Err(Failure::Error(error)))?;
@@ -205,6 +204,9 @@ async fn use_up(cluster: &Cluster, worker: &mut Worker, name: &str) -> Result<()
     let span = cluster.plan.span;
     let read_all = async {
         worker.create(name, false).await?;
+        if cluster.world.count_rare("file extended over a write in doubt") > 0 {
+            worker.redo_unfinished_writes().await?;
+        }
         worker.read(0, worker.stat().await? + 1).await?;
         Some(worker.open.as_ref()?.id())
     };

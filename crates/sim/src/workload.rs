@@ -205,11 +205,6 @@ impl Workload {
         self.0.ledger.lock().history.clone()
     }
 
-    /// Tells the checker which files the servers have extended over writes in doubt.
-    pub(crate) fn note_writes_in_doubt(&self, world: &World) {
-        self.0.ledger.lock().history.note_writes_in_doubt(&world.rare_warnings());
-    }
-
     pub(crate) fn complaint(&self) -> Option<String> {
         self.0.ledger.lock().complaint.clone()
     }
@@ -410,6 +405,16 @@ impl Worker {
 
     pub(crate) async fn read(&self, offset: u64, len: u64) -> Option<()> {
         self.read_bytes(offset, len).await.map(drop)
+    }
+
+    /// Writes again the bytes that failed writes have left unreadable. Each such error needs its excuse, as any does.
+    pub(crate) async fn redo_unfinished_writes(&self) -> Option<()> {
+        let size = self.stat().await?;
+        while let Err(Error::Unwritten(range)) = self.file()?.0.read(0, size as usize).await {
+            self.read(range.start, 1).await;
+            self.write(range.start, range.end - range.start).await?;
+        }
+        Some(())
     }
 
     async fn read_bytes(&self, offset: u64, len: u64) -> Option<bytes::Bytes> {

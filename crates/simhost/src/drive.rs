@@ -65,6 +65,8 @@ pub(crate) struct Drive {
     /// Who has each open directory.
     pub(crate) locks: BTreeMap<PathBuf, Weak<Lock>>,
     pub(crate) capacity: u64,
+    /// What other programs keep on it.
+    pub(crate) foreign_bytes: u64,
     /// The share of writes and syncs that fail.
     pub(crate) failing: f64,
     /// The error with which opening any file fails.
@@ -80,6 +82,7 @@ impl Drive {
             open,
             locks,
             capacity: Node::DEFAULT_CAPACITY,
+            foreign_bytes: 0,
             failing: 0.0,
             open_error: None,
         }
@@ -162,7 +165,8 @@ impl Drive {
     pub(crate) fn used(&self) -> u64 {
         let named = self.image.directories.values().flat_map(|directory| directory.names.values());
         let kept: BTreeSet<_> = named.chain(self.open.keys()).collect();
-        kept.into_iter().filter_map(|inode| self.image.files.get(inode)).map(File::allocated).sum()
+        let files = kept.into_iter().filter_map(|inode| self.image.files.get(inode));
+        self.foreign_bytes + files.map(File::allocated).sum::<u64>()
     }
 
     pub(crate) fn files(&self) -> Vec<(String, u64)> {

@@ -223,6 +223,11 @@ impl Node {
         self.drive().capacity = bytes;
     }
 
+    /// Has another program keep this many bytes on its disk.
+    pub fn set_foreign_bytes(&self, bytes: u64) {
+        self.drive().foreign_bytes = bytes;
+    }
+
     /// Makes this share of its disk's writes and syncs fail.
     pub fn fail_writes(&self, share: f64) {
         self.drive().failing = share;

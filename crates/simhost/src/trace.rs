@@ -30,7 +30,6 @@ pub enum Tracing {
 struct Log {
     start: Instant,
     rare: BTreeMap<String, u64>,
-    rare_warnings: String,
     /// Those who wait for a rare event, to be told which machine logged it.
     waiting: Vec<(String, oneshot::Sender<Option<Arc<str>>>)>,
 }
@@ -50,12 +49,7 @@ pub(crate) fn begin(tracing: Tracing) {
         catch_panics();
     });
     TRACING.set(tracing);
-    LOG.set(Some(Log {
-        start: Instant::now(),
-        rare: BTreeMap::new(),
-        rare_warnings: String::new(),
-        waiting: Vec::new(),
-    }));
+    LOG.set(Some(Log { start: Instant::now(), rare: BTreeMap::new(), waiting: Vec::new() }));
 }
 
 pub(crate) fn end() -> BTreeMap<String, u64> {
@@ -65,10 +59,6 @@ pub(crate) fn end() -> BTreeMap<String, u64> {
 
 pub(crate) fn count_rare(path: &str) -> u64 {
     LOG.with_borrow(|log| log.as_ref()?.rare.get(path).copied()).unwrap_or(0)
-}
-
-pub(crate) fn rare_warnings() -> String {
-    LOG.with_borrow(|log| log.as_ref().map(|log| log.rare_warnings.clone())).unwrap_or_default()
 }
 
 /// Resolves when a rare event is next logged, with the name of the machine that logged it.
@@ -135,8 +125,7 @@ impl Subscriber for Tracer {
 
     fn event(&self, event: &Event<'_>) {
         let is_traced = TRACING.get() != Tracing::Off;
-        let is_kept = is_rare(event.metadata()) && *event.metadata().level() == Level::WARN;
-        let mut line = Line { text: (is_traced || is_kept).then(String::new), rare: None };
+        let mut line = Line { text: is_traced.then(String::new), rare: None };
         event.record(&mut line);
         LOG.with_borrow_mut(|log| {
             let Some(log) = log else { return };
@@ -147,14 +136,9 @@ impl Subscriber for Tracer {
                 *log.rare.entry(path).or_default() += 1;
             }
             let Some(text) = line.text else { return };
-            if is_kept {
-                log.rare_warnings.extend([text.as_str(), "\n"]);
-            }
-            if is_traced {
-                let speaker = SPEAKER.with_borrow(|name| name.clone().unwrap_or_else(|| "*".into()));
-                let module = event.metadata().target().trim_start_matches("stripeline_");
-                println!("{:9.3} {speaker:<8} {module}:{text}", log.start.elapsed().as_secs_f64());
-            }
+            let speaker = SPEAKER.with_borrow(|name| name.clone().unwrap_or_else(|| "*".into()));
+            let module = event.metadata().target().trim_start_matches("stripeline_");
+            println!("{:9.3} {speaker:<8} {module}:{text}", log.start.elapsed().as_secs_f64());
         });
     }
 

@@ -112,11 +112,6 @@ impl World {
         trace::count_rare(path)
     }
 
-    /// The `rare` events that have been logged as warnings so far, one on each line, with their fields.
-    pub fn rare_warnings(&self) -> String {
-        trace::rare_warnings()
-    }
-
     /// At how many different instants this machine has run anything, so far.
     pub fn count_wakes(&self, node: &Node) -> u64 {
         self.referee.score.lock().wakes.get(&node.station().0).map_or(0, |(_, count)| *count)

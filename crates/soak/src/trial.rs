@@ -276,8 +276,7 @@ impl Trial {
 
     /// Judges the history so far. The load must have ended.
     pub fn judge(&self) -> Result<Summary> {
-        let mut history = self.history()?;
-        self.cluster.plan().daemons().for_each(|node| history.note_writes_in_doubt(&self.cluster.log(node)));
+        let history = self.history()?;
         let summary = match self.is_buffered() {
             true => crate::check_buffered(&history, Some(&self.excused))?,
             false => checker::check(&history)?,

@@ -74,8 +74,13 @@ pub(crate) struct Member {
     pub(crate) stranded: bool,
     /// Whether any of those needs the word of a former.
     pub(crate) needs_a_former: bool,
+    /// Likewise without the word of a member that is silent, or without more room on a disk.
+    pub(crate) needs_a_member: bool,
+    pub(crate) awaits_room: bool,
     /// Records that readers wait for. They outlast the epoch, since it takes a later one to settle them.
     pub(crate) demanded: Vec<Header>,
+    /// Those of them that a question about a size waits for.
+    pub(crate) demanded_for_size: BTreeSet<protocol::Version>,
     pub(crate) unfinished: Unfinished,
     pub(crate) live_files: Option<book::LiveFiles>,
     pub(crate) term: Term,
@@ -478,7 +483,10 @@ fn join(
         undecided: 0,
         stranded: false,
         needs_a_former: false,
+        needs_a_member: false,
+        awaits_room: false,
         demanded: Vec::new(),
+        demanded_for_size: BTreeSet::new(),
         unfinished: Unfinished::default(),
         term,
     })

@@ -447,6 +447,10 @@ impl Server {
                 if fact == Fact::Spilled && !book.has_room_to_spill(file, Growth::Refusable)? {
                     return Ok(Err(Refusal::Full));
                 }
+                // Any user can have files extended over failed writes, so those rows must not take the room to delete.
+                if matches!(fact, Fact::Unwritten(_)) && !book.tables.has_room(Growth::Last) {
+                    return Ok(Err(Refusal::Full));
+                }
                 book.hear(&protocol::store::News::Fact(file, fact), false).map(|()| Ok(member.word()))
             })
         };
@@ -483,6 +487,7 @@ impl Server {
     }
 
     async fn vote(&self, Poll { at, headers, first }: Poll) -> Answer<Polled> {
+        let room = self.vault.space().free;
         let polled = self.in_epoch(at, |member, book| {
             if let Err(refusal) = headers.iter().try_for_each(|header| member.check(header)) {
                 return Ok(Err(refusal));
@@ -492,7 +497,7 @@ impl Server {
             for header in &headers {
                 settled.extend(book.is_settled(header)?.then_some(header.version));
             }
-            Ok(Ok(Polled { standing: member.word(), votes, settled }))
+            Ok(Ok(Polled { standing: member.word(), votes, settled, room }))
         });
         self.answer(polled).await
     }

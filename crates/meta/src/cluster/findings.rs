@@ -120,6 +120,7 @@ pub fn of(status: &Status, survey: &Survey, laggards: &Laggards) -> Vec<String> 
         ));
     }
     findings.extend(stranded(survey));
+    findings.extend(awaiting_room(survey));
     findings.extend(uncut(survey));
     findings.extend(super::lost_bars::finding(survey));
     findings.extend(crowded_groups(survey));
@@ -205,6 +206,19 @@ fn stranded(survey: &Survey) -> Option<String> {
     let (count, all) = (groups.count(), survey.roster.groups.len());
     (count > 0).then(|| {
         format!("{count} of {all} groups lost two members during a write, whose bytes cannot be read; `stripeline fsck` names them")
+    })
+}
+
+fn awaiting_room(survey: &Survey) -> Option<String> {
+    let says_so = |group, seat| survey.report(group, seat).is_some_and(|report| report.awaits_room);
+    let groups = &survey.roster.groups;
+    let count = groups.iter().filter(|group| group.code.seats().any(|seat| says_so(group, seat))).count();
+    (count > 0).then(|| {
+        format!(
+            "{count} of {} groups have a write that awaits room, and whose bytes cannot be read until then; \
+             free some space on the servers that are full",
+            groups.len()
+        )
     })
 }
 

@@ -349,7 +349,9 @@ pub fn awaited(survey: &Survey) -> BTreeSet<ServerId> {
             member.formers.iter().any(|it| survey.is_up(it.server)) && unbar(survey, group, seat).is_none();
         let bars_its_stand_in =
             survey.is_displaced(member.server) && survey.barred_stand_ins(group).next().is_some();
-        if bars_its_former || bars_its_stand_in || !has_witnesses(survey, group) {
+        let needs_its_word =
+            group.code.seats().any(|other| survey.report(group, other).is_some_and(|it| it.needs_a_member));
+        if bars_its_former || bars_its_stand_in || needs_its_word || !has_witnesses(survey, group) {
             awaited.insert(member.server);
         }
     }

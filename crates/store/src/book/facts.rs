@@ -29,6 +29,9 @@ impl Book<'_, '_> {
                     Outline { reach: Reach::from(&cut), generation: cut.generation, ..Outline::default() };
                 object.outline = object.outline.merge(outline);
                 self.cut(file, cut)?;
+                if old.has_unwritten {
+                    self.cut_unwritten(file, cut)?;
+                }
                 self.end_bars(file, cut.generation)?;
                 object.is_barred = self.has_bar(file)?;
             }
@@ -41,6 +44,10 @@ impl Book<'_, '_> {
             Fact::Spilled => {
                 object.outline.spilled = true;
                 object.spill_logged = Some(self.log_fact(file, fact)?);
+            }
+            Fact::Unwritten(unwritten) => {
+                self.note_unwritten(file, unwritten)?;
+                object.has_unwritten = true;
             }
             Fact::Floor { chunk, version } => self.raise_floor(file, chunk, version)?,
             Fact::Settled(epoch) if old.settled.is_some_and(|(known, _)| known >= epoch) => {}

@@ -12,9 +12,9 @@ use vault::{Key, Table, Tables};
 
 use super::schema::{
     BARS, CHUNKS, CURSORS, CUTS, GRAVE_CURSOR, GRAVES, Graves, LEDGERS, LIFTS, OBJECTS, Object, ObjectKey,
-    PURGES, RECORDS, RecordKey, TENURES, TRIMS, UNCUT, UNTIDY, object_key,
+    PURGES, RECORDS, RecordKey, TENURES, TRIMS, UNCUT, UNTIDY, UNWRITTEN, object_key,
 };
-use super::{Book, Result, Tenure};
+use super::{Book, Result, Tenure, unwritten};
 use crate::Tuning;
 
 /// The rows that one step frees, so that it does not hold the lock for long.
@@ -154,6 +154,8 @@ impl Book<'_, '_> {
             && self.clear(CUTS, within(), |(_, logged)| Some(logged))?
             && self.clear(BARS, (first, 0)..=(last, u32::MAX), |(_, logged)| Some(logged))?
             && self.clear(LIFTS, (first, 0)..=(last, u32::MAX), |(_, logged)| Some(logged))?
+            && self
+                .clear(UNWRITTEN, unwritten::keys(first..=last, 0..=u64::MAX), |(_, logged)| Some(logged))?
             && self.clear(UNCUT, first..=last, |()| None)?
             && self.clear(OBJECTS, first..=last, Object::log_entries)?)
     }

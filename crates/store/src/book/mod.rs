@@ -17,6 +17,7 @@ mod schema;
 mod scrub;
 #[cfg(test)]
 mod tests;
+mod unwritten;
 mod view;
 mod votes;
 mod waste;

@@ -7,7 +7,9 @@ use protocol::cluster::GraveCursor;
 use protocol::history::Stamp;
 use protocol::size::Outline;
 use protocol::store::{Cursor, News};
-use protocol::{Cut, Epoch, FileId, Generation, Group, GroupId, Header, Seat, Seats, Version, WriterId};
+use protocol::{
+    Cut, Epoch, FileId, Generation, Group, GroupId, Header, Seat, Seats, Unwritten, Version, WriterId,
+};
 use serde::{Deserialize, Serialize};
 use vault::{Blob, Key, Table, Tables};
 
@@ -54,6 +56,9 @@ pub(super) const STAMP: Table<(), Stamp> = Table::new(41);
 pub(super) const BARS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::new(50);
 /// Likewise the latest lift, until a later bar or a cut takes its place. It keeps a late message from raising the bar again.
 pub(super) const LIFTS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::new(51);
+/// By where they end, and then where they start and their generation.
+pub(super) const UNWRITTEN: Table<UnwrittenKey, (Unwritten, Cursor)> = Table::new(60);
+pub(super) type UnwrittenKey = (ObjectKey, (u64, u64, u64));
 
 /// One spell in one seat. A server that comes back to a group begins a new book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -230,6 +235,8 @@ pub(super) struct Object {
     pub(super) settled: Option<(Epoch, Cursor)>,
     /// Whether it has a row in [`BARS`]. This spares each write a search of that table.
     pub(super) is_barred: bool,
+    /// Whether it has ever had a row in [`UNWRITTEN`]. This spares each read a search of that table.
+    pub(super) has_unwritten: bool,
 }
 
 impl Object {

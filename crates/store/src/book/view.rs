@@ -59,7 +59,8 @@ impl Book<'_, '_> {
             return Ok(Err(Refusal::NotReady));
         }
         let mut budget = self.rows_per_lookup(key, &summary)?;
-        let generation = self.object(file)?.outline.generation;
+        let object = self.object(file)?;
+        let generation = object.outline.generation;
         // Each cut has a generation of its own.
         let has_few_cuts = generation.0 <= self.tuning.lookup_limit as u64;
         let range = lookup.range.clone();
@@ -82,7 +83,11 @@ impl Book<'_, '_> {
         entries.sort_by_key(|entry| Reverse(entry.header.version));
         let cuts = self.cuts(file, chunk, &(lookup.range.start..end))?;
         let records = entries.iter().map(|entry| self.sighting(entry)).collect();
-        let found = Found { standing, end, generation, cuts, records, sent: Vec::new() };
+        let unwritten = match object.has_unwritten {
+            true => self.unwritten(file, chunk, &(lookup.range.start..end))?,
+            false => Vec::new(),
+        };
+        let found = Found { standing, end, generation, cuts, records, sent: Vec::new(), unwritten };
         let blocks =
             if lookup.columns.is_empty() { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
         Ok(Ok((found, blocks)))

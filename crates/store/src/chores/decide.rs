@@ -18,7 +18,7 @@ use protocol::quorum::{Evidence, Standing, Tally, Verdict, is_stranded};
 use protocol::size::Reach;
 use protocol::store::{Answer, Decide, Poll, Polled, Settle, Vote};
 use protocol::users::Limit;
-use protocol::{Epoch, Header, Holding, Sabotage, Seat, Seats, Version, sabotaged};
+use protocol::{Epoch, Fact, Header, Holding, Sabotage, Seat, Seats, Unwritten, Version, sabotaged};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Post;
@@ -58,12 +58,31 @@ pub(super) struct Finding {
     pub(super) may_fill: bool,
     /// Whether all who answered had caught up.
     is_from_caught_up: bool,
+    /// Whether a member that lacks the record's fragment has no room for it.
+    meets_full_disk: bool,
 }
 
 impl Finding {
     fn is_stranded(&self, heard: Seats) -> bool {
         let holders = self.evidence.holders.len();
         self.verdict == Some(Verdict::Undecided) && is_stranded(self.header.stripe.code, heard.len(), holders)
+    }
+
+    /// Whether it is a write that may have returned, and that no settler can fill in for want of fragments.
+    fn is_in_doubt(&self, heard: Seats) -> bool {
+        let k = self.header.stripe.code.k();
+        let is_undecodable = self.evidence.holders.len() < k && heard.len() > k;
+        self.is_undecided_write() && self.is_from_caught_up && is_undecodable
+    }
+
+    /// Whether it could be filled in but for a full disk. A full member may not even have room to catch up.
+    fn awaits_room(&self) -> bool {
+        let is_decodable = self.evidence.holders.len() >= self.header.stripe.code.k();
+        self.is_undecided_write() && is_decodable && self.meets_full_disk
+    }
+
+    fn is_undecided_write(&self) -> bool {
+        self.verdict == Some(Verdict::Undecided) && !self.header.compacted && !self.header.range().is_empty()
     }
 
     /// Whether every member has answered, and only a former's word could decide the record.
@@ -107,9 +126,9 @@ impl Watch {
 pub(super) async fn run(post: Post) {
     let mut watch = Watch { after: None, turned: Instant::now(), first_seen: BTreeMap::new() };
     let (began, mut settler_failures) = (Instant::now(), 0);
-    while let Ok((entries, demanded)) =
-        post.step(|member, book| Ok((book.unmarked(watch.after.as_ref())?, member.demanded.clone())))
-    {
+    while let Ok((entries, demanded, sizing)) = post.step(|member, book| {
+        Ok((book.unmarked(watch.after.as_ref())?, member.demanded.clone(), member.demanded_for_size.clone()))
+    }) {
         let inherited = entries.iter().filter(|entry| !entry.is_held()).count();
         let page: Vec<_> = entries.into_iter().map(|entry| entry.header).collect();
         let (is_first, is_full) = (watch.after.is_none(), page.len() == post.server.config.tuning.page_limit);
@@ -135,20 +154,28 @@ pub(super) async fn run(post: Post) {
         let undecided = open.iter().filter(counts).count().max(inherited) as u64;
         let stranded = open.iter().any(|finding| finding.is_stranded(heard));
         let needs_a_former = open.iter().any(|finding| finding.needs_a_former(heard));
+        let old = || open.iter().filter(|finding| finding.header.epoch < post.group.epoch);
+        let needs_a_member = heard.len() < post.group.code.n() && old().any(|it| it.is_in_doubt(heard));
+        let awaits_room = old().any(Finding::awaits_room);
         post.update(|member| {
+            member.needs_a_member = needs_a_member || member.needs_a_member && !is_first;
+            member.awaits_room = awaits_room || member.awaits_room && !is_first;
             member.undecided = if is_first { undecided } else { undecided.max(member.undecided) };
             member.stranded = stranded || member.stranded && !is_first;
             member.needs_a_former = needs_a_former || member.needs_a_former && !is_first;
         });
-        // A server that is only slow to start gets some time first, because its word would decide the write.
-        if began.elapsed() >= post.server.config.tuning.settle_after {
-            let awaited = open.iter().filter(|finding| demanded.contains(&finding.header));
-            keep_sizes(&post, awaited, heard).await;
-        }
+        // A server that is only slow to start gets some time first, because its word would decide the write. Where a
+        // disk is full, the settler need only have tried.
+        let settle_after = post.server.config.tuning.settle_after;
+        let is_stuck = |it: &&Finding| match it.awaits_room() {
+            true => began.elapsed() >= settle_after / HURRY,
+            false => it.is_in_doubt(heard) && began.elapsed() >= settle_after,
+        };
+        keep_sizes(&post, open.iter().filter(|it| sizing.contains(&it.header.version)).filter(is_stuck))
+            .await;
 
         let open = open.into_iter().filter(|it| it.verdict.is_some() || it.is_unsure).map(|it| it.header);
         let (earlier, current): (Vec<_>, Vec<_>) = open.partition(|header| header.epoch < post.group.epoch);
-        let settle_after = post.server.config.tuning.settle_after;
         let is_deferred = |header: &Header| {
             offenders.contains(&header.user) && post.server.shares.is_contended_for(header.user)
         };
@@ -160,7 +187,11 @@ pub(super) async fn run(post: Post) {
             is_settler_gone =
                 settler_failures > 1 && (may_end_for_offender || !earlier.iter().all(is_deferred));
         }
-        post.update(|member| member.demanded.retain(|it| current.contains(it) || !demanded.contains(it)));
+        post.update(|member| {
+            member.demanded.retain(|it| current.contains(it) || !demanded.contains(it));
+            let demanded = &member.demanded;
+            member.demanded_for_size.retain(|&version| demanded.iter().any(|it| it.version == version));
+        });
         let may_hurry = began.elapsed() >= settle_after / HURRY;
         let is_hurried = |header: &Header| may_hurry && demanded.contains(header);
         if heard.len() > post.group.code.k() {
@@ -187,29 +218,36 @@ pub(super) async fn run(post: Post) {
     }
 }
 
-/// Makes files as long as their records that can be neither decoded nor ruled out, so that `stat` need not wait.
+/// Makes files as long as their records that can be neither filled in nor ruled out, so that `stat` need not wait.
 ///
 /// Such a write may have returned, so the size must cover it. But a size must not shrink if the write is dropped
-/// later. So the file is extended for good, as by `fallocate`, and is then left with zeros where the write failed.
+/// later. So the file is extended for good, as by `fallocate`. The group is first told that the new bytes are
+/// [`Unwritten`], so that no reader takes them for a hole once the write is gone.
 ///
 /// The extension is a late effect of the write, so it must not outlive the write's lock. It is made only in the epoch of
 /// the poll, and only if the write may still be filled in. So none begins once the write's epoch is known to be settled,
 /// and the service then fences those that have begun. For the same reason an extension is never extended over.
-async fn keep_sizes(post: &Post, findings: impl Iterator<Item = &Finding>, heard: Seats) {
-    let code = post.group.code;
-    let is_stuck = |it: &&Finding| {
-        let is_undecodable = it.evidence.holders.len() < code.k() && heard.len() > code.k();
-        let is_write = !it.header.compacted && !it.header.range().is_empty();
-        let is_old_write = is_write && it.header.epoch < post.group.epoch && it.may_fill;
-        it.verdict == Some(Verdict::Undecided) && it.is_from_caught_up && is_undecodable && is_old_write
-    };
-    for Finding { header, .. } in findings.filter(is_stuck) {
-        if post.step(|_, book| book.reach(header.file)).is_ok_and(|reach| reach < Reach::from(header)) {
-            tracing::warn!(rare = "file extended over a write in doubt", file = %header.file, size = header.end(),
-                "extending a file over a write that may have been acknowledged");
-            if timeout(POLL, post.server.peers.extend_over(post.group.at(), header)).await != Ok(true) {
-                return;
-            }
+async fn keep_sizes(post: &Post, stuck: impl Iterator<Item = &Finding>) {
+    for Finding { header, .. } in stuck.filter(|it| it.header.epoch < post.group.epoch && it.may_fill) {
+        let Ok(reach) = post.step(|_, book| book.reach(header.file)) else { return };
+        if reach >= Reach::from(header) {
+            continue;
+        }
+        tracing::warn!(rare = "file extended over a write in doubt", file = %header.file, size = header.end(),
+            "extending a file over a write that may have been acknowledged");
+        let (generation, start) =
+            (header.version.generation, header.chunk() + u64::from(header.range().start));
+        // Holes below the old size were holes before the write.
+        let start = if reach.generation == generation { start.max(reach.end) } else { start };
+        let fact = Fact::Unwritten(Unwritten { generation, start, end: header.end() });
+        let peers = &post.server.peers;
+        let extend = async {
+            peers.announce(vec![(post.group.id, header.file, fact)]).await.is_ok()
+                && peers.extend_over(post.group.at(), header).await
+        };
+        if let outcome @ (Ok(false) | Err(_)) = timeout(POLL, extend).await {
+            tracing::debug!(file = %header.file, ?outcome, "could not extend a file");
+            return;
         }
     }
 }
@@ -337,6 +375,10 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: S
     let witnesses: Tally = answers.values().map(|polled| polled.standing).collect();
     let may_fill = !is_settled && witnesses.has_witness_set(code);
     let is_from_caught_up = heard.iter().all(|&(_, standing)| standing == Standing::CaughtUp);
+    let is_full = |(&seat, polled): (&Seat, &Polled)| {
+        !evidence.holders.contains(seat) && polled.room < header.stripe.sealed_len(seat).max(1) as u64
+    };
+    let meets_full_disk = answers.iter().any(is_full);
     let is_unsure = unsure && !covered && verdict != Verdict::Complete;
     Finding {
         verdict: (!covered && !is_unsure).then_some(verdict),
@@ -345,6 +387,7 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: S
         header,
         evidence,
         is_from_caught_up,
+        meets_full_disk,
     }
 }
 
@@ -369,12 +412,15 @@ pub(super) async fn ask_for_epoch(post: &Post, silent: Seats, blocking: bool) {
 
 impl Server {
     /// A reader waits for this record, so a member that knows it gives its writer no more time.
-    pub(crate) fn demand(&self, Decide { group, header }: Decide) -> Answer<()> {
+    pub(crate) fn demand(&self, Decide { group, header, is_for_size }: Decide) -> Answer<()> {
         let noted = self.in_group(group, |member, book| {
             let is_known =
                 member.check(&header).is_ok() && book.entry(&header)?.is_some_and(|it| it.header == header);
             let demanded = &mut member.demanded;
             let has_room = demanded.iter().filter(|other| other.user == header.user).count() < MAX_DEMANDS;
+            if is_for_size && is_known && (has_room || demanded.contains(&header)) {
+                member.demanded_for_size.insert(header.version);
+            }
             if is_known && has_room && !demanded.contains(&header) {
                 demanded.push(header);
                 member.term.bells.demanded.notify_one();

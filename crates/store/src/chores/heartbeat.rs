@@ -230,6 +230,8 @@ fn seat_report(tables: &Tables, member: &Member) -> Result<SeatReport> {
         undecided: member.undecided,
         stranded: member.stranded,
         needs_a_former: member.needs_a_former,
+        needs_a_member: member.needs_a_member,
+        awaits_room: member.awaits_room,
         has_marked_earlier: book::has_marked_before(tables, member.tenure, member.group.epoch)?,
         lacks_cut: book::lacks_cut(tables, member.tenure),
         leans_on_formers: inherited.iter().any(leans),

@@ -107,9 +107,26 @@ fn use_all_the_rest(trial: &mut Trial, absent: Node) -> Result<()> {
     Ok(())
 }
 
+/// A dropped write that `stat` had covered must fail to read, rather than give zeros, until it is made again.
+fn redo_dropped_writes(trial: &mut Trial) -> Result<()> {
+    let fsck = trial.cluster.command().args(["fsck", "--json", "/load/interrupted"]).output()?;
+    let report: Value = serde_json::from_slice(&fsck.stdout)?;
+    let mut user = trial.recorder(1)?;
+    let file = user.open("interrupted")?.context("it is gone")?;
+    for problem in report["problems"].as_array().context("no list of problems")? {
+        ensure!(problem["kind"] == "unwritten", "{problem}");
+        let Range::<u64> { start, end } = serde_json::from_value(problem["range"].clone())?;
+        let outcome = trial.excusing_errors(|_| user.read(&file, start, end - start))?;
+        ensure!(matches!(outcome, Outcome::Failed(_)), "bytes that nobody wrote were read: {outcome}");
+        succeeded(user.write(&file, start, end - start)?)?;
+    }
+    Ok(())
+}
+
 fn remove(mut trial: Trial, absent: Node) -> Result<()> {
     trial.cluster.run(&["server", "remove", &trial.cluster.address(absent), "--force"])?;
     await_rebuilt(&trial, absent)?;
+    redo_dropped_writes(&mut trial)?;
     trial.start_load()?;
     trial.conclude().map(drop)
 }

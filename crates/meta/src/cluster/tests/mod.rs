@@ -137,6 +137,8 @@ impl Cluster {
             undecided: 0,
             stranded: false,
             needs_a_former: false,
+            needs_a_member: false,
+            awaits_room: false,
             has_marked_earlier: !self.unmarked.contains(&id),
             lacks_cut: false,
             leans_on_formers: false,

@@ -294,7 +294,13 @@ async fn a_guest_cannot_disturb_a_group() {
             })
             .await,
         guest.refusal(Measure { file: guest.file(), groups: vec![at; 2] }).await,
-        guest.refusal(Decide { group, header: guest.header(|header| header.file = guest.other) }).await,
+        guest
+            .refusal(Decide {
+                group,
+                header: guest.header(|header| header.file = guest.other),
+                is_for_size: false,
+            })
+            .await,
         guest.refusal(Follow { at, seat: Seat(1), from: Start::Log(Cursor::default()) }).await,
         guest.refusal(Poll { at, headers: headers(), first: 0 }).await,
         guest

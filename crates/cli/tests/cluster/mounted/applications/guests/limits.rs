@@ -317,7 +317,13 @@ fn a_user_who_keeps_abandoning_records_cannot_keep_fencing_a_group_nor_block_a_d
             *epoch.lock().unwrap() = attacker.group.epoch;
             let header = attacker.header(0, |_| {});
             if attacker.write(Seat(0), &header, 7).await.is_ok() {
-                _ = attacker.call(Seat(0), Decide { group: attacker.group.id, header }, Bytes::new()).await;
+                _ = attacker
+                    .call(
+                        Seat(0),
+                        Decide { group: attacker.group.id, header, is_for_size: true },
+                        Bytes::new(),
+                    )
+                    .await;
             }
             sleep(Duration::from_millis(100)).await;
         }
