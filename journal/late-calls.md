@@ -62,7 +62,7 @@ The model then found a second way in, with no old disk. A successor that had cau
 book, learn of the record there, and have it filled in from the former. Such a member now takes no unmarked header that is new to it.
 
 While the silent member is away, reads of a revived record's range wait. One corner remains, and costs no wrong answer: if a holder's seat
-also changes hands in that time, and a lacker restarts, the record may stay undecided until its range is overwritten or truncated.
+also changes hands in that time, and a lacker restarts, the record may stay undecided until its range is overwritten or truncated ([K3](bugs/K3-revived-record-stays-undecided.md) has since narrowed that).
 A second old disk before the record has been dropped again is two unhealed losses, and can make it complete.
 
 ## Wrong guesses

@@ -248,6 +248,18 @@ impl Evidence {
         !self.marked && heard.len() == code.n() && unmarked.has_witnesses(code.n() - 1)
     }
 
+    /// The evidence for [`Self::was_never_marked`], given the members that have read all that their formers can tell.
+    ///
+    /// One that is entrusted with the record is no lacker, but it would by then have any mark that its seat ever had.
+    /// Its former may have lost a disk, so it counts as blank.
+    pub fn of_marks(mut self, have_heard_formers: Seats) -> Self {
+        for seat in self.inherited_waiting.iter().filter(|&seat| have_heard_formers.contains(seat)) {
+            self.inherited_waiting.remove(seat);
+            self.inherited_blank.insert(seat);
+        }
+        self
+    }
+
     /// What a member counts as, if it lacks the record. One that inherited it counts as what it was then.
     fn lacks(&self, seat: Seat, standing: Standing) -> Option<Standing> {
         if self.holders.contains(seat) {

@@ -458,6 +458,8 @@ pub struct Polled {
     pub settled: BTreeSet<Version>,
     /// How many bytes of new fragments it has room for.
     pub room: u64,
+    /// Whether its seat has formers, and it has all that they can hand over.
+    pub has_heard_formers: bool,
 }
 
 /// What a member has of a record.

@@ -497,7 +497,8 @@ impl Server {
             for header in &headers {
                 settled.extend(book.is_settled(header)?.then_some(header.version));
             }
-            Ok(Ok(Polled { standing: member.word(), votes, settled, room }))
+            let has_heard_formers = member.has_formers() && !member.awaits_formers();
+            Ok(Ok(Polled { standing: member.word(), votes, settled, room, has_heard_formers }))
         });
         self.answer(polled).await
     }

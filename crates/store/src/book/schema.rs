@@ -343,6 +343,11 @@ impl Entry {
         !self.is_marked() && self.fragment.is_none() && self.lack == Lack::InheritedBlank
     }
 
+    /// Whether it is unmarked here, and a former may have had it.
+    pub(crate) fn may_be_marked_by_former(&self) -> bool {
+        self.may_be_with_former() || !self.is_marked() && self.lack == Lack::Entrusted
+    }
+
     /// Whether what the member says of this record changes once it no longer waits for its formers.
     pub(crate) fn hangs_on_the_wait(&self) -> bool {
         self.may_be_with_former()

@@ -174,7 +174,7 @@ impl Member {
     /// To read a book again would bring back the headers that the settler has dropped since.
     fn needs_formers(&self, book: &Book) -> Result<bool> {
         let is_unsure = self.standing != Standing::CaughtUp
-            || book::inherited(book.tables, self.tenure)?.iter().any(Entry::hangs_on_the_wait);
+            || book::inherited(book.tables, self.tenure)?.iter().any(Entry::may_be_marked_by_former);
         Ok(self.fenced || self.heir && is_unsure && !self.has_read_formers())
     }
 }
