@@ -18,11 +18,11 @@ is a loss too. The record protocol already allows for both outcomes, so reads wa
 
 ## What is left
 
-Two or more blocks that rot to *zeros*, before the end marker is on disk. The disks are then byte for byte as after an ordinary power cut that tore a write which nobody had acknowledged, and
+Two or more blocks that rot to *zeros*, in a last batch that has not been checkpointed, when its end marker is missing too. The disks are then byte for byte as after an ordinary power cut that tore a write which nobody had acknowledged, and
 destroyed one server: k - 1 holders, one blank member, one torn log. So no rule of the quorums can tell the two apart. One was tried in the model: a member that may have dropped a batch does not
 count beside a blank one. `model/check without-torn-counting` shows that an ordinary power cut then leaves the group stuck for good (S4).
 
-Only a second sync before each acknowledgement, of the end marker, could tell them apart, and only if the zeros spare the marker. That doubles every write's wait for the disk, and was not adopted.
+Only a second sync before each acknowledgement, of the end marker, could tell them apart, and only if the zeros spare the marker. So it would narrow the case and not close it, at twice the syncs for every write. It was not built.
 
 ## Test
 

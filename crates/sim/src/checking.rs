@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Role};
 use crate::regressions::passes;
-use crate::traps::{SECOND, members_then_spares, set_paths};
+use crate::traps::{SECOND, members_then_spares, servers, set_paths};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, inspection};
 
@@ -127,5 +127,25 @@ fn fsck_calls_no_record_lost_that_was_overwritten_while_its_group_changed_epoch(
             never = overwrite => never,
             never = change_epochs => never,
         }
+    });
+}
+
+#[test]
+fn fsck_waits_for_servers_that_are_only_slow_to_read() {
+    passes(2, plan("2+2", 4), async |cluster, workload| {
+        let mut checker = workload.worker(cluster).await;
+        checker.create("a", false).await.expect("all is well");
+        checker.write(0, 100).await.expect("all is well");
+        sleep(SECOND * 60).await;
+        let set_latency =
+            |latency| servers(cluster).iter().for_each(|server| server.set_disk_latency(latency));
+        set_latency(Latency { usual: 200_000, slow_share: 0.0, slow: 0 });
+        let recover = async {
+            sleep(SECOND / 2).await;
+            set_latency(Latency::QUICK);
+        };
+        assert_eq!(futures::future::join(problems(&checker), recover).await.0, []);
+        sleep(SECOND * 300).await;
+        Ok(())
     });
 }
