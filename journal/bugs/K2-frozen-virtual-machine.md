@@ -31,6 +31,7 @@ The `Freeze` cases of `lapses::` in `crates/node/tests/service`, and `a_reader_t
 ## Cost
 
 - Each read from read-ahead waits for a round trip, and a file's only opener no longer reads its buffer or its size without the servers. `mount --trust-clocks` gives both
-  back, on a machine that is never frozen.
+  back, on a machine that is never frozen. One `dd` on five local servers read 74 against 251 MB/s in 8 KiB calls, and 656 against 758 in 1 MiB calls (medians of
+  three, development build, on an overloaded machine).
 - The first locked or buffered call after a new epoch waits for the metadata service, and so for an election if there is one.
 - Two new requests: `ConfirmLease` and `ReadClock`.
