@@ -25,13 +25,13 @@ pub(crate) fn as_guest(tape: &mut Tape) {
         let site = Site::new(world).await;
         site.describe(tape);
         site.scratch.note_spill().await.expect("the cluster is healthy");
-        let [read, write] =
-            [Right::Read, Right::Write].map(|right| site.scratch.pass(7, right).expect("no lock is held"));
+        let [read, write] = [Right::Read, Right::Write]
+            .map(|right| site.scratch.pass(crate::site::GUEST, right).expect("no lock is held"));
         let members = Members::new(&site, write.credential);
         while !tape.is_spent() {
             let Some(mut request) = members.forge(tape) else { continue };
             if let Request::Write(write) = &mut request {
-                write.header.user = 7;
+                write.header.user = crate::site::GUEST;
                 (write.priority, write.header.version.writer) =
                     (Priority::Client, write.header.guest_writer());
                 write.marks.retain(|_| tape.byte() > 240);

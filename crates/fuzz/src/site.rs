@@ -7,7 +7,7 @@ use host::Host;
 use layout::Code;
 use node::{Config, Daemon, Tuning};
 use protocol::meta::{self, Ask, Question};
-use protocol::namespace::OpenOptions;
+use protocol::namespace::{OpenOptions, Permissions, ROOT};
 use protocol::{Group, wire};
 use simhost::{Tracing, World};
 use tokio::time::sleep;
@@ -17,6 +17,8 @@ use crate::Tape;
 
 /// The metadata node, and then the storage servers.
 pub const NAMES: [&str; 5] = ["meta", "a", "b", "c", "d"];
+/// The user who owns the file that may come to harm.
+pub(crate) const GUEST: u32 = 7;
 pub(crate) const DIRECTORY: &str = "/node";
 /// The most unmarked records that a server tells of.
 pub const PILE_LIMIT: usize = 50;
@@ -100,12 +102,14 @@ impl Site {
         let link = client::MetaLink::new(&host, vec![address(NAMES[0])], key());
         link.format(4, Code::new(2, 2).ok(), |_| {}).await.expect("it formats");
         let client = connect(&host).await.expect("the client connects");
-        let create = async |path| {
-            let handle = client.create_path(path, OpenOptions::default()).await.expect("the name is free");
+        let create = async |name: &[u8], uid| {
+            let permissions = Permissions { uid, ..Permissions::default() };
+            let created = client.create(ROOT, name, permissions, OpenOptions::default()).await;
+            let handle = created.expect("the name is free").handle;
             handle.file().write(0, &contents()).await.expect("the cluster is whole");
             handle
         };
-        let (bystander, scratch) = (create("/bystander").await, create("/scratch").await);
+        let (bystander, scratch) = (create(b"bystander", 0).await, create(b"scratch", GUEST).await);
         Self { world, host, client, bystander, scratch }
     }
 

@@ -6,11 +6,13 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use harness::{Node, wait_until};
+use host::Host;
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::super::{open, succeed};
 use super::Site;
+use crate::fixture::connect;
 
 fn scene(site: &Site, name: &str) -> Command {
     let mut scene = site.run(site.build("cc -O2 -pthread -o program $1/interrupted.c"));
@@ -31,9 +33,18 @@ struct Stalled<'a> {
 impl<'a> Stalled<'a> {
     /// Returns once the program waits in this system call.
     fn start(site: &'a Site, name: &str, system_call: libc::c_long) -> Self {
+        Self::start_beside(site, servers(site), name, system_call)
+    }
+
+    fn start_beside(
+        site: &'a Site,
+        paused: impl Iterator<Item = Node>,
+        name: &str,
+        system_call: libc::c_long,
+    ) -> Self {
         let mut program = scene(site, name).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         assert_eq!(BufReader::new(program.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "ready");
-        servers(site).for_each(|server| site.cluster.pause(server).unwrap());
+        paused.for_each(|server| site.cluster.pause(server).unwrap());
         writeln!(program.stdin.take().unwrap()).unwrap();
         // The call's first questions to the mount take only a moment, so it must be seen there repeatedly.
         let mut sightings = 0;
@@ -118,7 +129,14 @@ fn a_write_makes_no_new_attempt_while_its_mount_is_silent() {
 fn a_write_succeeds_though_a_lock_is_taken_while_it_announces_that_the_file_has_grown() {
     let site = Site::new();
     let neighbour = open(&site.mount(0).join("file"));
-    let stalled = Stalled::start(&site, "far", libc::SYS_ioctl);
+    // Two members stop the announcement, and leave the metadata service enough voters to grant the lock.
+    let group = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = connect(&site.cluster, &Host::real()).await;
+        let first = client.open_path("file").await.unwrap().layout().first_group();
+        client.servers().group(first).unwrap()
+    });
+    let members = servers(&site).filter(|&node| group.server_at(&site.cluster.address(node)).is_some());
+    let stalled = Stalled::start_beside(&site, members.take(2), "far", libc::SYS_ioctl);
     flock(&neighbour, FlockOperation::LockShared).unwrap();
     stalled.resume_servers();
     stalled.expect_success();
