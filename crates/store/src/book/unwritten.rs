@@ -4,7 +4,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use layout::MAX_CHUNK;
+use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::{Cut, Fact, FileId, Unwritten};
 
 use super::schema::{ObjectKey, UNWRITTEN, UnwrittenKey, object_key};
@@ -20,6 +20,10 @@ pub(super) fn keys(
 
 impl Book<'_, '_> {
     pub(super) fn note_unwritten(&mut self, file: FileId, fact: Unwritten) -> Result<()> {
+        if fact.start >= fact.end || fact.end > MAX_FILE_SIZE {
+            // No file has such bytes, and arithmetic on these offsets could overflow.
+            return Ok(());
+        }
         let key = (object_key(self.tenure, file), (fact.end, fact.start, fact.generation.0));
         let is_cut = self.cuts(file, fact.start, &(0..1))?.iter().any(|cut| covers(cut, &fact));
         if !is_cut && self.tables.get(UNWRITTEN, &key)?.is_none() {
