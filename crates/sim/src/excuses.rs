@@ -113,6 +113,8 @@ impl Excuses {
                 call.open.is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, plan))
             }
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
+            // Only staged scenarios restore the metadata.
+            Error::Refused(Refusal::Forgotten) => met(&Target::Everything),
             Error::Lost(file) => first_write(history, call.client, file.0, 0).is_some_and(|since| {
                 plan.buffered && self.may_have_failed_a_write(call.machine, since, plan)
             }),

@@ -11,9 +11,9 @@ use crate::cluster::{Cluster, DIR, Role};
 use crate::scenario::demand;
 use crate::traps::{SECOND, forgetful};
 use crate::workload::Workload;
-use crate::{Failure, inspection};
+use crate::{Failure, Plan, inspection};
 
-pub(crate) fn plan(dice: &Dice) -> crate::Plan {
+pub(crate) fn plan(dice: &Dice) -> Plan {
     forgetful(dice, dice.weighted(&[(1, "1+2"), (1, "2+2"), (1, "3+2")]), 6)
 }
 
@@ -117,4 +117,70 @@ async fn forget_an_opener(cluster: &Cluster, workload: &Workload) -> Result<(), 
 #[test]
 fn nobody_buffers_a_file_whose_opener_a_restore_may_have_forgotten() {
     crate::regressions::passes(2, plan, forget_an_opener);
+}
+
+/// The copies are taken and put back while two callers read, write and truncate a file. In between, servers are away for
+/// long enough to be replaced. At the restore one server's whole disk may go back too, and others are late.
+#[cfg(test)]
+async fn restore_under_load(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
+
+    let (dice, span, is_over) = (cluster.world.dice(), cluster.plan.span, Cell::new(false));
+    rewrite(cluster, workload).await?;
+    sleep(SECOND * 5).await;
+    let load = async || {
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        while !is_over.get() {
+            let (offset, len) = (dice.range(0..span / 2), dice.range(1..span / 2));
+            match dice.range(0..5) {
+                0 => worker.truncate(offset).await,
+                1 | 2 => worker.write(offset, len).await,
+                _ => worker.read(0, span).await,
+            };
+            sleep(dice.millis(0..=1500)).await;
+        }
+    };
+    let some_servers = |count| {
+        let mut servers = cluster.with_role(Role::Store);
+        servers.sort_by_cached_key(|_| dice.word());
+        servers.truncate(count);
+        servers
+    };
+    let keep_away = async |count| {
+        let away = some_servers(count);
+        away.iter().for_each(|server| server.node.kill());
+        join_all(away.iter().map(|server| cluster.hold_down(server, dice.millis(5_000..=30_000)))).await;
+    };
+    let trouble = async {
+        sleep(dice.millis(1000..=5000)).await;
+        let copies: Vec<_> = cluster.daemons().into_iter().map(|it| (it.node.snapshot(), it)).collect();
+        keep_away(dice.range(1..=2)).await;
+        let healed = inspection::await_health(cluster).await;
+        let old = some_servers(dice.range(0..=1));
+        for (image, daemon) in copies {
+            match old.iter().any(|it| it.node == daemon.node) {
+                true => daemon.node.restore(image),
+                false => daemon.node.restore_directory(&image, &format!("{DIR}/voter")),
+            }
+        }
+        keep_away(dice.range(0..=3)).await;
+        sleep(SECOND * 10).await;
+        is_over.set(true);
+        healed
+    };
+    tokio::join!(biased; load(), load(), trouble).2?;
+    inspection::await_health(cluster).await?;
+    rewrite(cluster, workload).await
+}
+
+#[test]
+fn a_restore_under_load_with_moved_seats_late_servers_and_an_old_disk_loses_no_bytes() {
+    let plan = |dice: &Dice| Plan {
+        grace: SECOND * 4,
+        ..forgetful(dice, dice.pick(&["1+2", "2+2", "3+2"]), dice.range(6..=9))
+    };
+    crate::regressions::passes(6, plan, restore_under_load);
 }
