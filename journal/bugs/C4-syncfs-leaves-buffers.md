@@ -16,13 +16,15 @@ Root mounts as `fuseblk`, on an empty loop device (`fuse/src/block_device.rs`), 
 The preload library does the same by an ioctl, on any mount.
 
 A first try, with a scratch file system, hung for good when its process was killed as the last in its mount namespace: the exit unmounts before it closes `/dev/fuse`, and waits for an answer to `FUSE_DESTROY`.
-The mount now holds its namespace by a descriptor, which turns that order round.
+The mount now holds its namespace by a descriptor, which turns that order round. It hung likewise if `SIGKILL` came while it unmounted itself after `SIGTERM`,
+so it now unmounts from a thread that has none of its descriptors.
 
-**Still open** for a mount that cannot have a loop device, outside `stripeline run`. No request is sent, and a dirty mapped page does not make `syncfs` wait either.
+**Still open** for a mount that cannot have a loop device, except for `syncfs` under `stripeline run`. No request is sent, and a dirty mapped page does not make `syncfs` wait either.
 
 ## Test
 
-`cli/tests/cluster/mounted/unasked.rs`: `as_root_syncfs_saves_buffered_writes_or_fails`, the kill, and `known_bug_c4_…`, which is the same scene without the device. `applications/unasked.rs` has the preload library.
+`cli/tests/cluster/mounted/unasked.rs`: `as_root_syncfs_saves_buffered_writes_or_fails`, the kill, and `known_bug_c4_…`, which is the same scene without the device. `applications/unasked.rs` has the preload library,
+and `endings.rs` the kill during the unmount.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # D1. A failed asynchronous write truncated the file
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -14,18 +14,24 @@ a write can fail before any request is sent.
 
 ## Fix
 
-A truncate through a descriptor now needs proof that a program asked for it (`fuse/src/rollbacks.rs`). Either `/proc` shows the caller in `ftruncate`, or the kernel has announced it:
+A truncate through a descriptor now needs proof that a program asked for it (`fuse/src/rollbacks.rs`). Either `/proc` shows the caller in `ftruncate` of that file to that size, or the kernel has announced it:
 to a probe from a caller that it cannot see, the mount answers that the file has capabilities, and the kernel then asks for their removal under the inode's lock, just before the change.
 
-For callers outside the mount's process namespace the announcement is kept by inode, not by thread. If one's `O_TRUNC` open races another's `ftruncate` of the same file, the `ftruncate` can be refused
-with `EIO`. One spare announcement is then left, until the next write, change or last close. Root's own `removexattr` of that name leaves one too. A write that fails unseen in that interval would still
-truncate. That is by reasoning, and was not staged.
+The call's number alone was not proof. `io_uring` can make an `O_DIRECT` write on a thread that is leaving any call, and `/proc` still shows that call.
+
+**Still open** for callers outside the mount's process namespace, whose announcement is kept by inode and not by thread. If one's `O_TRUNC` open races another's `ftruncate` of the same file, the
+`ftruncate` can be refused with `EIO`: 3 of 651 were, beside 89 such opens. One spare announcement is then left, until the next write, change or last close. Root's own `removexattr` of that name leaves one too.
+An asynchronous write that fails before it is sent, in that interval, still truncates.
+
+No counting can tell the two removals apart. Two ways to close the race are left to try. Without `FUSE_ATOMIC_O_TRUNC` every removal has its change, but each such open then widens K1.
+Or every lookup by such a caller could lead to a lane of its own, so that no other call shares the opener's inode.
 
 ## Test
 
-`cli/tests/cluster/mounted/rollbacks.rs`: five calls before the failed write, on a mount that sees its callers and on one that does not. Both tests fail without the fix.
+`cli/tests/cluster/mounted/rollbacks.rs`: five calls before the failed write, on a mount that sees its callers and on one that does not. A third has the write through `io_uring`. All fail without the fix.
+`known_bug_d1_…` leaves a spare announcement.
 
 ## Cost
 
-One more look at `/proc` for each `ftruncate`. For unseen callers, two more local requests for each truncate, and a metadata request for each `fallocate` and `copy_file_range`.
+Two more looks at `/proc` for each `ftruncate`. For unseen callers, two more local requests for each truncate, and a metadata request for each `fallocate` and `copy_file_range`.
 Their `getxattr` of `security.capability` gives `ENODATA` while the file is open.

@@ -13,6 +13,7 @@ Two nodes were both granted an exclusive `flock` on one directory.
 ## Fix
 
 None is possible in the mount, which can neither grant nor refuse the call. It sees only the open, and a directory must be opened to be listed.
+It could hold a local lock on every open directory itself, but every `LOCK_NB` and every lock on one node would then fail or wait for that.
 The preload library refuses the call with `ENOLCK`.
 
 ## Test

@@ -13,7 +13,8 @@ A write request has the descriptor's flags, and of the call's only `O_SYNC` and 
 ## Fix
 
 The mount looks at the system call behind every write (`fuse/src/appends.rs`). That covers `pwritev2` and `libaio`. Looking only at writes that start at the kernel's size would need a true copy of
-that size, which the mount cannot keep, because it is not told which replies the kernel drops. Where one `io_submit` has both an append and a plain write that could be the request, it is refused.
+that size, which the mount cannot keep, because it is not told which replies the kernel drops. Where one `io_submit` has both an append and a plain write to one file, the plain write is refused,
+and so is the append if the two could be confused.
 
 `io_uring` shows its flags nowhere. But it polls before it writes, and the mount now brings the kernel's size up to date there. So its `RWF_APPEND` goes after every write that had returned.
 

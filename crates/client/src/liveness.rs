@@ -44,7 +44,7 @@ impl Liveness {
         Self::new(move || is_waiting() && self.is_alive())
     }
 
-    fn is_alive(&self) -> bool {
+    pub(crate) fn is_alive(&self) -> bool {
         self.is_alive.as_ref().is_none_or(|is_alive| is_alive())
     }
 

@@ -15,6 +15,7 @@ use std::mem::offset_of;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use crate::budget::Loan;
 use crate::calls::Call;
 use crate::data::Write;
-use crate::descriptors::Kept;
+use crate::descriptors::{Kept, run_apart};
 use crate::files::has;
 use crate::isolation::{self, JOB_TIMEOUT};
 use crate::trails::Thread;
@@ -123,7 +124,10 @@ impl Write {
             _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
             None if self.has_append_flag() => Placement::AtEnd,
             None => Placement::AtOffset,
-            Some(asked) if !asked.appends(self.has_append_flag()) => Placement::AtOffset,
+            Some(asked) if asked.appends(self.has_append_flag()) != self.has_append_flag() => {
+                Placement::Undecided
+            }
+            Some(_) if !self.has_append_flag() => Placement::AtOffset,
             Some(Asked { memory: Memory::Whole(span), .. }) if span.length == self.length as u64 => {
                 Placement::AtEnd
             }
@@ -177,6 +181,9 @@ impl Volume {
             return Ok(write.has_append_flag().then(alone));
         };
         let candidates = match Asked::by(call) {
+            // The usual case, in which the call and the descriptor agree on a plain write.
+            Some(asked) if !asked.appends(false) && !write.has_append_flag() => return Ok(None),
+            Some(_) if self.is_elsewhere(&write.caller, call, write.file.node()).await? => Vec::new(),
             Some(asked) => vec![asked],
             None if call.number == libc::SYS_io_submit => self.submitted(write, thread, call).await?,
             None => return Ok(write.has_append_flag().then(alone)),
@@ -202,7 +209,7 @@ impl Volume {
     async fn submitted(&self, write: &Write, thread: Thread, call: Call) -> Result<Vec<Asked>> {
         let (offset, has_append_flag) = (write.offset, write.has_append_flag());
         let file = (self.device.get().copied(), write.file.handle.id());
-        look(write, move || {
+        look(write, JOB_TIMEOUT, move || {
             let memory = open_memory(thread)?;
             let mut writes =
                 read_submission(&memory, Span { address: call.argument(2), length: call.argument(1) });
@@ -230,12 +237,12 @@ impl Volume {
         first: &Bytes,
     ) -> Result<Option<Append>> {
         let (offset, first) = (write.offset, first.clone());
-        let spans = look(write, move || asked.spans(&open_memory(thread)?)).await?;
+        let spans = look(write, JOB_TIMEOUT, move || asked.spans(&open_memory(thread)?)).await?;
         if !(write.length as u64 + 1..=WHOLE_APPEND_MAX as u64).contains(&total(&spans)) {
             return Ok(None);
         }
         let loan = self.borrow_in_time(&self.whole_appends, write.file.user, total(&spans) as usize).await?;
-        look(write, move || {
+        let read = move || {
             // The kernel cuts the call short at the caller's limit on the size of files.
             let length = total(&spans).min(size_limit(thread)?.saturating_sub(offset)) as usize;
             if length <= first.len() {
@@ -248,8 +255,13 @@ impl Volume {
                 memory.read_exact_at(part, span.address)?;
                 unread = later;
             }
-            bytes[..first.len()].copy_from_slice(&first);
-            Ok(Some(Append { bytes: bytes.into(), joined: Some((call, loan)) }))
+            // Otherwise the request is not of this call.
+            Ok(bytes.starts_with(&first).then_some(bytes))
+        };
+        // The memory may be a mapping of a file on this mount, whose pages take as long as any read.
+        let deadline = self.client.servers().options().deadline;
+        look(write, deadline, move || {
+            Ok(run_apart(read)?.map(|bytes| Append { bytes: bytes.into(), joined: Some((call, loan)) }))
         })
         .await
     }
@@ -298,9 +310,10 @@ fn read_submission(memory: &File, pointers: Span) -> Vec<Submitted> {
 /// Runs a job that reads the caller's memory. Nothing has been written if that fails.
 async fn look<T: Send + 'static>(
     write: &Write,
+    limit: Duration,
     job: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T> {
-    isolation::require(write.caller.uid, JOB_TIMEOUT, job).await?.map_err(|error| {
+    isolation::require(write.caller.uid, limit, job).await?.map_err(|error| {
         tracing::info!("refused a write whose buffers cannot all be read: {error}");
         Errno::EFAULT.into()
     })

@@ -6,7 +6,6 @@ use protocol::guest::Right;
 
 use crate::calls::Glance;
 use crate::lanes::{file_of, first_lane};
-use crate::rollbacks::refuse_rollback;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
@@ -62,8 +61,8 @@ impl Volume {
     ) -> Result<Attributes> {
         let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
         let is_announced = self.announcements.take(caller, node);
-        if truncated.is_some() {
-            refuse_rollback(caller, is_announced).await?;
+        if let Some(size) = wanted.size.filter(|_| truncated.is_some()) {
+            self.refuse_rollback(caller, node, size, is_announced).await?;
         }
         let _resizing = wanted.size.map(|_| self.resizes.serve(node));
         let changed = match truncated {

@@ -16,6 +16,7 @@ use protocol::FileId;
 use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 
+use crate::calls::Call;
 use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::file_of;
 use crate::trails::{Caller, Thread};
@@ -66,7 +67,17 @@ impl Volume {
         Ok(kept.map(|kept| Descriptor { thread, uid: caller.uid, number, kept }))
     }
 
-    /// The same for a path, whose walk asks this mount.
+    /// Whether the call that a thread is shown in is surely about another file, by its first argument. `io_uring` can make a
+    /// write on a thread that is on its way out of any call, and `/proc` then still shows that one.
+    pub(crate) async fn is_elsewhere(&self, caller: &Caller, call: Call, node: INodeNo) -> Result<bool> {
+        let (Some(thread), Some(_)) = (caller.thread, self.device.get()) else { return Ok(false) };
+        let look = move || Kept::behind(thread, call.descriptor(0));
+        Ok(isolation::require(caller.uid, JOB_TIMEOUT, look)
+            .await?
+            .is_ok_and(|kept| !self.is_file_of(node, kept)))
+    }
+
+    /// Like [`Self::descriptor`] for a path, whose walk asks this mount.
     pub(crate) async fn lead(&self, caller: &Caller, path: PathBuf, node: INodeNo) -> Option<Lead> {
         let uid = caller.uid;
         let walk = move || finish(apart(move || Ok(Lead { kept: Kept::at(&path)?, path, uid }))?);
@@ -169,6 +180,13 @@ pub(crate) fn walk_below(mount_point: PathBuf, device: Option<Dev>, path: PathBu
             |directory, name| rustix::fs::openat2(directory, name, OFlags::PATH, Mode::empty(), only_here);
         Ok(path.iter().try_fold(top, step).map(drop)?)
     })?)
+}
+
+/// Runs work that may wait for this very mount. It must use no descriptor but those that it opens, and wake no task.
+pub(crate) fn run_apart<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    finish(apart(work)?)
 }
 
 fn link(thread: Thread, number: RawFd) -> PathBuf {

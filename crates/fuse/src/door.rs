@@ -112,7 +112,7 @@ impl Door {
         let work = work(self.volume.clone(), caller);
         let volume = self.volume.clone();
         Box::pin(async move {
-            let outcome = unless(give_up, caller.liveness().scope(work)).await;
+            let outcome = unless(give_up, volume.client.while_watched(caller.liveness()).scope(work)).await;
             if let (Err(Errno::ESTALE), Some(thread)) = (&outcome, caller.thread) {
                 volume.lanes.note_stale(caller.uid, thread);
             }
@@ -155,7 +155,7 @@ impl Door {
             true => (Liveness::default(), GiveUpOn::Nothing),
             false => (caller.liveness(), on_death(&caller)),
         };
-        let work = liveness.scope(self.volume.take_in(write, bytes));
+        let work = self.volume.client.while_watched(liveness).scope(self.volume.take_in(write, bytes));
         self.runtime.spawn(async move {
             let outcome = unless(give_up, work).await;
             reply.send(outcome.map(|()| length));

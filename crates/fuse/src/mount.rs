@@ -6,6 +6,7 @@
 
 use std::io;
 use std::num::NonZero;
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -19,9 +20,10 @@ use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
 
-use crate::descriptors::Kept;
+use crate::descriptors::{Kept, run_apart};
 use crate::door::Door;
 use crate::page_limit::RaisedLimit;
+use crate::processes::is_connected;
 use crate::volume::Volume;
 use crate::{Error, Options, block_device};
 
@@ -72,6 +74,8 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let mut session = session.map_err(failed)?;
     drop(raised);
     volume.kernel.get_or_init(|| session.notifier());
+    let connection = session.as_fd().try_clone_to_owned().map_err(failed)?;
+    volume.client.watch_callers(move || is_connected(&connection));
 
     let unmounter = (!is_on_device).then(|| session.unmount_callable());
     let (alive, serving) = watch::channel(());
@@ -100,11 +104,16 @@ impl Mount {
             Some(unmounter) => {
                 unmounter.unmount().map_err(|error| Error::Unmount(self.directory.clone(), error))?
             }
-            // Somebody may have detached it, and mounted another.
-            None if Kept::at(&self.directory).is_ok_and(|kept| kept.device == self.device) => {
-                unmount(&self.directory)?
+            None => {
+                let (directory, device) = (self.directory.clone(), self.device);
+                // Somebody may have detached it, and mounted another.
+                let detach = move || match Kept::at(&directory) {
+                    Ok(kept) if kept.device == device => detach(&directory),
+                    _ => Ok(()),
+                };
+                // The kernel waits for this process to agree, even if it is killed meanwhile.
+                run_apart(detach).map_err(|error| Error::Unmount(self.directory.clone(), error))?
             }
-            None => {}
         }
         if tokio::time::timeout(LINGER, self.ended()).await.is_err() {
             tracing::warn!("unmounted {} while it was in use", self.directory.display());
@@ -115,11 +124,14 @@ impl Mount {
 
 /// Detaches the mount on `directory`, whether its process is alive or dead. If that is stopped, this may wait for it.
 pub fn unmount(directory: &Path) -> Result<(), Error> {
-    let outcome = match rustix::mount::unmount(directory, UnmountFlags::DETACH) {
+    detach(directory).map_err(|error| Error::Unmount(directory.to_owned(), error))
+}
+
+fn detach(directory: &Path) -> io::Result<()> {
+    match rustix::mount::unmount(directory, UnmountFlags::DETACH) {
         Err(Errno::PERM) => unmount_as_user(directory),
-        outcome => outcome.map_err(io::Error::from),
-    };
-    outcome.map_err(|error| Error::Unmount(directory.to_owned(), error))
+        outcome => Ok(outcome?),
+    }
 }
 
 fn unmount_as_user(directory: &Path) -> io::Result<()> {

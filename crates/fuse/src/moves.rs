@@ -10,6 +10,7 @@ use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use client::namespace::{Attributes, Cookie, Kind, Place, ROOT, Refusal, Time};
 use fuser::Errno;
@@ -21,7 +22,7 @@ use crate::isolation::{self, JOB_TIMEOUT};
 use crate::trails::{Caller, Thread};
 use crate::volume::{Result, Volume};
 
-/// The directory may be moved again, or the kernel may find a lock taken, while the mount walks.
+/// The directory may be moved again while the mount walks.
 const ATTEMPTS: usize = 5;
 /// Directories are nested no deeper than 256. A path that seems longer was put together while they moved.
 const DEPTH_MAX: usize = 512;
@@ -88,13 +89,20 @@ impl Volume {
             self.directories.confirm(directory, &known.place);
             return Ok(());
         }
-        for _ in 0..ATTEMPTS {
+        let (mut attempts, began) = (0, Instant::now());
+        while attempts < ATTEMPTS {
+            attempts += 1;
             let Some(places) = self.way_up(directory.id).await? else { continue };
             let path: PathBuf = places.iter().rev().map(|place| OsStr::from_bytes(&place.name)).collect();
             let (top, device) = (self.routes.mount_point.clone(), self.device.get().copied());
             match isolation::require(caller.uid, JOB_TIMEOUT, move || walk_below(top, device, path)).await? {
                 Ok(()) if self.directories.confirm(directory, &places[0]) => return Ok(()),
                 Ok(()) => {}
+                // The kernel moves a directory only at a moment when no call on this node holds the locks for that.
+                // The caller itself may hold them, so the wait must end.
+                Err(error) if error.raw_os_error() == Some(libc::ESTALE) && began.elapsed() < JOB_TIMEOUT => {
+                    attempts -= 1
+                }
                 Err(error) => tracing::debug!("cannot walk to a directory that was moved: {error}"),
             }
         }

@@ -25,6 +25,15 @@ impl Caller {
     }
 }
 
+/// False once the kernel has ended the connection, as `umount -f` makes it. It has then failed every call under way,
+/// and no process waits for the mount any more.
+pub(crate) fn is_connected(connection: &OwnedFd) -> bool {
+    // With no event asked for, only the end is reported.
+    let mut polled = [PollFd::new(connection, PollFlags::empty())];
+    let _ = poll(&mut polled, Some(&Timespec::default()));
+    !polled[0].revents().contains(PollFlags::ERR)
+}
+
 /// `None` if the thread has gone, or the mount has no descriptor to spare.
 fn process_of(thread: Pid) -> Option<OwnedFd> {
     let open = |process| pidfd_open(process, PidfdFlags::empty()).ok();

@@ -4,7 +4,7 @@
 //! The two requests are alike to the bit, and the write may have failed before the mount heard of it. So a truncate
 //! through a descriptor is refused unless there is proof that a program asked for it. There are two kinds:
 //!
-//! - `/proc` shows the caller in `ftruncate`.
+//! - `/proc` shows the caller in `ftruncate`, of this file and to this size.
 //! - The kernel has *announced* it. Before each truncate that a program asks for, the kernel probes the file for
 //!   capabilities. If the mount cannot see the caller's system call, it claims that there are some. The kernel then
 //!   takes the inode's lock, asks for their removal, and sends the change while it still holds that lock.
@@ -91,6 +91,28 @@ impl Volume {
             announced.truncating_opens = announced.truncating_opens.saturating_sub(1);
         }
     }
+
+    /// Fails unless a program asked for this truncate through a descriptor.
+    pub(crate) async fn refuse_rollback(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        size: u64,
+        is_announced: bool,
+    ) -> Result<()> {
+        let is_wanted = match Call::of(caller).await? {
+            Some(call) if call.number == libc::SYS_ftruncate => {
+                call.argument(1) == size && !self.is_elsewhere(caller, call, node).await?
+            }
+            Some(call) if call.number == libc::SYS_io_submit => false,
+            _ => is_announced,
+        };
+        if !is_wanted {
+            tracing::warn!("refused to let the kernel truncate a file to undo a failed write");
+            return Err(Errno::EIO.into());
+        }
+        Ok(())
+    }
 }
 
 impl Call {
@@ -100,18 +122,4 @@ impl Call {
         self.is_resize()
             || [SYS_copy_file_range, SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr].contains(&self.number)
     }
-}
-
-/// Fails unless a program asked for this truncate through a descriptor.
-pub(crate) async fn refuse_rollback(caller: &Caller, is_announced: bool) -> Result<()> {
-    let is_wanted = match Call::of(caller).await? {
-        Some(call) if call.number == libc::SYS_ftruncate => true,
-        Some(call) if call.number == libc::SYS_io_submit => false,
-        _ => is_announced,
-    };
-    if !is_wanted {
-        tracing::warn!("refused to let the kernel truncate a file to undo a failed write");
-        return Err(Errno::EIO.into());
-    }
-    Ok(())
 }

@@ -22,7 +22,7 @@ pub use attributes::Stripes;
 pub use open::Created;
 
 use crate::session::Session;
-use crate::{MetaLink, Options, Result, Servers};
+use crate::{Liveness, MetaLink, Options, Result, Servers};
 
 /// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
 #[derive(Clone)]
@@ -80,6 +80,18 @@ impl Client {
         if let Err(error) = self.0.session.end().await {
             tracing::warn!(%error, "cannot give the lease back; it will lapse");
         }
+    }
+
+    /// Gives the client a way to tell that all its callers have stopped waiting at once, and says no from then on. Writes
+    /// that were buffered beside other nodes then overwrite nothing: see [`crate::Handle::leave_buffered_writes`].
+    pub fn watch_callers(&self, are_there: impl Fn() -> bool + Send + Sync + 'static) {
+        self.0.session.callers.get_or_init(|| Liveness::new(are_there));
+    }
+
+    /// The same caller, who also counts as gone once [all are](Self::watch_callers).
+    pub fn while_watched(&self, caller: Liveness) -> Liveness {
+        let callers = self.0.session.callers();
+        caller.and(move || callers.is_alive())
     }
 
     /// The data path.

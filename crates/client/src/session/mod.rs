@@ -16,7 +16,7 @@ mod permits;
 mod spoilt;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use host::Host;
@@ -38,7 +38,7 @@ pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 use spoilt::Spoilt;
 
-use crate::{File, MetaLink, PerUser, Result, Servers};
+use crate::{File, Liveness, MetaLink, PerUser, Result, Servers};
 
 /// What a [`Client`](crate::Client), its handles and its background tasks share.
 pub(crate) struct Session {
@@ -62,6 +62,8 @@ pub(crate) struct Session {
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
     recall_slots: PerUser,
+    /// See [`Client::watch_callers`](crate::Client::watch_callers).
+    pub callers: OnceLock<Liveness>,
 }
 
 struct State {
@@ -155,9 +157,14 @@ impl Session {
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),
+            callers: OnceLock::new(),
         };
         session.take_lease(&session.meta).await?;
         Ok(Arc::new(session))
+    }
+
+    pub fn callers(&self) -> Liveness {
+        self.callers.get().cloned().unwrap_or_default()
     }
 
     /// The data path of a file that is open here.

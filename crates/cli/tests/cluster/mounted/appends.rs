@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::thread;
@@ -78,6 +79,24 @@ fn each_write_of_one_submission_keeps_its_own_flags() {
     assert_eq!(syscalls::write_asynchronously(&writes), [5, 1]);
     assert_eq!(fs::read_to_string(there).unwrap(), "BBBBBBa");
     assert_eq!(fs::read_to_string(elsewhere).unwrap(), "other");
+}
+
+/// `/proc` then shows the thread in a write that has nothing to do with the request.
+#[test]
+fn a_write_through_io_uring_takes_neither_bytes_nor_flags_from_the_call_that_its_thread_is_leaving() {
+    let [here, there] = on_both(&HEALTHY, "write-after-another");
+    for (file, flags, offset, expected) in [
+        (appender(&here), 0, 0, "BBBBa"),
+        (appender(&here), libc::RWF_NOAPPEND, 0, "BBBBa"),
+        (open(&here), libc::RWF_APPEND, 1, "BaBB"),
+    ] {
+        fs::write(&there, "BBBB").unwrap();
+        let (exit, entrance) = std::io::pipe().unwrap();
+        let entrance = File::from(OwnedFd::from(entrance));
+        let call = || write_with(&entrance, b"a message for a pipe", u64::MAX, flags);
+        assert_eq!(syscalls::write_by_ring_after(&exit, call, &file, Some(b"a"), offset), 1);
+        assert_eq!(fs::read_to_string(&there).unwrap(), expected, "flags {flags}");
+    }
 }
 
 #[test]

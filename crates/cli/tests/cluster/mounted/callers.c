@@ -2,6 +2,7 @@
 //
 //   callers map FILE       fills a shared mapping of 32 MiB with ones first
 //   callers append FILE    then appends a line, and fails if that is interrupted
+//   callers copy FILE      then appends the file to itself from a mapping, of which only the start is in memory
 #include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
@@ -12,7 +13,7 @@
 
 #define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
 
-enum { MAPPED = 32 << 20 };
+enum { MAPPED = 32 << 20, TOUCHED = 5 << 20 };
 
 static void ignore(int signal) { (void)signal; }
 
@@ -26,7 +27,14 @@ int main(int count, char **words) {
         CHECK(pages != MAP_FAILED);
         memset(pages, 1, MAPPED);
     }
+    const char *bytes = "line\n";
+    ssize_t length = 5;
+    if (strcmp(words[1], "copy") == 0) {
+        length = lseek(file, 0, SEEK_END);
+        CHECK((bytes = mmap(NULL, length, PROT_READ, MAP_PRIVATE, file, 0)) != MAP_FAILED);
+        for (int at = 0; at < TOUCHED; at += 4096) (void)((volatile const char *)bytes)[at];
+    }
     char byte;
     CHECK(write(2, "ready\n", 6) == 6 && read(0, &byte, 1) == 1);
-    CHECK(write(file, "line\n", 5) == 5);
+    CHECK(write(file, bytes, length) == length);
 }

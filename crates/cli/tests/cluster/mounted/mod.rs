@@ -4,6 +4,7 @@ mod appends;
 mod applications;
 mod buffers;
 mod coherence;
+mod endings;
 mod growth;
 mod hoarders;
 mod hostile_callers;

@@ -25,7 +25,7 @@ const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mounted
 const STALL: Duration = Duration::from_secs(3);
 
 /// A scene of `callers.c`, once it is ready.
-fn start_caller(scene: &str, file: &Path) -> Child {
+pub(super) fn start_caller(scene: &str, file: &Path) -> Child {
     let workshop = TempDir::new().unwrap();
     let program = workshop.path().join("program");
     succeed(Command::new("cc").args(["-O", SOURCE, "-o"]).arg(&program));
@@ -40,7 +40,7 @@ fn start_caller(scene: &str, file: &Path) -> Child {
     caller
 }
 
-fn go_on(caller: &mut Child) {
+pub(super) fn go_on(caller: &mut Child) {
     caller.stdin.as_mut().unwrap().write_all(b"!").unwrap();
 }
 

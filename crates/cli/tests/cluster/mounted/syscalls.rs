@@ -85,6 +85,30 @@ pub fn write_by_ring(file: &File, bytes: &[u8], offset: u64, flags: i32) {
     assert_eq!(written.unwrap(), bytes.len());
 }
 
+/// Has `io_uring` make a write on this thread, on its way out of `call`, which must make `trigger` readable. With no
+/// bytes, it is from an address that is not mapped. Returns its result.
+pub fn write_by_ring_after(
+    trigger: &impl AsRawFd,
+    call: impl FnOnce(),
+    file: &File,
+    bytes: Option<&[u8]>,
+    offset: u64,
+) -> i32 {
+    // Any other write is left to a worker.
+    rustix::fs::fcntl_setfl(file, rustix::fs::fcntl_getfl(file).unwrap() | rustix::fs::OFlags::DIRECT)
+        .unwrap();
+    let (start, length) = bytes.map_or((ptr::dangling(), 100), |bytes| (bytes.as_ptr(), bytes.len() as u32));
+    let poll = opcode::PollAdd::new(Fd(trigger.as_raw_fd()), libc::POLLIN as u32).build();
+    let write = opcode::Write::new(Fd(file.as_raw_fd()), start, length).offset(offset).build();
+    let (mut ring, link) = (IoUring::new(2).unwrap(), io_uring::squeue::Flags::IO_LINK);
+    // SAFETY: the bytes outlive the write.
+    unsafe { ring.submission().push_multiple(&[poll.flags(link), write]) }.unwrap();
+    ring.submit().unwrap();
+    call();
+    ring.submit_and_wait(2).unwrap();
+    ring.completion().last().unwrap().result()
+}
+
 pub fn truncate_by_ring(file: &File, size: u64) -> io::Result<()> {
     // SAFETY: no memory is involved.
     unsafe { run_by_ring(&opcode::Ftruncate::new(Fd(file.as_raw_fd()), size).build()) }.map(drop)

@@ -8,6 +8,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use harness::{Node, wait_until};
 use rustix::fs::{AtFlags, Mode, OFlags, openat, syncfs, unlinkat};
@@ -99,6 +100,25 @@ fn dot_dot_leads_to_the_new_parent_after_another_mount_moves_a_directory() {
     fs::rename(there.join("old/job"), there.join("new/deep/job")).unwrap();
     unlinkat(&job, "../x", AtFlags::empty()).unwrap();
     assert!(there.join("old/x").exists() && !there.join("new/deep/x").exists());
+}
+
+/// The kernel moves a directory in its tree only if it finds the old parent's lock free.
+#[test]
+fn dot_dot_waits_to_follow_a_move_while_the_old_parent_is_busy() {
+    let [here, there] = directories("busy-moves");
+    succeed(shell("mkdir -p old/job new; touch new/x", &[]).current_dir(&there));
+    let (job, began) = (File::open(here.join("old/job")).unwrap(), Instant::now());
+    thread::scope(|scope| {
+        for name in ["old/a", "old/b", "old/c", "old/d"].map(|name| here.join(name)) {
+            scope.spawn(move || {
+                while began.elapsed() < Duration::from_secs(1) {
+                    fs::create_dir(&name).and_then(|()| fs::remove_dir(&name)).unwrap();
+                }
+            });
+        }
+        fs::rename(there.join("old/job"), there.join("new/job")).unwrap();
+        openat(&job, "../x", OFlags::RDONLY, Mode::empty()).unwrap();
+    });
 }
 
 #[test]

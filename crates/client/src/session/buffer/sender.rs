@@ -96,7 +96,11 @@ impl Sender {
         let (session, buffer) = (self.session.clone(), self.buffer.clone());
         let liveness = {
             let (buffer, number) = (buffer.clone(), buffer.state.lock().runs.in_flight[&offset].number);
-            Liveness::of_buffered(move || number >= buffer.state.lock().orphaned)
+            let callers = session.callers();
+            Liveness::of_buffered(move || {
+                let state = buffer.state.lock();
+                number >= state.orphaned && (number >= state.shared || callers.is_alive())
+            })
         };
         self.session.host.detach(async move {
             let outcome = match permits {
