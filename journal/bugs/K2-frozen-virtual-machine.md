@@ -18,20 +18,22 @@ without a round trip *after the call began* can be right in both cases.
   on in an epoch that it learnt since the last confirmation (`client/src/session/certainty.rs`). Having servers refuse a lapsed lease's records would do the same, but they would
   have to store the lapsed leases and hand them on with every seat.
 - **Reads and sizes from a buffer** go to the servers too, and then take the same test. A write that another node has completed is in a new epoch, which the read cannot miss.
-- **Read-ahead** asks one server for the time at each read, and counts the lease by that clock too (`client/src/read_ahead/timekeeper.rs`). That reads no disk and no index.
+- **Read-ahead** asks m members of a group, and two at least, for the time at each read, and counts the lease by their clocks too (`client/src/read_ahead/timekeeper.rs`). That reads no disk and no index.
   Asking one server whether it still has the lease is not sound: the reader may have been frozen between its questions to two members, and a write needs only k + 1 of them. Asking
   m + 1 would need no clock at all, but costs as many messages as the lookup that read-ahead is there to save.
 
-So read-ahead still assumes that one of two clocks runs: the reader's, or that of the server which it picked.
+The first fix asked one server, and gave a stale read when that server was frozen with the reader, as it is if they share a machine. Read-ahead now assumes only that
+the reader is not frozen together with all m, which are in different failure domains. With so many servers stopped, no write is promised to go on.
 
 ## Test
 
-The `Freeze` cases of `lapses::` in `crates/node/tests/service`, and `a_reader_that_was_frozen_with_its_clocks_sees_a_write_and_a_truncate` in `sim/src/read_leases.rs`.
+The `Freeze` cases of `lapses::` in `crates/node/tests/service`, and `a_reader_that_was_frozen_with_its_clocks_sees_a_write_and_a_truncate` and
+`a_reader_that_was_frozen_together_with_a_server_sees_a_write` in `sim/src/read_leases.rs`.
 
 ## Cost
 
 - Each read from read-ahead waits for a round trip, and a file's only opener no longer reads its buffer or its size without the servers. `mount --trust-clocks` gives both
   back, on a machine that is never frozen. One `dd` on five local servers read 74 against 251 MB/s in 8 KiB calls, and 656 against 758 in 1 MiB calls (medians of
-  three, development build, on an overloaded machine).
+  three, development build, on an overloaded machine, when one server was asked).
 - The first locked or buffered call after a new epoch waits for the metadata service, and so for an election if there is one.
 - Two new requests: `ConfirmLease` and `ReadClock`.

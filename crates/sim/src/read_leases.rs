@@ -160,6 +160,20 @@ async fn frozen_reader(cluster: &Cluster, workload: &Workload) -> Result<(), Fai
     Ok(())
 }
 
+/// The same, with one of the file's servers on the reader's machine. Each server takes its turn.
+#[cfg(test)]
+async fn frozen_beside_a_server(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    for (number, server) in servers(cluster).into_iter().enumerate() {
+        sleep(SECOND * 30).await;
+        let writer = writer_of_a_new_file(cluster, workload).await;
+        let mut reader = Reader::new(cluster, workload, number).await;
+        reader.read_ahead().await;
+        reader.machine.freeze(server.freeze(writer.write(0, SIZE))).await.expect("it outwaits the lease");
+        reader.read_on().await;
+    }
+    Ok(())
+}
+
 async fn write_within(writer: &Worker, limit: Duration) -> Result<(), Failure> {
     let began = Instant::now();
     writer.write(0, SIZE).await.expect("all is well");
@@ -198,6 +212,16 @@ mod tests {
         for seed in 0..3 {
             let plan = |dice: &Dice| Plan { trusts_clocks: false, ..plan(dice) };
             let report = stage(seed, Tracing::Off, plan, frozen_reader);
+            assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
+            assert!(report.rare.contains_key("read from read-ahead"), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_reader_that_was_frozen_together_with_a_server_sees_a_write() {
+        for seed in 0..5 {
+            let plan = |dice: &Dice| Plan { trusts_clocks: false, ..plan(dice) };
+            let report = stage(seed, Tracing::Off, plan, frozen_beside_a_server);
             assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
             assert!(report.rare.contains_key("read from read-ahead"), "seed {seed}");
         }

@@ -15,12 +15,12 @@ use host::Task;
 use layout::Layout;
 use parking_lot::Mutex;
 use protocol::read_lease::{HolderId, READER_TERM, SERVER_TERM};
-use protocol::store::{Clock, Release};
+use protocol::store::Release;
 use protocol::{GroupId, Sabotage, sabotaged};
 use tokio::time::timeout;
 
 use super::memory::Charge;
-use super::timekeeper::{Timekeeper, is_within_term};
+use super::timekeeper::{Reading, Timekeeper, is_within_term};
 use crate::{Error, File, Servers};
 
 /// A fetch is given up after this long, when its lease is long over. A read that waits for it then starts afresh, so
@@ -61,8 +61,8 @@ pub(super) struct Block {
 #[derive(Clone)]
 struct Fetched {
     bytes: Bytes,
-    /// The timekeeper's clock before the lease was asked for.
-    began: Option<Clock>,
+    /// The timekeeper's clocks before the lease was asked for.
+    began: Option<Reading>,
 }
 
 /// Releases the leases when it is dropped.
@@ -202,7 +202,7 @@ pub(super) async fn parts(blocks: Vec<Block>, read: &Range<u64>) -> Option<Vec<B
     for (Block { range, .. }, fetched) in blocks.iter().zip(fetched) {
         let Fetched { bytes, began } = fetched?;
         if let Some(began) = began
-            && !is_within_term(began, now??)
+            && !is_within_term(&began, now.as_ref()?.as_ref()?)
         {
             return None;
         }
