@@ -15,7 +15,7 @@ Lost locks were kept by file, and a lapse fenced only the locked files.
 While a user holds an exclusive lock on a mount, all that user's changes there depend on the lease (`client/src/session/eviction.rs`). Writes need it for each attempt,
 and a lapse fences every file that the client has open. Requests to the service name it, and are refused as they are applied once it has ended, so a rename that was
 already on its way is stopped too. The user gets no capability to write. After a lapse this lasts until the descriptor that held the lock is closed, even for a file that
-the program has locked again by itself. An append's own lock and shared locks evict nobody.
+the program has locked again by itself. An append's own lock and shared locks evict nobody. Root's locks guard every user: see C30.
 
 ## Test
 

@@ -10,11 +10,15 @@
 //!
 //! After a lapse the user is *evicted*, until the descriptors that lost such locks are closed. The lock that an append takes
 //! is not one of them: it guards only that append.
+//!
+//! Root's locks guard every user's changes, because root can run a command as anyone. Another user's must not, or any
+//! user could stop the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::FileId;
 use protocol::namespace::{LeaseId, Refusal};
+use protocol::users::ROOT;
 
 use super::{Descriptor, Session, State};
 
@@ -31,8 +35,10 @@ impl Evictions {
         self.holders.insert((user, file));
     }
 
+    /// The lost locks that may have guarded this user's changes.
     fn lost_by(&self, user: u32) -> impl Iterator<Item = (FileId, LeaseId)> {
-        self.lost.range((user, Descriptor(0))..=(user, Descriptor(u64::MAX))).map(|(_, &lost)| lost)
+        let of = |holder| self.lost.range((holder, Descriptor(0))..=(holder, Descriptor(u64::MAX)));
+        of(user).chain(of(ROOT)).map(|(_, &lost)| lost)
     }
 }
 
@@ -45,7 +51,7 @@ impl State {
         if self.evictions.lost_by(user).any(|(locked, _)| locked != file) {
             return Err(Refusal::LockLost);
         }
-        Ok(self.lease.filter(|_| self.has_guarding_lock(user)))
+        Ok(self.lease.filter(|_| self.is_guarded(user)))
     }
 
     /// Call it as the lease is lost, before the holdings forget their locks.
@@ -53,7 +59,7 @@ impl State {
         let Some(lease) = self.lease else { return };
         for (&file, open) in &self.files {
             for (user, descriptor) in open.holdings.guarding_locks() {
-                tracing::warn!(user, %file, "this user can change nothing here until the program that held this lock closes it");
+                tracing::warn!(user, %file, "this user (if it is root, every user) can change nothing here until the program that held this lock closes it");
                 self.evictions.lost.insert((user, descriptor), (file, lease));
             }
         }
@@ -65,6 +71,10 @@ impl State {
         if self.evictions.holders.contains(&(user, file)) && !self.has_guarding_lock_on(user, file) {
             self.evictions.holders.remove(&(user, file));
         }
+    }
+
+    fn is_guarded(&mut self, user: u32) -> bool {
+        self.has_guarding_lock(user) || self.has_guarding_lock(ROOT)
     }
 
     fn has_guarding_lock(&mut self, user: u32) -> bool {
@@ -90,6 +100,6 @@ impl Session {
     pub fn locks_under(&self, user: u32) -> Option<LeaseId> {
         let state = &mut *self.state.lock();
         let lost = state.evictions.lost_by(user).next().map(|(_, lease)| lease);
-        lost.or_else(|| state.lease.filter(|_| state.has_guarding_lock(user)))
+        lost.or_else(|| state.lease.filter(|_| state.is_guarded(user)))
     }
 }

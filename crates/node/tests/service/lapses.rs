@@ -207,17 +207,51 @@ fn a_write_that_was_on_its_way_when_a_lock_file_was_lost_never_lands() {
     });
 }
 
+/// Makes `data` and `lock`, which any user may write.
+async fn share_files(client: &Client) {
+    for name in ["data", "lock"] {
+        let changes = Changes { mode: Some(0o666), ..Changes::default() };
+        open(client, name).await.set_attributes(changes).await.unwrap();
+    }
+}
+
+/// As in `flock LOCKFILE sudo -u USER command`. Returns whether the command changed the data after the lock had passed on.
+async fn outlives_the_lock(site: &mut Site, holder: u32, command: u32) -> bool {
+    let (a, b) = clients(site, false).await;
+    share_files(&a).await;
+    let [holder, command] = [holder, command].map(|uid| a.as_user(Credentials::new(uid, uid, [])));
+    let (_lock, data) = (overwrite(&holder, "lock").await, open(&command, "data").await);
+    let late = async { join(data.write(0, b"stale"), command.truncate(data.id(), 1)).await };
+    let (written, truncated) = halt(site, Halt::Suspend, take_over(&b), late).await;
+    written.is_ok() || truncated.is_ok() || data.write(0, b"stale").await.is_ok()
+}
+
+#[test]
+fn a_lock_of_roots_guards_a_command_that_runs_as_any_user() {
+    scenario(async |site| assert!(!outlives_the_lock(site, 0, 1000).await));
+}
+
+#[test]
+#[should_panic(expected = "C30: a command changed the data after its lock had passed on")]
+fn known_bug_c30_a_users_lock_guards_a_command_that_runs_as_somebody_else() {
+    scenario(async |site| {
+        let has_changed = outlives_the_lock(site, 1000, 0).await;
+        assert!(!has_changed, "C30: a command changed the data after its lock had passed on");
+    });
+}
+
 #[test]
 fn a_lost_lock_stops_neither_other_users_nor_the_holder_of_a_shared_lock_or_an_appender() {
     scenario(async |site| {
         let (a, _) = clients(site, false).await;
-        let (data, lock) = (open(&a, "data").await, overwrite(&a, "lock").await);
-        a.set_attributes(data.id(), Changes { mode: Some(0o666), ..Changes::default() }).await.unwrap();
+        let holder = a.as_user(Credentials::new(2000, 2000, []));
+        share_files(&a).await;
+        let (data, lock) = (open(&holder, "data").await, overwrite(&holder, "lock").await);
         let user = a.as_user(Credentials::new(1000, 1000, []));
         let (own, shared) =
             (user.open(data.id()).await.unwrap(), user.open_for(lock.id(), Access::READ).await.unwrap());
         shared.lock(Lock { family: LockFamily::Range, mode: LockMode::Shared, ..exclusive() }).await.unwrap();
-        assert!(own.pass(1000, Right::Write).is_some() && data.pass(0, Right::Write).is_none());
+        assert!(own.pass(1000, Right::Write).is_some() && data.pass(2000, Right::Write).is_none());
 
         // This append has its lock and waits for the servers when the lease lapses.
         let (machine, servers) =
@@ -231,6 +265,6 @@ fn a_lost_lock_stops_neither_other_users_nor_the_holder_of_a_shared_lock_or_an_a
         assert!(append.await.is_err());
         own.append(b"mine").await.unwrap();
         user.truncate(data.id(), 0).await.unwrap();
-        assert!(data.write(0, b"stale").await.is_err() && data.pass(0, Right::Write).is_none());
+        assert!(data.write(0, b"stale").await.is_err() && data.pass(2000, Right::Write).is_none());
     });
 }
