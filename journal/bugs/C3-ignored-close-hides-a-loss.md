@@ -12,11 +12,17 @@ Any failed write or `close` counted as the report, though shells and gfortran ig
 
 ## Fix
 
-Only `fsync` counts as a report (`client/src/session/buffer/losses.rs`). The mount also remembers which bytes were lost. It refuses to link or rename the file, or a
-directory above it, until they have been written again, even after the report (`client/src/names/publishing.rs`). Emptying or deleting the file ends all this.
+Only `fsync` counts as a report (`client/src/session/buffer/losses.rs`). The report only lets later descriptors write. The mount remembers which bytes were lost,
+and until it has overwritten them or cut them off it refuses to read them, to sync or unlock the file, and to link or rename it or a directory above it
+(`client/src/names/publishing.rs`). Deleting the file ends all this, and so does emptying it on any node, which the mount learns from the servers' cuts.
+Another node, or a new mount, cannot know of the loss.
 
-As on Linux, a descriptor that is opened after an `fsync` has failed can sync and read. Otherwise a program that recovers in place, such as a database, could never
-sync again. Another node, or a new mount, cannot know of the loss.
+The first fix had four holes, each now with a test:
+
+- After one failed `fsync`, a new descriptor could sync, unlock and read as if nothing had been lost.
+- An append that happened to land on the lost offsets counted as writing them again.
+- Any later truncate, even one that made the file longer, allowed the rename.
+- A directory was renamed without waiting for the buffers of files that were still open in it.
 
 ## Test
 
@@ -26,3 +32,8 @@ sync again. Another node, or a new mount, cannot know of the loss.
 
 After a loss, writes to the file on that node fail until someone runs `sync FILE`, empties it or deletes it. While a node has such a file, each rename and unlink there
 costs more requests, and renaming a directory lists all that is under it.
+
+- The mount cannot tell that another node has overwritten the lost bytes in place, because compaction merges records. It goes on refusing them until it is mounted again.
+- A program that recovers in place must rewrite all the lost bytes before a sync succeeds. Meanwhile the file is unbuffered there, each read costs another lookup, and `syncfs` fails.
+- Renaming a directory waits for all of the mount's buffers.
+- A permit that is granted after the open costs one more request.

@@ -12,8 +12,8 @@ Reads and sizes never looked at the buffer's failures.
 
 ## Fix
 
-Each read, measure and seek to the end checks them as it ends. A descriptor that was open at the loss always fails. One that is opened before the report fails only
-where it would pass over lost bytes, so the rest can be saved. `stat` still works, and gives the size on the servers.
+Each read, measure and seek to the end checks them as it ends. It fails where it would pass over lost bytes, through any descriptor and whatever has been
+reported, so the rest can be saved. No process gets a capability for such a file. `stat` still works, and gives the size on the servers.
 
 ## Test
 

@@ -361,6 +361,11 @@ impl File {
         }
     }
 
+    /// The generation that the last truncate to nothing began.
+    pub(crate) async fn emptied_in(&self) -> Result<Generation> {
+        Ok(self.without_descriptor().read_pieces(0, &mut [0], None).await?.emptied_in)
+    }
+
     /// The size, as the storage servers have it now.
     pub async fn measure(&self) -> Result<Measure> {
         self.survey(Route::Direct).await.map(Measure::from)

@@ -17,6 +17,8 @@ use crate::{Cut, Hardware, Trial};
 const DISK: u64 = 4 << 30;
 /// The history is judged whenever it has grown for this long, so that a long run fails early.
 const BETWEEN_VERDICTS: Duration = Duration::from_secs(180);
+/// A mount that is frozen for less than this keeps its lease.
+const SHORTEST_LAPSE: Duration = Duration::from_secs(10);
 
 /// How a soak goes.
 #[derive(Clone, Copy, Debug)]
@@ -124,7 +126,16 @@ impl Fault {
             }
             Fault::KillSeveral(nodes) => outage(trial, &nodes),
             Fault::KillMount(node) => on_a_client(trial, |trial| outage(trial, &[node])),
-            Fault::FreezeMount(node) => on_a_client(trial, |trial| freeze(trial, node)),
+            Fault::FreezeMount(node) => on_a_client(trial, |trial| {
+                freeze(trial, node)?;
+                if trial.is_buffered() && length >= SHORTEST_LAPSE {
+                    // A mount that has lost writes refuses to sync or read them until it is started again.
+                    trial.await_recovery()?;
+                    trial.cluster.kill(node)?;
+                    trial.cluster.start(node)?;
+                }
+                Ok(())
+            }),
             Fault::PowerLoss => {
                 let daemons: Vec<_> = trial.cluster.plan().daemons().collect();
                 trial.cut_power(&daemons).and_then(|()| outage(trial, &daemons))

@@ -119,7 +119,7 @@ impl Trial {
         self.cluster.home(Node::Mount(mount)).join("load")
     }
 
-    fn is_buffered(&self) -> bool {
+    pub(crate) fn is_buffered(&self) -> bool {
         self.cluster.plan().mount_flags.iter().any(|flag| flag == "--buffered")
     }
 

@@ -4,17 +4,18 @@
 //! notice, that rename would destroy the last good copy.
 
 use protocol::FileId;
-use protocol::namespace::{Body, Cookie, Describe, Find, Inode, Kind, MAX_PAGE, Place, Refusal};
+use protocol::namespace::{Body, Cookie, Describe, Find, Kind, MAX_PAGE, Place, Refusal};
 
 use super::Client;
 use crate::{Error, Result};
 
 impl Client {
-    /// Waits for every buffered write, as `syncfs` does. It fails while any file has a loss that no `fsync` has reported.
+    /// Waits for every buffered write, as `syncfs` does. It fails while any file lacks some.
     pub async fn sync_all(&self) -> Result<()> {
-        for id in self.session().drain_all().await {
+        self.session().drain_all().await;
+        for id in self.session().spoilt_files() {
             if !self.forget_loss_if_deleted(id).await {
-                return Err(Error::Lost(id));
+                self.check_unspoilt(id).await?;
             }
         }
         Ok(())
@@ -32,16 +33,20 @@ impl Client {
             found => found?,
         };
         if inode.attributes.kind == Kind::Directory {
-            self.session().drain_closed_files().await;
+            self.session().drain_all().await;
             return self.check_tree_unspoilt(inode.attributes.id).await;
         }
         self.session().drain(inode.attributes.id).await;
-        self.check_unspoilt(&inode)
+        self.check_unspoilt(inode.attributes.id).await
     }
 
-    pub(super) fn check_unspoilt(&self, inode: &Inode) -> Result<()> {
-        let Body::File(contents) = &inode.body else { return Ok(()) };
-        self.session().check_unspoilt(inode.attributes.id, contents.generation)
+    /// Fails if a file lacks writes that returned here. It costs a request only if the file has lacked some.
+    pub(super) async fn check_unspoilt(&self, id: FileId) -> Result<()> {
+        if !self.session().spoilt_files().contains(&id) {
+            return Ok(());
+        }
+        let Body::File(contents) = self.ask(Describe(id)).await?.body else { return Ok(()) };
+        self.session().check_unspoilt(&self.file(id, &contents).await?).await
     }
 
     /// Returns whether the file is known to have no name left.
@@ -71,7 +76,7 @@ impl Client {
                 if entry.kind == Kind::Directory {
                     pages.push((entry.id, Cookie::DOT_DOT));
                 } else if spoilt.contains(&entry.id) {
-                    self.check_unspoilt(&self.ask(Describe(entry.id)).await?)?;
+                    self.check_unspoilt(entry.id).await?;
                 }
             }
         }

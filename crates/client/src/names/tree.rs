@@ -3,8 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
 use protocol::namespace::{
-    Attributes, Blueprint, Cookie, Describe, Entry, Find, Kind, Link, List, ListInodes, Make, Permissions,
-    Place, ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
+    Attributes, Blueprint, Cookie, Entry, Find, Kind, Link, List, ListInodes, Make, Permissions, Place,
+    ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
 };
 
 use super::Client;
@@ -102,9 +102,7 @@ impl Client {
     /// Gives an inode one more name.
     pub async fn link(&self, id: FileId, parent: FileId, name: &[u8]) -> Result<Attributes> {
         self.session().drain(id).await;
-        if self.session().spoilt_files().contains(&id) {
-            self.check_unspoilt(&self.ask(Describe(id)).await?)?;
-        }
+        self.check_unspoilt(id).await?;
         self.measured(self.ask(Link { id, place: Place::new(parent, name) }).await?).await
     }
 

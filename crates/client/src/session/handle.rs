@@ -66,14 +66,16 @@ impl Handle {
     ///
     /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
     /// to write while this client holds any lock on the file, or the user an exclusive one on any file.
-    /// Nor is there any while this client may buffer the file. Only root and the file's only owner get one to read.
+    /// Nor is there any while this client may buffer the file, or the file lacks buffered writes.
+    /// Only root and the file's only owner get one to read.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
         let Opened { client, watch, file, only_owner } = &*self.0;
         if right == Right::Read && user != ROOT && only_owner.get() != Some(&user) {
             return None;
         }
-        let (key, patron) =
-            client.patron().filter(|_| watch.allows_guests(right) && watch.buffer.is_empty())?;
+        let is_allowed =
+            || watch.allows_guests(right) && watch.buffer.is_empty() && !watch.buffer.is_spoilt();
+        let (key, patron) = client.patron().filter(|_| is_allowed())?;
         if right == Right::Write {
             watch.buffer.stop_tracking_size();
             file.read_ahead().stop();
@@ -124,9 +126,9 @@ impl Handle {
                 file,
                 descriptors: Default::default(),
                 holdings: Default::default(),
-                buffer: spoilt.get_mut(&id).map_or_else(Arc::default, |file| {
-                    file.buffer = file.buffer.reopen();
-                    file.buffer.clone()
+                buffer: spoilt.get_mut(&id).map_or_else(Arc::default, |buffer| {
+                    *buffer = buffer.reopen();
+                    buffer.clone()
                 }),
                 permit: None,
             }

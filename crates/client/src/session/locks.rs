@@ -59,7 +59,8 @@ impl Handle {
         } else {
             self.drain().await?
         }
-        watch.lease_of_locks().map(drop)
+        watch.lease_of_locks()?;
+        self.check_whole().await
     }
 
     /// The same for a close, which waits for the buffer by itself.

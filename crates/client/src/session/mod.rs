@@ -36,7 +36,6 @@ use holdings::Holdings;
 pub use locks::Closing;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
-use spoilt::Spoilt;
 
 use crate::{File, Liveness, MetaLink, PerUser, Result, Servers};
 
@@ -80,8 +79,8 @@ struct State {
     closed: Vec<HoldId>,
     /// Files whose claim has shrunk, with nobody waiting to tell the service.
     undeclared: BTreeSet<FileId>,
-    /// Files that have lost buffered writes, open or closed. Some may have been written again since.
-    spoilt: BTreeMap<FileId, Spoilt>,
+    /// The buffers of the files that have lost writes, open or closed. Some may have been written again since.
+    spoilt: BTreeMap<FileId, Arc<Buffer>>,
     /// Set when the client shuts down, after which nothing more is buffered.
     is_ending: bool,
     permits: Permits,

@@ -11,8 +11,8 @@ use std::mem;
 use std::sync::Arc;
 
 use protocol::namespace::{
-    Access, AwaitNotices, AwaitRecall, Exchange, Grant, Hold, HoldId, Intent, LEASE_TIME, Notices, Permit,
-    PermitId, Refusal, Usage,
+    Access, AwaitNotices, AwaitRecall, Body, Describe, Exchange, Grant, Hold, HoldId, Inode, Intent,
+    LEASE_TIME, Notices, Permit, PermitId, Refusal, Usage,
 };
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::time::{sleep, timeout};
@@ -310,6 +310,12 @@ impl Session {
         if grant == Grant::AfterRecall && others_may_buffer && !usage.write_only {
             self.patient.call(AwaitRecall(file)).await?;
         }
+        // Others may have truncated the file since it was opened. If writes are lost, that must not seem to have come after.
+        if matches!(grant, Grant::Permit(_))
+            && let Ok(Inode { body: Body::File(contents), .. }) = self.patient.call(Describe(file)).await?
+        {
+            self.file(file).inspect(|file| file.learn(contents.generation, contents.mtime_order));
+        }
         let state = &mut *self.state.lock();
         if state.lease == Some(lease)
             && let Some(permit) = state.permit_under(file, hold)
@@ -333,6 +339,7 @@ impl Handle {
 
     /// Adds to what this descriptor is used for. Unless it is disjoint, that waits for the buffers of other clients.
     pub(crate) async fn declare_access(&self, access: Access) -> Result<()> {
+        self.review_losses().await;
         self.redeclare(|permit, descriptor| {
             let writes = access.includes(Access::WRITE);
             permit.readers.extend((!(writes && permit.is_disjoint)).then_some(descriptor));

@@ -221,9 +221,13 @@ fn a_loss_fails_every_open_descriptor_or_else_the_next_one() {
         for file in [&first, &second] {
             assert!(file.write(0, b"more").await.is_err() && file.sync().await.is_err());
         }
-        client.open_path("open").await.unwrap().sync().await.expect("the loss has been reported");
         assert!(client.open_path("closed").await.unwrap().sync().await.is_err());
-        client.open_path("closed").await.unwrap().sync().await.expect("the loss has been reported");
+        for name in ["open", "closed"] {
+            let later = client.open_path(name).await.unwrap();
+            assert!(later.sync().await.is_err());
+            later.write(0, b"back").await.expect("the loss has been reported");
+            later.sync().await.expect("it has been written again");
+        }
     });
 }
 
@@ -259,7 +263,8 @@ fn writes_that_are_unsent_when_the_lease_lapses_are_reported_lost_and_never_land
         }
         drop((file, second));
         sleep(seconds(60)).await;
-        assert_eq!(client.open_path("f").await.unwrap().read(0, 100).await.unwrap(), "Synced");
+        assert!(client.open_path("f").await.unwrap().read(0, 100).await.is_err());
+        assert_eq!(other.read(0, 100).await.unwrap(), "Synced");
         client.shutdown().await;
         assert_eq!(other.read(0, 100).await.unwrap(), "Synced");
     });

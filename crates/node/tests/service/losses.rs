@@ -3,7 +3,8 @@
 use client::namespace::{
     LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, Permissions, ROOT, RenameMode,
 };
-use client::{Client, Handle, Options};
+use client::{Buffering, Client, Handle, Options};
+use protocol::guest::Right;
 use tokio::time::sleep;
 
 use crate::site::{Site, await_leader, scenario, seconds};
@@ -61,8 +62,10 @@ fn errors_that_may_be_ignored_do_not_use_up_the_report_of_a_loss() {
         drop(file);
         assert!(reopen(&client).await.drain().await.is_err() && client.sync_all().await.is_err());
         assert!(reopen(&client).await.sync().await.is_err());
-        reopen(&client).await.sync().await.expect("a sync has reported it");
-        client.sync_all().await.expect("a sync has reported it");
+        assert!(reopen(&client).await.sync().await.is_err() && client.sync_all().await.is_err());
+        reopen(&client).await.write(5, b"back").await.unwrap();
+        reopen(&client).await.sync().await.expect("it has been written again");
+        client.sync_all().await.expect("it has been written again");
     });
 }
 
@@ -123,7 +126,8 @@ fn no_read_passes_over_lost_bytes_but_the_rest_can_be_read() {
         assert_eq!(later.read(0, 5).await.unwrap(), "saved");
         assert!(later.read(0, 100).await.is_err());
         assert!(later.sync().await.is_err(), "a read does not use up the report");
-        assert_eq!(reopen(&client).await.read(0, 100).await.unwrap(), "saved");
+        assert!(reopen(&client).await.read(0, 100).await.is_err(), "nor does a sync");
+        assert_eq!(file.read(0, 5).await.unwrap(), "saved");
     });
 }
 
@@ -142,4 +146,89 @@ fn an_unlock_fails_if_the_writes_under_the_lock_were_lost() {
             }
         });
     }
+}
+
+/// Whether a new descriptor can read the whole file, sync it, unlock it and bypass the mount, and the file can be moved.
+async fn is_sound(client: &Client) -> bool {
+    let (file, family, owner) = (reopen(client).await, LockFamily::Whole, LockOwner(1));
+    let mode = LockMode::Exclusive;
+    file.lock(Lock { family, owner, mode, range: Lock::EVERYTHING, pid: 0, uid: 0 }).await.unwrap();
+    let outcomes = [
+        file.unlock(family, owner, Lock::EVERYTHING).await.is_ok(),
+        file.pass(0, Right::Read).is_some(),
+        file.read(0, 100).await.is_ok(),
+        file.sync().await.is_ok(),
+        client.sync_all().await.is_ok(),
+    ];
+    let is_published = can_publish(client).await;
+    assert_eq!(outcomes, [is_published; 5]);
+    is_published
+}
+
+#[test]
+fn a_loss_outlasts_failed_syncs_appends_and_truncates_that_leave_its_bytes() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        lose_a_write(site, &file).await;
+        let id = file.id();
+        assert!(file.sync().await.is_err());
+        drop(file);
+        assert!(!is_sound(&client).await);
+        reopen(&client).await.append(b"a later line").await.unwrap();
+        assert!(!is_sound(&client).await, "an append is no second attempt");
+        client.truncate(id, 50).await.unwrap();
+        let other = site.client("b").await;
+        other.truncate(id, 40).await.unwrap();
+        assert!(!is_sound(&client).await);
+        client.truncate(id, 7).await.unwrap();
+        assert!(!is_sound(&client).await);
+        reopen(&client).await.write(5, b"lo").await.unwrap();
+        assert!(is_sound(&client).await);
+    });
+}
+
+#[test]
+fn a_second_attempt_on_another_node_that_empties_the_file_starts_afresh() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        lose_a_write(site, &file).await;
+        let (id, early) = (file.id(), reopen(&client).await);
+        drop(file);
+        let again = site.client("b").await.open_truncated(id).await.unwrap();
+        again.write(0, b"all of it again").await.unwrap();
+        assert_eq!(early.read(0, 100).await.unwrap(), "all of it again");
+        assert!(is_sound(&client).await);
+    });
+}
+
+#[test]
+fn a_truncate_from_before_the_loss_is_not_taken_for_a_second_attempt() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        let other = site.client("b").await;
+        other.truncate(file.id(), 0).await.unwrap();
+        while file.buffering() != Buffering::Exclusive {
+            sleep(seconds(1)).await;
+        }
+        lose_a_write(site, &file).await;
+        assert!(file.sync().await.is_err());
+        assert!(!is_sound(&client).await);
+    });
+}
+
+#[test]
+fn a_directory_is_not_moved_while_an_open_file_in_it_has_writes_that_will_be_lost() {
+    scenario(async |site| {
+        await_leader(&site.cluster(5).await, "m0").await;
+        let options = Options { buffered: true, deadline: seconds(5), ..Options::default() };
+        let client = site.client_with("a", options).await;
+        client.mkdir(ROOT, b"new", Permissions::default()).await.unwrap();
+        let file = client.create_path("new/file", OpenOptions::default()).await.unwrap();
+        for server in ["s0", "s1", "s2", "s3", "s4"] {
+            site.world.cut(&site.world.node("a"), &site.world.node(server));
+        }
+        file.write(0, b"lost").await.unwrap();
+        let moved = client.rename(ROOT, b"new", ROOT, b"good", RenameMode::Replace).await;
+        assert!(matches!(moved, Err(client::Error::Lost(_))), "{moved:?}");
+    });
 }

@@ -96,7 +96,10 @@ fn a_shell_that_ignores_a_loss_cannot_sync_read_or_rename_the_file() {
     cluster.wait_healthy().unwrap();
     assert_eq!(errno(fs::read(&new)), Some(libc::EIO));
     assert_eq!(errno(open(&new).seek(SeekFrom::End(0))), Some(libc::EIO));
-    assert_eq!(errno(open(&new).sync_all()), Some(libc::EIO));
+    for _ in 0..2 {
+        assert_eq!(errno(open(&new).sync_all()), Some(libc::EIO));
+        assert_eq!(errno(fs::read(&new)), Some(libc::EIO));
+    }
     assert_eq!(errno(fs::rename(&new, &good)), Some(libc::EIO));
     assert_eq!(fs::read(&elsewhere).unwrap(), b"good");
 

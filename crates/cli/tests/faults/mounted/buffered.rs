@@ -126,7 +126,8 @@ fn a_node_that_is_cut_off_past_its_lease_reports_its_lost_writes_and_overwrites_
     assert_eq!([new.write(4, b'c'), new.call("close")], [0, 0]);
     trial.wiring().mend()?;
     assert_eq!([old.call("sync"), old.call("close")], [EIO; 2]);
-    assert_eq!([fs::read(&paths[0])?, fs::read(&paths[1])?], [b"cccc"; 2]);
+    assert_eq!(fs::read(&paths[0]).map_err(|error| error.raw_os_error()), Err(Some(EIO)));
+    assert_eq!(fs::read(&paths[1])?, b"cccc");
     Ok(())
 }
 

@@ -96,10 +96,22 @@ impl Handle {
     }
 
     /// Returns once every write that has returned on this client is on the servers. If a buffered write has been
-    /// lost, this and every later call through this descriptor fail.
+    /// lost, it fails: see [`super::losses`].
     pub async fn sync(&self) -> Result<()> {
         self.buffer().drain().await;
-        self.buffer().losses(|losses| losses.report(self.0.watch.opened))
+        self.review_losses().await;
+        self.buffer().losses(|losses| losses.report(self.0.watch.opened))?;
+        self.check_read(WHOLE_FILE)
+    }
+
+    /// Fails if the file lacks buffered writes, whichever descriptor made them.
+    pub(in crate::session) async fn check_whole(&self) -> Result<()> {
+        self.review_losses().await;
+        self.check_read(WHOLE_FILE)
+    }
+
+    pub(in crate::session) async fn review_losses(&self) {
+        self.buffer().review_losses(self.file()).await;
     }
 
     /// The same, for a call whose error may be ignored, such as `close`. The next descriptor will get it too.
@@ -138,12 +150,14 @@ impl Handle {
 
     /// The size, with the buffered bytes.
     pub async fn measure(&self) -> Result<Measure> {
+        self.review_losses().await;
         let measure = self.0.watch.session.measure_with(self.buffer(), || self.file().measure()).await?;
         self.check_size(measure.size).map(|()| measure)
     }
 
     /// The same, but see [`File::measure_by_proxy`].
     pub async fn measure_by_proxy(&self) -> Result<Measure> {
+        self.review_losses().await;
         let measure =
             self.0.watch.session.measure_with(self.buffer(), || self.file().measure_by_proxy()).await?;
         self.check_size(measure.size).map(|()| measure)
@@ -157,6 +171,7 @@ impl Handle {
     /// The same, but see [`File::read_parts`].
     pub async fn read_parts(&self, offset: u64, len: usize) -> Result<Vec<Bytes>> {
         if self.is_unbuffered() {
+            self.review_losses().await;
             let parts = self.file().read_parts(offset, len).await?;
             return self
                 .check_read(observed(offset, len, parts.iter().map(Bytes::len).sum()))
@@ -170,13 +185,14 @@ impl Handle {
 
     /// Fills `out`, unless the file ends first. Returns how much was read.
     pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
+        self.review_losses().await;
         let read = self.read_despite_losses(offset, out).await?;
         self.check_read(observed(offset, out.len(), read)).map(|()| read)
     }
 
     /// For the end of a read, because a write may be lost while it waits.
     fn check_read(&self, range: Range<u64>) -> Result<()> {
-        let is_allowed = self.buffer().losses(|losses| losses.allows_read(self.0.watch.opened, &range));
+        let is_allowed = self.buffer().losses(|losses| losses.allows_read(&range));
         if is_allowed { Ok(()) } else { Err(Error::Lost(self.id())) }
     }
 
@@ -336,6 +352,10 @@ impl Handle {
         // Both are declared before the guard, so that they are dropped after the lock is released.
         let (mut changes, mut spare) = (self.begin_changes(bytes.len())?, Vec::new());
         let mut state = buffer.state.lock();
+        // An append must not pass for a second attempt at the lost bytes, and once it is buffered nothing tells them apart.
+        if state.losses.has_spoilt_file() {
+            return Ok(Offer::NotAllowed);
+        }
 
         let Some(offset) = offset.or_else(|| state.known_size()) else {
             return Ok(if state.can_know_size() { Offer::SizeUnknown } else { Offer::NotAllowed });
@@ -370,7 +390,9 @@ impl Handle {
         if state.buffering == Buffering::WriteOnly {
             state.shared = state.accepted;
         }
-        state.written = Timestamp(session.host.wall_nanos().max(self.learnt().1.0.saturating_add(1)));
+        let (generation, after) = self.learnt();
+        state.generation = generation;
+        state.written = Timestamp(session.host.wall_nanos().max(after.0.saturating_add(1)));
         state.outdate_reads(&range);
         let needs_sender = !mem::replace(&mut state.has_sender, true);
         drop(state);

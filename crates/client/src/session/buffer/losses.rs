@@ -5,13 +5,15 @@
 //!
 //! | call | fails |
 //! |---|---|
-//! | Any through a descriptor that was open at the loss | for good |
-//! | A write, sync, close or unlock through a later one, and a read of the lost bytes | if it was opened before a sync had reported the loss |
-//! | A rename or a link | until a sync has reported the loss and the bytes have been written again |
+//! | A write, sync, close or unlock through a descriptor that was open at the loss | for good |
+//! | The same through a later one | if it was opened before a sync had reported the loss |
+//! | Any sync, unlock, rename or link, and any read of the lost bytes | until this client has written them again or cut them off |
 //!
-//! A truncate to nothing ends all but the first, and so does deleting the file.
+//! A truncate to nothing, by any client, ends all but the first, and so does deleting the file.
 
 use std::ops::Range;
+
+use protocol::Generation;
 
 use crate::{Error, Result};
 
@@ -25,6 +27,8 @@ pub(in crate::session) struct Losses {
     erased: u64,
     /// The bytes that have not been written again.
     ranges: Vec<Range<u64>>,
+    /// The file's latest truncate when the last of them was written.
+    generation: Generation,
 }
 
 /// The losses as they were when a descriptor was opened, like a sample of Linux's `errseq_t`.
@@ -35,17 +39,19 @@ pub(in crate::session) struct Sample {
 }
 
 impl Losses {
-    pub fn add(&mut self, error: Error, ranges: impl IntoIterator<Item = Range<u64>>) {
+    pub fn add(
+        &mut self,
+        error: Error,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+        generation: Generation,
+    ) {
         (self.count, self.latest, self.is_unreported) = (self.count + 1, Some(error), true);
         self.ranges.extend(ranges);
+        self.generation = self.generation.max(generation);
     }
 
     pub fn sample(&self) -> Sample {
         Sample { count: self.count, was_unreported: self.is_unreported }
-    }
-
-    pub fn is_unreported(&self) -> bool {
-        self.is_unreported
     }
 
     /// Whether the file lacks bytes that were written to it.
@@ -53,7 +59,7 @@ impl Losses {
         self.is_unreported || !self.ranges.is_empty()
     }
 
-    /// Whether a descriptor may write, sync, close and unlock.
+    /// Whether a descriptor may write and close.
     pub fn check(&self, opened: Sample) -> Result<()> {
         let fails = self.count > opened.count || opened.was_unreported && self.erased < opened.count;
         self.latest.clone().filter(|_| fails).map_or(Ok(()), Err)
@@ -64,17 +70,26 @@ impl Losses {
         self.check(opened).inspect_err(|_| self.is_unreported = false)
     }
 
-    /// Whether a descriptor may be told what the file holds in `range`.
-    pub fn allows_read(&self, opened: Sample, range: &Range<u64>) -> bool {
-        let overlaps = |lost: &Range<u64>| lost.start < range.end && range.start < lost.end;
-        self.count == opened.count && !(opened.was_unreported && self.ranges.iter().any(overlaps))
+    /// Whether anyone may be told what the file holds in `range`.
+    pub fn allows_read(&self, range: &Range<u64>) -> bool {
+        !self.ranges.iter().any(|lost| lost.start < range.end && range.start < lost.end)
     }
 
-    /// A write or a truncate has replaced these bytes. Before the report, it may have been older than the lost writes.
+    /// An unbuffered write has replaced these bytes. Before the report, it may have been older than the lost writes.
     pub fn replace(&mut self, range: &Range<u64>) {
-        if self.is_unreported || self.ranges.is_empty() {
-            return;
+        if !self.is_unreported {
+            self.forget(range);
         }
+    }
+
+    /// The servers say that the file was last emptied by the truncate that began this generation.
+    pub fn note_emptied_in(&mut self, generation: Generation) {
+        if generation > self.generation {
+            self.truncate(0);
+        }
+    }
+
+    fn forget(&mut self, range: &Range<u64>) {
         let around =
             |lost: &Range<u64>| [lost.start..lost.end.min(range.start), lost.start.max(range.end)..lost.end];
         self.ranges = self.ranges.iter().flat_map(around).filter(|rest| !rest.is_empty()).collect();
@@ -84,6 +99,6 @@ impl Losses {
         if size == 0 {
             (self.erased, self.is_unreported) = (self.count, false);
         }
-        self.replace(&(size..u64::MAX));
+        self.forget(&(size..u64::MAX));
     }
 }

@@ -28,12 +28,13 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::Timestamp;
 use protocol::namespace::Refusal;
+use protocol::{Generation, Timestamp};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use cache::Cache;
 use losses::Losses;
@@ -41,7 +42,10 @@ pub(super) use losses::Sample;
 pub(super) use memory::Memory;
 use runs::{Runs, Waiting};
 
-use crate::{Error, Result};
+use crate::{Error, File, Result};
+
+/// How long to try to find out whether a file that lacks writes has been emptied. Without an answer it still lacks them.
+const REVIEW_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Every byte of a file.
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -79,6 +83,8 @@ struct State {
     written: Timestamp,
     /// The same by the monotonic clock.
     last_write: Option<Instant>,
+    /// The file's latest truncate at that time. No other client can truncate it while this one has a permit.
+    generation: Generation,
     has_sender: bool,
     /// Runs that will never be sent. The sender drops them, because it can do so with no lock held.
     discarded: Vec<Waiting>,
@@ -178,7 +184,7 @@ impl State {
     /// batch would hold up `close` for another deadline.
     fn fail(&mut self, error: Error, record: Option<Range<u64>>) {
         let waiting = self.runs.waiting.iter().map(|(&start, run)| start..start + run.bytes.len() as u64);
-        self.losses.add(error, waiting.chain(record));
+        self.losses.add(error, waiting.chain(record), self.generation);
         self.discarded.extend(mem::take(&mut self.runs.waiting).into_values());
         self.size.stop_tracking();
     }
@@ -263,6 +269,20 @@ impl Buffer {
 
     pub(super) fn losses<T>(&self, work: impl FnOnce(&mut Losses) -> T) -> T {
         work(&mut self.state.lock().losses)
+    }
+
+    /// Whether the file lacks writes that returned here.
+    pub(super) fn is_spoilt(&self) -> bool {
+        self.state.lock().losses.has_spoilt_file()
+    }
+
+    /// Forgets the losses if another client has emptied the file since, as a job does that starts again elsewhere.
+    pub(super) async fn review_losses(&self, file: &File) {
+        if self.is_spoilt()
+            && let Ok(Ok(generation)) = Box::pin(timeout(REVIEW_TIME_MAX, file.emptied_in())).await
+        {
+            self.state.lock().losses.note_emptied_in(generation);
+        }
     }
 
     /// Fails if a descriptor that was `opened` then has a loss to tell of.

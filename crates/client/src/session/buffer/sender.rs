@@ -151,10 +151,7 @@ impl State {
         self.last_progress = Some(Instant::now());
         let range = offset..offset + bytes.len() as u64;
         match outcome {
-            Ok(()) => {
-                self.size.at_least = self.size.at_least.max(range.end);
-                self.losses.replace(&range);
-            }
+            Ok(()) => self.size.at_least = self.size.at_least.max(range.end),
             Err(error) => self.fail(error, Some(range)),
         }
     }
