@@ -22,4 +22,4 @@ and many files share the wait. The writes stay in the buffer: other nodes' opens
 ## Cost
 
 While the cluster is stuck, a process that never closed or synced a file may be gone before its bytes are on disk. A caller outside the mount's process namespace
-cannot be seen to exit, and still waits until the deadline.
+cannot be seen to exit, and still waits until the deadline: that is one of the cases of D17, which is open.

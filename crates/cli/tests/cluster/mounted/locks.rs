@@ -78,6 +78,31 @@ fn a_flock_is_free_on_another_node_once_its_last_close_has_returned_and_not_befo
     succeed(Command::new("perl").args(["-MPOSIX", "-e", script]).args([here, there]));
 }
 
+/// The mount is stopped so that it loses the race every time.
+#[test]
+#[should_panic(expected = "C12: a flock outlived its file's last reference")]
+fn known_bug_c12_a_flock_outlives_the_unmapping_of_its_file() {
+    let cluster = launch(&["--no-block-device"]);
+    let [here, there] = on_both(&cluster, "file");
+    let other = open(&there);
+    let script = r#"
+        ($path, $mmap, $munmap) = @ARGV;
+        open(HERE, "+<", $path) && flock(HERE, 2) or die;
+        ($start = syscall($mmap + 0, 0, 1, 1, 2, fileno(HERE), 0)) != -1 or die;
+        close(HERE); syswrite(STDOUT, "\n"); <STDIN>;
+        syscall($munmap + 0, $start, 1) == 0 or die"#;
+    let mut perl = Command::new("perl");
+    perl.args(["-e", script]).arg(here).args([libc::SYS_mmap, libc::SYS_munmap].map(|call| call.to_string()));
+    let mut holder = perl.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(holder.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(is_locked(&other), "the mapping keeps the lock");
+    cluster.pause(Node::Mount(0)).unwrap();
+    let (status, is_held) = (holder.wait().unwrap(), is_locked(&other));
+    cluster.resume(Node::Mount(0));
+    assert!(status.success());
+    assert!(!is_held, "C12: a flock outlived its file's last reference");
+}
+
 #[test]
 fn a_counter_that_is_updated_under_a_lock_loses_nothing() {
     let paths = on_both(&HEALTHY, "counter");
