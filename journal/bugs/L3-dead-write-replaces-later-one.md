@@ -26,16 +26,25 @@ The model (S8) showed that this alone is not enough, and that three more rules a
 For (d), an exclusive buffer was already safe, since the next open waits for it. Under `--disjoint` the next job need wait for nothing. So a killed process now waits
 for that buffer as an exiting one does. If it stalls for 5 s, what is left is stored only where it overwrites nothing, and is otherwise reported as lost.
 
+A review found two holes, both closed:
+
+- An append keeps its generation, so it ignored a highest version from a later one, and with it a dead write's intent. Beside a truncate that made the file longer, the dead
+  record then replaced the append. A later generation is now named with the highest counter around, which the append goes above.
+- A dead first attempt could take the place of a later writer's intent, and then find the range vacant if it was sent again. Its own intent now occupies the range too.
+  This was shown only on the table of intents.
+
 Two things are impossible. A job that nobody has seen die cannot be told from a live one. And a dead write may appear late where nobody has written
 since: to prevent that, every read would have to fence it. [SEMANTICS.md](../../docs/SEMANTICS.md#writes-that-failed) says both.
 
 ## Test
 
 `dead_writers::` in `crates/sim` (five codes) and in `crates/node/tests/service`. The sabotages `SkipIntent`, `ForgetIntents` and `WriteForDeadCaller` are caught.
+On real mounts, `the_disjoint_buffer_of_a_dead_process_…` kills a process or lets it exit, and fails if either wait is taken out.
 In the model, `dead-writer-*` pass, and each of eight weaker rules fails S8. An exhaustive run with a replacement and three epochs at 2+2 did not finish;
 random walks cover that.
 
 Scenarios that cut a writer off before an overwrite no longer sent its record. They now strike between its rounds (`after_intent` in `sim/src/traps.rs`).
+On real mounts, `late_calls.rs` and `doubts.rs` write where nothing has been written. At 1+2 even that stops at the intent, so there `doubts.rs` tests only the wait for the server.
 
 ## Cost
 

@@ -204,7 +204,8 @@ impl Writer {
                 return Err(Error::Overtaken.into());
             }
             if draft.precedes(heard.highest) {
-                heard.highest = Version::default();
+                let counter = heard.highest_counter.saturating_add(1);
+                heard.highest = Version { counter, ..header.version };
             }
             Ok::<_, Stop>(heard)
         };
@@ -312,6 +313,8 @@ pub(crate) struct Heard {
     /// The highest versions that any acknowledgement named.
     highest: Version,
     floor: Version,
+    /// For a record that cannot rise to `highest`: see [`Version::highest_of`].
+    highest_counter: u64,
     /// Whether the range has another record or intent. Only the first round of a write can tell.
     overwrites: bool,
     /// Whether those that took the record are a quorum by themselves.
@@ -350,6 +353,7 @@ async fn send(
     let mut heard = Heard {
         highest: acks().map(|ack| ack.highest).max().unwrap_or_default(),
         floor: acks().map(|ack| ack.floor).max().unwrap_or_default(),
+        highest_counter: acks().map(|ack| ack.highest.counter).max().unwrap_or_default(),
         overwrites: acks().any(|ack| ack.overwrites),
         is_complete: takers.completes_write(roster.group.code),
         holders: Acks::new(),

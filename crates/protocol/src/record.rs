@@ -23,6 +23,20 @@ pub struct Version {
     pub writer: WriterId,
 }
 
+impl Version {
+    /// The highest of `others`, as it is named to the writer of this version.
+    ///
+    /// An append stays in its generation even if there is a later one. So that it can still go above the versions of its
+    /// own, a later generation comes with a counter that is no lower than any of theirs.
+    pub fn highest_of(self, others: impl Iterator<Item = Self> + Clone) -> Self {
+        let mut highest = others.clone().max().unwrap_or_default();
+        if highest.generation > self.generation {
+            highest.counter = others.filter(|&it| it > self).map(|it| it.counter).fold(0, u64::max);
+        }
+        highest
+    }
+}
+
 /// Describes the part of one write that falls in one chunk.
 ///
 /// A record with no bytes covers nothing, but the file still reaches to its end: that is `fallocate`.

@@ -167,7 +167,7 @@ pub struct Ack {
     /// The member's standing.
     pub standing: Standing,
     /// No cut that it knows, and no record that it knows to overlap this one, is above both this version and the record's own.
-    /// Intents count too, except for [`WriteMode::Unconditional`].
+    /// Intents count too, except for [`WriteMode::Unconditional`]. See also [`Version::highest_of`].
     pub highest: Version,
     /// The chunk's floor.
     pub floor: Version,

@@ -39,12 +39,12 @@ pub(crate) struct Intents {
 }
 
 impl Intents {
-    /// The highest version of the other intents that overlap a record, if there are any.
+    /// The highest version of the intents that overlap a record, if there are any. Its own counts too, because that may
+    /// have replaced another.
     pub(crate) fn highest_beside(&self, header: &Header) -> Option<Version> {
         let (intents, range) = (self.by_chunk.get(&(header.file, header.chunk()))?, header.range());
-        let is_own = |intent: &Intent| intent.version == header.version && intent.range == range;
-        let others = intents.iter().filter(|it| overlap(&it.range, &range).is_some() && !is_own(it));
-        others.map(|intent| intent.version).max()
+        let versions = intents.iter().filter(|it| overlap(&it.range, &range).is_some()).map(|it| it.version);
+        versions.clone().next().map(|_| header.version.highest_of(versions))
     }
 
     /// Remembers an intent, unless its user has `limit` of them already.
@@ -117,6 +117,15 @@ mod tests {
         assert_eq!([0..10, 0..11, 20..30].map(|range| highest(&intents, range)), [None, Some(5), None]);
         intents.forget_implied(&header(1, 5, 10..20));
         assert!(intents.by_chunk.is_empty() && intents.per_user.is_empty());
+    }
+
+    /// Otherwise a dead writer's first attempt, sent twice, could be stored above a later write.
+    #[test]
+    fn a_range_is_not_vacant_for_a_record_whose_intent_has_replaced_another() {
+        let (mut intents, dead) = (Intents::default(), header(1, 9, 0..30));
+        intents.note(&header(1, 5, 10..20), 9).unwrap();
+        intents.note(&dead, 9).unwrap();
+        assert!(intents.highest_beside(&dead).is_some());
     }
 
     #[test]

@@ -560,7 +560,8 @@ impl Member {
             return Ok(None);
         }
         let (highest, floor) = book.versions_around(header)?;
-        let (standing, highest) = (self.word(), highest.max(rival.unwrap_or_default()));
+        let (standing, highest) =
+            (self.word(), header.version.highest_of(rival.into_iter().chain([highest])));
         let ack = Ack { standing, highest, floor, receipt: Receipt::default(), is_intent: true, overwrites };
         // An intent can arrive after its record, which then stands for it.
         let noted =

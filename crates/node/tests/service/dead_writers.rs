@@ -2,8 +2,11 @@
 
 use client::namespace::{Access, OpenOptions, ROOT, Striping};
 use client::{Buffering, Client, Handle};
+use futures::future::{join, join_all};
+use simhost::Latency;
 use tokio::time::{sleep, timeout};
 
+use crate::late_truncates::{OLD, Scene};
 use crate::site::{Site, await_leader, scenario, seconds};
 
 const SERVERS: [&str; 5] = ["s0", "s1", "s2", "s3", "s4"];
@@ -79,5 +82,64 @@ fn an_append_whose_caller_has_gone_does_not_land_over_a_later_write() {
         servers.iter().for_each(|server| site.world.mend(server, &machine));
         sleep(seconds(30)).await;
         assert_eq!(next.read(0, 100).await.unwrap(), "old next");
+    });
+}
+
+/// The dead writer's clock is ahead. Its intent is on the servers, and its record arrives after the append has returned.
+#[test]
+fn a_dead_write_does_not_replace_a_later_append_that_raced_with_a_truncate() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let (truncater, end) = (site.client("truncater").await, OLD.len() as u64);
+        let servers = SERVERS.map(|name| site.world.node(name));
+        site.world.node("b").set_link_latency(Some(Latency { usual: 30, slow_share: 0.0, slow: 0 }));
+        let mut raced = 0;
+        for millis in (0..400).step_by(20) {
+            scene.empty(0).await.unwrap();
+            // After an overwrite, the next write begins with an intent.
+            for _ in 0..2 {
+                scene.dying.write(0, OLD).await.unwrap();
+            }
+            scene.machine.set_clock_error(3_600_000 * (millis as i64 + 1));
+            servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
+            let hold_up_record = async {
+                sleep(seconds(1) / 10).await;
+                servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
+                servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
+            };
+            let write = timeout(seconds(1) / 2, scene.dying.write(end, b"DEAD"));
+            assert!(join(write, hold_up_record).await.0.is_err());
+
+            let truncate = async {
+                sleep(seconds(millis) / 1000).await;
+                truncater.truncate(scene.dying.id(), 40).await.unwrap();
+            };
+            let offset = join(scene.next.append(b"line"), truncate).await.0.unwrap();
+            servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
+            sleep(seconds(5)).await;
+            assert_eq!(scene.next.read(offset, 4).await.unwrap(), "line", "after {millis} ms");
+            raced += usize::from(offset == end);
+        }
+        assert!((1..20).contains(&raced), "the truncate must come before some appends, and after others");
+    });
+}
+
+#[test]
+fn intents_that_dead_writers_leave_behind_bring_a_new_epoch_before_they_stop_their_user() {
+    scenario(async |site| {
+        site.pile_limit = 8;
+        let scene = Scene::set(site).await;
+        let servers = SERVERS.map(|name| site.world.node(name));
+        for round in 0..3 {
+            for _ in 0..2 {
+                timeout(seconds(5), scene.dying.write(0, OLD)).await.expect("it is at the limit").unwrap();
+            }
+            servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
+            let writes = join_all((0..5).map(|nth| scene.dying.write(100 + 10 * round + nth, b"D")));
+            assert!(timeout(seconds(1), writes).await.is_err());
+            servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
+            sleep(seconds(65)).await;
+        }
+        assert_eq!(scene.contents().await, OLD, "only intents were sent");
     });
 }

@@ -27,7 +27,8 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
     for seed in seeds {
         println!("seed {seed}");
         let run = simhost::run(seed, tracing, async |world| {
-            let mut site = Site { world, nodes: BTreeMap::new(), clients: 0 };
+            let pile_limit = Tuning::default().store.pile_limit;
+            let mut site = Site { world, nodes: BTreeMap::new(), clients: 0, pile_limit };
             timeout(seconds(3600), test(&mut site)).await.expect("the scenario got stuck");
         });
         run.outcome.expect("the scenario ran to its end");
@@ -38,6 +39,8 @@ pub struct Site {
     pub world: World,
     pub nodes: BTreeMap<String, Daemon>,
     clients: u32,
+    /// For the servers that are started from now on.
+    pub pile_limit: usize,
 }
 
 fn key() -> ClusterKey {
@@ -60,6 +63,7 @@ impl Site {
             tuning.voter.vault = vault::Options::tiny();
             tuning.voter.snapshot_every = 32;
             tuning.store.vault = vault::Options::tiny();
+            tuning.store.pile_limit = self.pile_limit;
             let (listen, meta) = (address.clone(), addresses(known));
             let config = Config {
                 dir: "/node".into(),

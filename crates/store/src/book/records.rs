@@ -386,7 +386,7 @@ impl Book<'_, '_> {
         let unseen = (is_partial && !sabotaged(Sabotage::TrustPartialScan)).then_some(summary.highest);
         Ok(Surroundings {
             is_partial,
-            highest: versions.chain(unseen).max().unwrap_or_default(),
+            highest: header.version.highest_of(versions.chain(unseen)),
             floor: summary.floor.map(|(version, _)| version).unwrap_or_default(),
             // A record with no bytes only sets the size, and the next cut sets it anew.
             covered: if part.is_empty() { was_cut } else { left.is_empty() },
