@@ -45,6 +45,10 @@ impl Job {
         Ok(Job { ranks, slab: mebibytes * MIB / RANKS as u64 + 4099 })
     }
 
+    pub fn ranks(&self) -> usize {
+        self.ranks.len()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.slab * self.ranks.len() as u64
     }
@@ -55,9 +59,16 @@ impl Job {
 
     /// Fails with the first error that any rank meets.
     pub fn checkpoint(&mut self, name: &str) -> Result<()> {
+        self.checkpoint_at(name, 0, || {})
+    }
+
+    /// The same, with the first slab at `base`. Each rank calls `opened` before its first write.
+    pub fn checkpoint_at(&mut self, name: &str, base: u64, opened: impl Fn() + Sync) -> Result<()> {
         let slab = self.slab;
         let write_slab = |rank: &mut Recorder, start: u64| {
-            let file = rank.create(name, false)?.context("a rank cannot open the checkpoint")?;
+            let file = rank.create(name, false);
+            opened();
+            let file = file?.context("a rank cannot open the checkpoint")?;
             for offset in (0..slab).step_by(MIB as usize) {
                 succeeded(rank.write(&file, start + offset, MIB.min(slab - offset))?)?;
             }
@@ -65,8 +76,9 @@ impl Job {
         };
         thread::scope(|scope| {
             let ranks = self.ranks.iter_mut().zip(0..);
-            let ranks: Vec<_> =
-                ranks.map(|(rank, index)| scope.spawn(move || write_slab(rank, index * slab))).collect();
+            let ranks: Vec<_> = ranks
+                .map(|(rank, index)| scope.spawn(move || write_slab(rank, base + index * slab)))
+                .collect();
             ranks.into_iter().try_for_each(|rank| rank.join().expect("a rank panicked"))
         })
     }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::sync::Barrier;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
@@ -28,19 +29,27 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
     let mut holders = [trial.recorder(0)?, trial.recorder(1)?];
     let held = holders.iter_mut().map(|holder| holder.create("interrupted", false));
     let held = held.collect::<Result<Vec<_>>>()?;
-    Job::new(&mut trial, 32)?.checkpoint("interrupted")?;
+    let mut first = Job::new(&mut trial, 32)?;
+    first.checkpoint("interrupted")?;
+    // An overwrite would stall at its intent, and store nothing. So these slabs lie beyond the first ones. And every
+    // rank opens the file first, because an open waits for a stalled write that decides the size.
     let mut job = Job::new(&mut trial, 64)?;
+    let (base, gate) = (first.bytes(), Barrier::new(job.ranks() + 1));
+    let await_pause = || (0..2).for_each(|_| _ = gate.wait());
     trial.excusing_errors(|trial| {
-        others.iter().try_for_each(|&node| trial.cluster.pause(node))?;
         thread::scope(|scope| {
-            scope.spawn(|| job.checkpoint("interrupted"));
+            scope.spawn(|| job.checkpoint_at("interrupted", base, await_pause));
+            gate.wait();
+            let paused = others.iter().try_for_each(|&node| trial.cluster.pause(node));
+            gate.wait();
+            paused?;
             let stalled = await_stalled(trial);
             trial.cluster.kill_all(trial.cluster.plan().nodes())?;
             stalled
         })?;
         trial.kill_load()
     })?;
-    drop((job, held));
+    drop((first, job, held));
     let absent = voters[0];
     trial
         .cluster
@@ -84,6 +93,7 @@ fn use_all_the_rest(trial: &mut Trial, absent: Node) -> Result<()> {
     }
     assert_eq!(ranges_in_doubt(trial, "finished")?, []);
     let doubts = ranges_in_doubt(trial, "interrupted")?;
+    println!("{} writes are in doubt", doubts.len());
     let first = doubts.first().context("no write is in doubt")?.clone();
 
     let mut user = trial.recorder(1)?;

@@ -24,7 +24,8 @@ struct Holder(Child);
 
 impl Holder {
     fn start(path: &Path, lock: &str, call: &str) -> Result<Self> {
-        fs::write(path, OLD)?;
+        // The holder writes into the hole. An overwrite would be held up at its intent, and never send its record.
+        File::create(path)?.write_all_at(OLD, OLD.len() as u64)?;
         let script = format!(
             r#"open($locked, "+<", $ARGV[0]) and open($other, "+<", $ARGV[0]) or die; {lock};
                $| = 1; print "locked\n"; <STDIN>; {call}; die "the call was not held up""#
