@@ -237,6 +237,43 @@ fn a_fallocate_in_doubt_is_filled_in_with_no_operator() {
     }
 }
 
+/// Before a file's first write to another group, its first group is told so. The power fails when that has reached some members.
+#[test]
+fn a_crash_while_a_spill_is_announced_holds_up_nothing_and_hides_no_later_write() {
+    for (code, count, reached) in [("2+2", 5, 1), ("2+2", 5, 2), ("4+2", 6, 1), ("4+2", 7, 2), ("4+2", 7, 4)]
+    {
+        let plan = |dice: &Dice| Plan { span: 20_000, ..plan(code, count)(dice) };
+        passes(2, plan, async |cluster, workload| {
+            let machines = [cluster.world.node("writer")];
+            let mut writer = workload.worker_on(cluster, &machines[0]).await;
+            writer.create("a", false).await.expect("all is well");
+            writer.write(0, SIZE).await.expect("all is well");
+            sleep(SECOND * 30).await;
+            let file = writer.open.as_ref().expect("it is open").file();
+            let is_far = |&offset: &u64| file.layout().piece_at(offset).group != file.layout().first_group();
+            let far = (0..cluster.plan.span).find(is_far).expect("the span has several groups");
+
+            let all = members_then_spares(cluster, &writer);
+            set_paths(cluster, false, &all[reached..], &machines);
+            assert!(timeout(SECOND / 2, writer.write(far, 1)).await.is_err(), "it reaches at most k members");
+            let silent = cut_power(cluster, &machines[0], &all[0]);
+
+            let calls = async {
+                sleep(SECOND * 120).await;
+                for size in [SIZE, far + 1] {
+                    let mut worker = workload.worker(cluster).await;
+                    worker.create("a", false).await.expect("it opens");
+                    assert_eq!(worker.stat().await, Some(size));
+                    worker.read(0, far + 1).await.expect("no byte is in doubt");
+                    worker.write(far, 1).await.expect("one server may be silent");
+                }
+            };
+            join(cluster.hold_down(&silent, SECOND * 300), calls).await;
+            Ok(())
+        });
+    }
+}
+
 /// A dead client has a write in doubt in one file. It was also buffering a second, and had a shared lock on a third.
 #[test]
 fn a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer() {

@@ -109,9 +109,9 @@ impl Excuses {
             Error::Stale | Error::Refused(Refusal::NotFound) => {
                 may_have_lapsed() && history.events().iter().any(may_remove_a_name)
             }
-            Error::Unwritten(range) => {
-                call.open.is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, plan))
-            }
+            Error::Unwritten(range) => call
+                .open
+                .is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, call.began, plan)),
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
             // Only staged scenarios restore the metadata.
             Error::Refused(Refusal::Forgotten) => met(&Target::Everything),
@@ -185,15 +185,25 @@ pub(crate) fn first_write(history: &History, client: u32, file: u64, since: u64)
     Some(Duration::from_nanos(first.start))
 }
 
-/// Whether a write to this byte has not succeeded. One that was buffered may have been lost after it returned.
-fn has_unfinished_write(history: &History, file: u64, byte: u64, plan: &Plan) -> bool {
-    history.events().iter().any(|event| match event.call {
+/// Whether a write to this byte has not succeeded, and the byte was neither written again nor cut off before `now`.
+/// A write that was buffered may have been lost after it returned.
+fn has_unfinished_write(history: &History, file: u64, byte: u64, now: Duration, plan: &Plan) -> bool {
+    let events = || history.events().iter();
+    let writes_it = |event: &Event| match event.call {
         Call::Write { file: written, offset, len, .. } => {
-            let may_have_failed = plan.buffered || event.outcome != checker::Outcome::Done;
-            written == file && (offset..offset + len).contains(&byte) && may_have_failed
+            written == file && (offset..offset + len).contains(&byte)
         }
         _ => false,
-    })
+    };
+    let is_done = |event: &Event| event.outcome == checker::Outcome::Done;
+    let is_stored = |event: &Event| writes_it(event) && is_done(event) && !plan.buffered;
+    let cuts_it = |event: &Event| {
+        is_done(event)
+            && matches!(event.call, Call::Truncate { file: cut, size } if cut == file && size <= byte)
+    };
+    let repairs = events().filter(|it| it.end < now.as_nanos() as u64 && (is_stored(it) || cuts_it(it)));
+    let repaired = repairs.map(|repair| repair.start).max().unwrap_or(0);
+    events().any(|event| writes_it(event) && !is_stored(event) && event.end >= repaired)
 }
 
 fn may_remove_a_name(event: &Event) -> bool {
