@@ -21,6 +21,9 @@ const AFTERMATH: Duration = Duration::from_secs(20);
 /// because a renewal is held for some seconds before the fault, and a new connection takes some after it.
 const SHORTEST_LAPSE: Duration = Duration::from_secs(LEASE_TIME.as_secs() / 3);
 
+/// The outcome of a call whose process was killed.
+pub(crate) const KILLED: &str = "its process was killed";
+
 /// What a fault disturbs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Target {
@@ -166,7 +169,11 @@ impl Excuses {
     fn has_stuck_change(&self, file: u64, call: &FailedCall, history: &History) -> bool {
         let began = call.began.as_nanos() as u64;
         let stuck = history.failures().filter(|event| {
-            event.start < began && event.end.saturating_add(AFTERMATH.as_nanos() as u64) >= began
+            // A truncate that is killed leaves its bar for 2 s, which also holds up the calls that began before it.
+            let has_left_a_bar = matches!(event.call, Call::Truncate { .. })
+                && matches!(&event.outcome, checker::Outcome::Failed(why) if why == KILLED);
+            (event.start < began || has_left_a_bar)
+                && event.end.saturating_add(AFTERMATH.as_nanos() as u64) >= began
         });
         stuck.into_iter().any(|event| match event.call {
             Call::Write { file: changed, .. }

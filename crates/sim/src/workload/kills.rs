@@ -71,7 +71,7 @@ impl<'a> Process<'a> {
 impl Drop for Process<'_> {
     fn drop(&mut self) {
         if self.is_in_call.swap(false, SeqCst) {
-            let outcome = Outcome::Failed("its process was killed".into());
+            let outcome = Outcome::Failed(crate::excuses::KILLED.into());
             self.workload.0.ledger.lock().history.finish(self.ticket, self.workload.now(), outcome);
         }
     }
