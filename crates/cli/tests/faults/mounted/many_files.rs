@@ -86,7 +86,11 @@ fn outlive_a_lease(trial: &Trial) -> Result<()> {
     let inherited = heir.and_then(|heir| heir.lock());
     trial.cluster.resume(Node::Mount(0));
     inherited?;
-    Ok(File::create(trial.dir(0).join("under a new lease")).map(drop)?)
+    let create = || File::create(trial.dir(0).join("under a new lease"));
+    ensure!(create().is_err(), "a user who had lost a lock made a file");
+    // The kernel reports the close to the mount in the background.
+    drop(holder);
+    Ok(wait_until("a file to be made under a new lease", || Ok(create().is_ok()))?)
 }
 
 fn await_a_later_burial(trial: &mut Trial) -> Result<()> {
