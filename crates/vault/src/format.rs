@@ -55,8 +55,10 @@ pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identi
 pub(crate) fn is_unused(directory: &Directory) -> Result<bool> {
     let first = SegmentId::default().name();
     for name in directory.list()?.iter().filter(|name| is_ours(name)) {
-        let is_empty_log = *name == first && directory.file(name, Access::Direct)?.length()? == 0;
-        if !is_empty_log && ![FORMAT, SPARE, DRAFT, row_log::DRAFT].contains(&name.as_str()) {
+        // A write that finds the disk full looks for ballast, and so makes its file.
+        let is_empty = [&first, BALLAST].contains(&name.as_str())
+            && directory.file(name, Access::Direct)?.length()? == 0;
+        if !is_empty && ![FORMAT, SPARE, DRAFT, row_log::DRAFT].contains(&name.as_str()) {
             return Ok(false);
         }
     }

@@ -47,6 +47,19 @@ fn crowd(node: &Node, host: &Host) {
 }
 
 #[test]
+fn a_vault_that_was_begun_on_a_full_disk_opens_once_there_is_room() {
+    for blocks in 0..12 {
+        simulate(0, async |node| {
+            node.set_capacity(blocks * BLOCK as u64);
+            let refusal = open(&node).await.err();
+            assert!(matches!(refusal, None | Some(Error::Full)), "{refusal:?}");
+            node.set_capacity(64 << 20);
+            fill(&open(&node).await.unwrap(), 1).await;
+        });
+    }
+}
+
+#[test]
 fn freed_blobs_give_their_space_back() {
     for segment_bytes in [200_000, 64 << 20] {
         simulate(0, async |node| {
