@@ -14,7 +14,7 @@ use protocol::{Group, Seats, ServerId};
 use tokio::time::Instant;
 
 use super::Tuning;
-use super::command::Amendment;
+use super::command::{Amendment, UNKNOWN_ADDRESS};
 use super::pulse::Pulse;
 use super::roster::Roster;
 use super::tables::{Duty, STAND_INS_MAX, Server};
@@ -100,9 +100,11 @@ impl Survey {
         self.roster.servers.values().filter(|server| server.duty == Duty::Serve && self.is_up(server.id))
     }
 
-    /// Whether every server that has a seat is up.
+    /// Whether every server that has a seat is up. One whose address another has taken is not, however lately it was
+    /// heard: it has yet to say where it is now, and in which domain.
     pub fn all_members_up(&self) -> bool {
-        self.roster.servers.keys().all(|&id| self.is_up(id) || !self.roster.is_seated(id))
+        let is_up = |it: &Server| self.is_up(it.id) && it.address != UNKNOWN_ADDRESS;
+        self.roster.servers.values().all(|it| is_up(it) || !self.roster.is_seated(it.id))
     }
 
     /// Whether a serving server has yet to report. Until then its disk may not know that it has registered, and

@@ -417,3 +417,19 @@ async fn a_disk_that_others_have_filled_sheds_only_what_does_not_fit_and_then_no
         assert_eq!((settled.0, live(&mut cluster, room)), (seats, settled));
     }
 }
+
+/// A server's domain is its machine. So until the second has registered, both seem to be in the same one.
+#[tokio::test]
+async fn no_seat_moves_while_two_servers_are_half_way_through_a_swap() {
+    for other in 1..8 {
+        let mut cluster = Cluster::with_code(8, "2+2".parse().unwrap()).await;
+        let members = |cluster: &Cluster| {
+            Vec::from_iter(cluster.roster().groups.iter().flat_map(|it| &it.members).map(|it| it.server))
+        };
+        let before = members(&cluster);
+        cluster.stop([other]);
+        cluster.start_at(0, &format!("host{other}"));
+        cluster.pass(4);
+        assert_eq!(members(&cluster), before);
+    }
+}
