@@ -162,6 +162,32 @@ impl<'a> Descriptor<'a> {
         Ok(())
     }
 
+    /// The same for a read. Returns where the file ends, if that cut any extent short.
+    ///
+    /// # Safety
+    /// Each extent's memory must be there to be written.
+    pub(crate) unsafe fn read_through_kernel(&self, extents: &[Extent]) -> io::Result<Option<u64>> {
+        let mut end = None;
+        for extent in extents.iter().filter(|extent| extent.len > 0) {
+            // SAFETY: the caller's promise.
+            let mut rest = unsafe { std::slice::from_raw_parts_mut(extent.base, extent.len) };
+            while !rest.is_empty() {
+                let offset = extent.end() - rest.len() as u64;
+                if !crate::catch_up_size(self.fd, Some(offset)) {
+                    return Err(Errno::IO.into());
+                }
+                match rustix::io::pread(self.fd, &mut *rest, offset)? {
+                    0 => {
+                        end = Some(offset.min(end.unwrap_or(u64::MAX)));
+                        break;
+                    }
+                    read => rest = &mut rest[read..],
+                }
+            }
+        }
+        Ok(end)
+    }
+
     /// Mappings, `copy_file_range` and asynchronous reads stop at the size that the kernel believes in.
     pub(crate) fn note_growth(&self, last: u64, byte: u8) {
         self.ask(&Question::Grown { last, byte });

@@ -100,6 +100,11 @@ impl<'a> Shortcut<'a> {
                 // SAFETY: the caller's promise.
                 return unsafe { descriptor.write_through_kernel(extents) }.map(|()| None);
             }
+            // After a restore of the metadata, only the mount can tell whether the file still has this layout.
+            Err(error) if error.raw_os_error() == Some(libc::EACCES) => {
+                // SAFETY: the caller's promise.
+                return unsafe { descriptor.read_through_kernel(extents) };
+            }
             end => end?,
         };
         if *right == Right::Write {

@@ -194,6 +194,19 @@ fn a_process_carries_on_when_every_server_has_restarted_and_one_is_dead() {
 }
 
 #[test]
+fn a_read_that_is_under_way_outlasts_a_restore_of_the_metadata() {
+    let site = Site::new();
+    let (cluster, backup) = (&site.cluster, site.workshop.path().join("backup").display().to_string());
+    site.interrupt("steady_reader", || {
+        cluster.run(&["backup", &backup]).unwrap();
+        cluster.kill_all(cluster.plan().daemons()).unwrap();
+        let dir = cluster.home(Node::Meta(0)).display().to_string();
+        cluster.run(&["recover", "--dir", &dir, "--yes", "--from", &backup]).unwrap();
+        cluster.up().unwrap();
+    });
+}
+
+#[test]
 fn fio_verifies_what_it_wrote() {
     let site = Site::new();
     let job = "--name=job --filename=file --numjobs=3 --size=12M --offset_increment=12M --rw=randwrite \

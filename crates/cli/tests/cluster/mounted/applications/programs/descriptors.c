@@ -412,6 +412,23 @@ static void interlude(void) {
     expect_pattern(200 * BLOCK);
 }
 
+static _Atomic int is_over;
+
+static void *read_until_over(void *unused) {
+    unsigned char *found = malloc(2 * BLOCK);
+    while (!is_over) EXPECT(pread(file, found, 2 * BLOCK, 0) == BLOCK && is_pattern(found, 0, BLOCK));
+    return unused;
+}
+
+static void steady_reader(void) {
+    pthread_t reader;
+    write_next(file);
+    EXPECT(pthread_create(&reader, NULL, read_until_over, NULL) == 0);
+    hand_over();
+    is_over = 1;
+    EXPECT(pthread_join(reader, NULL) == 0);
+}
+
 int main(int count, char **given) {
     EXPECT(count == 3);
     arguments = given;
@@ -440,5 +457,6 @@ int main(int count, char **given) {
     SCENE(reading_processes);
     SCENE(jostled_failure);
     SCENE(interlude);
+    SCENE(steady_reader);
     EXPECT(!"a scene that there is");
 }
