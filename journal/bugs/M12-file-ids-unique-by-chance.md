@@ -1,6 +1,6 @@
 # M12. After a restore, file ids were unique only by chance
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -14,11 +14,13 @@ Ids counted from a random place, and only those that the tables knew were skippe
 
 The top four bits of an id are the era (`meta/src/namespace/ids.rs`), so no id from the last fifteen eras can come again.
 
-Chance remains for the sixteenth, and for a restore by hand that no server's stamp reveals. No rule can tell that restore from a restart, so none can do better than a draw. It forgets at most a second's ids.
+Chance remains for the sixteenth, and for a restore by hand that no server's stamp reveals. Such a restore forgets at most a second's ids.
+
+That could be closed too, and has not been tried: ids would count from where the tables end, plus a gap, and a leader would hand out none beyond the gap until most servers had stored a stamp that reveals them.
 
 ## Test
 
-`a_restored_leader_repeats_no_file_id_even_if_it_draws_the_same_number`, in the tests of `meta`.
+`a_restored_leader_repeats_no_file_id_even_if_it_draws_the_same_number`, in the tests of `meta`. `known_bug_m12_…` beside it shows what is left.
 
 ## Cost
 

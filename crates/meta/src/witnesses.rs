@@ -4,14 +4,17 @@
 //! reach it. Raft cannot tell, because the two groups of voters have nobody in common. But they share the storage servers,
 //! and each of those keeps the stamp of the history that it last registered with. So:
 //!
-//! - A restored service serves no names until **more than half** of the servers have stored a stamp of its era.
-//! - Any leader answers a request only once **at least half** of the servers have shown, after the request arrived, a stamp
-//!   that is in its own history or of an earlier era.
+//! - Any leader answers a request only once **at least half** of its *witnesses* have shown, after the request arrived, a
+//!   stamp that is in its own history or of an earlier era. They are the servers that its groups name, so one that died
+//!   and was rebuilt elsewhere does not count.
+//! - A restored service serves no names until **more of those witnesses** have stored a stamp of its era **than there are
+//!   silent servers**. It counts a server as a witness only if it knows the latest members of one of that server's groups.
 //!
-//! The two sets overlap, so from the first answer of the new history, the old one gives none. No clock is involved.
+//! The old history then has fewer than half, so from the first answer of the new one it gives none. No clock is involved.
+//! A service that has never been restored needs the rule most: it is the old history, and cannot tell that there is a new one.
 //! Servers that an operator has removed do not count, and removing them needs no names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -31,6 +34,9 @@ use crate::{Deposed, Leader, cluster, history};
 
 /// How long the quickest half has to answer, before the other servers are asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(20);
+/// For each so many servers, one of the others is asked at once, in turn. Otherwise a server that had become slow, but not
+/// by [`HEDGE_AFTER`], would stay among the quickest half and delay every request.
+const SERVERS_PER_SPARE: usize = 16;
 /// The pause before a server is asked again.
 const RETRY: Duration = Duration::from_millis(200);
 /// After this long a roll call has failed, and the next begins with the servers as they then are.
@@ -59,9 +65,10 @@ impl Witnesses {
     /// Waits until this era may serve at all.
     pub async fn establish(&self) -> Result<(), Deposed> {
         while !self.leader.peek(history::is_established)? {
-            let (all, silent) = self.cluster.witnesses()?;
-            // A server sends heartbeats only once the stamp of its registration is on its disk.
-            if silent.len() * 2 < all.len() {
+            let turnout = self.cluster.turnout()?;
+            if turnout.seated > turnout.silent.len()
+                || turnout.silent.is_empty() && self.cluster.has_a_server_up()
+            {
                 self.leader.propose(None, history::Command::Establish(self.leader.era())).await?;
             } else {
                 sleep(RETRY).await;
@@ -80,9 +87,9 @@ impl Witnesses {
                 Ok(()) = passed.wait_for(|&number| number > too_early).map_ok(drop) => break,
                 links = self.links.lock() => links,
             };
-            let (number, addresses) =
-                (self.begun.fetch_add(1, SeqCst) + 1, self.cluster.witness_addresses()?);
-            let has_passed = timeout(ROLL_CALL_TIMEOUT, self.call_roll(&mut links, addresses)).await.is_ok();
+            let (number, addresses) = (self.begun.fetch_add(1, SeqCst) + 1, self.cluster.witnesses()?);
+            let has_passed =
+                timeout(ROLL_CALL_TIMEOUT, self.call_roll(number, &mut links, addresses)).await.is_ok();
             self.is_stalled.send_if_modified(|stalled| std::mem::replace(stalled, !has_passed) == has_passed);
             if has_passed {
                 self.passed.send_replace(number);
@@ -102,41 +109,57 @@ impl Witnesses {
 
     /// What `status` says while names wait.
     pub fn finding(&self) -> Result<Option<String>, Deposed> {
-        let (all, silent) = self.cluster.witnesses()?;
-        let (needed, reason) = match self.leader.peek(history::is_established)? {
-            false => {
-                (all.len() / 2 + 1, "the metadata was restored, and the old voters might still be serving")
-            }
-            true if *self.is_stalled.borrow() => {
-                (all.len().div_ceil(2), "the others might follow a restored service")
-            }
-            true => return Ok(None),
+        let is_established = self.leader.peek(history::is_established)?;
+        if is_established && !*self.is_stalled.borrow() {
+            return Ok(None);
+        }
+        let turnout = self.cluster.turnout()?;
+        let mut silent = turnout.silent;
+        let (all, needed, reason) = if is_established {
+            let witnesses = self.cluster.witnesses()?;
+            silent.retain(|address| witnesses.contains(address));
+            (witnesses.len(), witnesses.len().div_ceil(2), "the others might follow a restored service")
+        } else {
+            let all = turnout.seated + silent.len();
+            (all, all / 2 + 1, "the metadata was restored, and the old voters might still be serving")
         };
-        Ok((all.len() - silent.len() < needed).then(|| {
+        Ok((!silent.is_empty() && all - silent.len() < needed).then(|| {
             format!(
-                "names wait until {needed} of the {} storage servers answer, because {reason}; start {}, or \
+                "names wait until {needed} of the {all} storage servers answer, because {reason}; start {}, or \
                  `stripeline server remove --force` those that are gone for good",
-                all.len(),
                 silent.join(", ")
             )
         }))
     }
 
-    async fn call_roll(&self, links: &mut BTreeMap<String, (Link, bool)>, addresses: Vec<String>) {
-        links.retain(|address, _| addresses.binary_search(address).is_ok());
+    async fn call_roll(
+        &self,
+        number: u64,
+        links: &mut BTreeMap<String, (Link, bool)>,
+        addresses: BTreeSet<String>,
+    ) {
+        links.retain(|address, _| addresses.contains(address));
         for address in addresses {
             links.entry(address).or_insert_with_key(|address| (self.context.link_to(address), false));
         }
         let needed = links.len().div_ceil(2);
-        let hedges = links.values().filter(|(_, is_quick)| *is_quick).count() >= needed;
-        let calls = links.values_mut().map(|(link, is_quick)| async move {
-            if !std::mem::take(is_quick) && hedges {
-                sleep(HEDGE_AFTER).await;
+        let quick = links.values().filter(|(_, is_quick)| *is_quick).count();
+        let (others, spares) = (links.len() - quick, links.len().div_ceil(SERVERS_PER_SPARE));
+        let mut turn = number as usize * spares;
+        let calls = links.values_mut().map(|(link, is_quick)| {
+            let waits = !std::mem::take(is_quick) && quick >= needed && {
+                turn += 1;
+                turn % others >= spares
+            };
+            async move {
+                if waits {
+                    sleep(HEDGE_AFTER).await;
+                }
+                while !self.is_endorsed_by(link).await {
+                    sleep(RETRY).await;
+                }
+                *is_quick = true;
             }
-            while !self.is_endorsed_by(link).await {
-                sleep(RETRY).await;
-            }
-            *is_quick = true;
         });
         calls.collect::<FuturesUnordered<_>>().take(needed).count().await;
     }

@@ -43,6 +43,7 @@ mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
 mod users;
+mod witnesses;
 
 use std::time::Duration;
 

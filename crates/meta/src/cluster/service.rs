@@ -155,22 +155,6 @@ impl Service {
         survey.roster.servers.values().map(candidate).collect()
     }
 
-    /// The addresses of the storage servers that have a say in which history serves, in order.
-    pub fn witness_addresses(&self) -> Result<Vec<String>, Deposed> {
-        let roster = self.roster()?;
-        let servers = roster.servers.values().filter(|server| is_witness(&roster, server));
-        Ok(Vec::from_iter(BTreeSet::from_iter(servers.map(|server| server.address.clone()))))
-    }
-
-    /// Those addresses, and the ones from which no heartbeats come.
-    pub fn witnesses(&self) -> Result<(Vec<String>, Vec<String>), Deposed> {
-        let (all, survey) = (self.witness_addresses()?, self.survey()?);
-        let beats = |server: &&tables::Server| survey.live(server.id).is_some_and(|pulse| !pulse.starting);
-        let heard = BTreeSet::from_iter(survey.roster.servers.values().filter(beats).map(|it| &it.address));
-        let silent = all.iter().filter(|address| !heard.contains(address)).cloned().collect();
-        Ok((all, silent))
-    }
-
     /// Whether any storage server is sending heartbeats to this leader.
     pub fn has_a_server_up(&self) -> bool {
         self.survey().is_ok_and(|survey| survey.roster.servers.keys().any(|&server| survey.is_up(server)))
@@ -269,11 +253,4 @@ fn narrate_amendment(survey: &Survey, Amendment { at, released, successors, .. }
             tracing::warn!(rare = "replace", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "rebuilding a seat");
         }
     }
-}
-
-/// Only an operator's word takes a server's say away: by removing it, or by draining it to the end. A server whose address
-/// another has taken is spoken for by that one.
-fn is_witness(roster: &Roster, server: &tables::Server) -> bool {
-    let is_drained = server.duty == Duty::Drain && !roster.needs(server.id);
-    server.duty != Duty::Gone && !is_drained && !server.is_displaced() && !server.address.is_empty()
 }

@@ -494,3 +494,21 @@ async fn a_restored_leader_repeats_no_file_id_even_if_it_draws_the_same_number()
     let (forgotten, restored) = (first_id(RecoveryId(0)).await, first_id(RecoveryId(1)).await);
     assert!(forgotten.0.abs_diff(restored.0) >= 1 << 48, "{forgotten} and {restored}");
 }
+
+/// No stamp reveals the restore, so it begins no era.
+#[tokio::test]
+#[should_panic(expected = "M12: a file id came twice")]
+async fn known_bug_m12_an_unnoticed_restore_repeats_a_file_id_if_its_leader_draws_the_same_number() {
+    let first_id = async || {
+        let tree = Tree::new().await;
+        let command = crate::history::Command::TakeOver {
+            leadership: u64::MAX / 3,
+            recovery: Default::default(),
+            stamps: Vec::new(),
+            announced: Default::default(),
+        };
+        crate::history::apply(&mut tree.vault.lock(), command).unwrap();
+        super::ids::next_file(&tree.vault.lock()).ok().unwrap()
+    };
+    assert!(first_id().await != first_id().await, "M12: a file id came twice");
+}

@@ -4,11 +4,11 @@ use client::namespace::{OpenOptions, Striping};
 use client::{Client, MetaLink};
 use protocol::GroupId;
 use protocol::cluster::{FetchGroups, GetStatus, Retire, Retirement};
-use simhost::World;
-use tokio::time::{sleep, timeout};
+use simhost::{Latency, World};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::site::{Site, await_voters, count, make, scenario, seconds, voters};
-use crate::voters::{await_health, cold_copies, everyone, names, restore};
+use crate::voters::{await_health, cold_copies, everyone, names, restore, without};
 
 fn partition(site: &Site, these: &[String], change: fn(&World, &simhost::Node, &simhost::Node)) {
     for (inside, outside) in
@@ -21,47 +21,59 @@ fn partition(site: &Site, these: &[String], change: fn(&World, &simhost::Node, &
     }
 }
 
-/// The copies are from when four servers were all the voters. The cluster has grown since, and the leader and four other
-/// servers are a majority of the present voters. They are cut off while the copies are put back.
+/// The copies are from when four servers were all the voters. The cluster has grown to twelve since, and five of the
+/// newcomers are a majority of the present voters. They are cut off while the copies are put back, and so are `bystanders`
+/// other servers. `before` runs just before the cut. Returns the nodes that are cut off, and a link to each side.
+async fn restore_beside_an_old_majority(
+    site: &mut Site,
+    bystanders: usize,
+    before: impl FnOnce(&Site),
+) -> (Vec<String>, MetaLink, MetaLink) {
+    let old_link = site.cluster(4).await;
+    make(&old_link, 0).await;
+    let founders = voters(&old_link).await;
+    let copies = cold_copies(site, &founders);
+    site.start("m0 s0 s1 s2 s3 s4 s5 s6 s7 s8 s9 s10 s11").await;
+    await_voters(&old_link, |voters| voters.len() == 8).await;
+    await_health(&old_link).await;
+    // The founders keep their seats, so one of them must give its seat to a newcomer.
+    site.power_off("s0");
+    await_voters(&old_link, |voters| !voters.contains(&founders[0])).await;
+    let mut old_side = voters(&old_link).await;
+    old_side.retain(|name| !founders.contains(name));
+    assert_eq!(old_side.len(), 5);
+
+    let others = everyone(site).into_iter().filter(|it| !founders.contains(it) && !old_side.contains(it));
+    old_side.extend(Vec::from_iter(others.take(bystanders)));
+    before(site);
+    let old_voters = old_side.clone();
+    old_side.push("client2".into());
+    partition(site, &old_side, World::cut);
+    for (name, image) in &copies {
+        site.world.node(name).restore_directory(image, "/node/voter");
+        site.start_knowing(name, "s0 s1").await;
+    }
+    let new_link = site.link("s0 s1 s2 s3").with_deadline(None);
+    for name in &old_side {
+        site.world.cut(&site.world.node("client3"), &site.world.node(name));
+    }
+    make(&new_link, 1).await;
+    (old_voters, old_link.with_deadline(None), new_link)
+}
+
 #[test]
 fn an_old_majority_answers_nothing_once_a_restored_service_has() {
     for old_side_restarts in [false, true] {
         scenario(async |site| {
-            let old_link = site.cluster(4).await;
-            make(&old_link, 0).await;
-            let founders = voters(&old_link).await;
-            let copies = cold_copies(site, &founders);
-            site.start("m0 s0 s1 s2 s3 s4 s5 s6 s7 s8 s9 s10 s11").await;
-            await_voters(&old_link, |voters| voters.len() == 8).await;
-            await_health(&old_link).await;
-            // The founders keep their seats, so one of them must give its seat to a newcomer.
-            site.power_off("s0");
-            await_voters(&old_link, |voters| !voters.contains(&founders[0])).await;
-            let mut old_side = voters(&old_link).await;
-            old_side.retain(|name| !founders.contains(name));
-            assert_eq!(old_side.len(), 5);
-
-            let old_voters = old_side.join(" ");
-            old_side.push("client2".into());
-            partition(site, &old_side, World::cut);
-            for (name, image) in &copies {
-                site.world.node(name).restore_directory(image, "/node/voter");
-                site.start_knowing(name, "s0 s1").await;
-            }
-            let new_link = site.link("s0 s1 s2 s3").with_deadline(None);
-            for name in &old_side {
-                site.world.cut(&site.world.node("client3"), &site.world.node(name));
-            }
-            make(&new_link, 1).await;
+            let (old_voters, old_link, new_link) = restore_beside_an_old_majority(site, 0, |_| {}).await;
             if old_side_restarts {
-                for name in old_voters.split(' ') {
+                for name in &old_voters {
                     site.power_off(name);
                     site.start(name).await;
                     sleep(seconds(5)).await;
                 }
             }
 
-            let old_link = old_link.with_deadline(None);
             assert!(timeout(seconds(30), count(&old_link)).await.is_err(), "the old side answered");
             assert!(timeout(seconds(30), make(&old_link, 2)).await.is_err(), "the old side made a name");
             let finding = old_link.call(GetStatus).await.unwrap().findings.remove(0);
@@ -69,6 +81,101 @@ fn an_old_majority_answers_nothing_once_a_restored_service_has() {
             assert_eq!(names(&new_link).await, [0, 1]);
         });
     }
+}
+
+/// Seven servers of twelve have followed the restored service. One of them gets an old disk, and changes sides.
+#[test]
+#[should_panic(expected = "M6: the old side answered")]
+fn known_bug_m6_an_old_disk_gives_the_old_majority_its_half() {
+    scenario(async |site| {
+        let mut old_disk = None;
+        let (mut old_side, old_link, _) =
+            restore_beside_an_old_majority(site, 1, |site| old_disk = Some(site.world.node("s1").snapshot()))
+                .await;
+        site.power_off("s1");
+        site.world.node("s1").restore(old_disk.unwrap());
+        old_side.push("client2".into());
+        partition(site, &old_side, World::mend);
+        old_side.push("s1".into());
+        partition(site, &old_side, World::cut);
+        site.world.cut(&site.world.node("client3"), &site.world.node("s1"));
+        site.start("s1").await;
+        assert!(timeout(seconds(60), count(&old_link)).await.is_err(), "M6: the old side answered");
+    });
+}
+
+/// Loses these servers one at a time, each once the last has been rebuilt elsewhere. Nobody removes them.
+async fn lose_in_turn(site: &Site, link: &MetaLink, names: &[String]) {
+    for name in names {
+        site.power_off(name);
+        sleep(seconds(10)).await;
+        timeout(seconds(10), count(link)).await.expect("names are served");
+        await_health(link).await;
+    }
+}
+
+#[test]
+fn names_outlive_the_loss_of_most_servers_one_at_a_time() {
+    scenario(async |site| {
+        site.start("m0 s0 s1 s2 s3 s4 s5 s6 s7 s8 s9 s10").await;
+        let link = site.link("m0");
+        link.format(11, Some("2+2".parse().unwrap()), |_| {}).await.unwrap();
+        lose_in_turn(site, &link, &Vec::from_iter((0..6).map(|number| format!("s{number}")))).await;
+        make(&link, 0).await;
+    });
+}
+
+#[test]
+fn names_soon_cease_to_wait_for_a_server_that_has_become_a_little_slow() {
+    scenario(async |site| {
+        let link = site.cluster(12).await;
+        let usual_time = async || {
+            let mut times = Vec::new();
+            for _ in 0..21 {
+                let began = Instant::now();
+                count(&link).await;
+                times.push(began.elapsed());
+            }
+            times.sort();
+            times[10]
+        };
+        let (healthy, seated) = (usual_time().await, voters(&link).await);
+        for name in everyone(site).iter().filter(|it| !seated.contains(it)) {
+            site.world.node(name).set_link_latency(Some(Latency { usual: 8, ..Latency::QUICK }));
+            let slowed = usual_time().await;
+            assert!(slowed <= healthy * 2, "{slowed:?} against {healthy:?}");
+        }
+    });
+}
+
+/// The service has gone on without six of its eleven servers. They are most of those that the copies list, but have no
+/// seats any more, so they must not let a second service begin.
+#[test]
+fn servers_that_were_rebuilt_elsewhere_let_no_restored_service_begin() {
+    scenario(async |site| {
+        site.start("m0 s0 s1 s2 s3 s4 s5 s6 s7 s8 s9 s10").await;
+        let link = site.link("m0");
+        link.format(11, Some("2+2".parse().unwrap()), |_| {}).await.unwrap();
+        let (all, seated) = (everyone(site), voters(&link).await);
+        let copies = cold_copies(site, &seated[..7]);
+        site.start(&all.join(" ")).await;
+        await_health(&link).await;
+        lose_in_turn(site, &link, &seated[1..7]).await;
+        site.power_off("m0");
+        count(&link).await;
+
+        let mut old_side = without(&all, &Vec::from_iter(seated[..7].iter().map(String::as_str)));
+        old_side.push("client1".into());
+        partition(site, &old_side, World::cut);
+        for (name, image) in &copies {
+            site.world.node(name).restore_directory(image, "/node/voter");
+            site.start(name).await;
+        }
+        let new_link = site.link("m0").with_deadline(None);
+        old_side.iter().for_each(|name| site.world.cut(&site.world.node("client2"), &site.world.node(name)));
+        let has_begun = timeout(seconds(60), make(&new_link, 1)).await.is_ok();
+        assert!(!has_begun || timeout(seconds(30), make(&link, 2)).await.is_err(), "both sides made names");
+    });
 }
 
 #[test]

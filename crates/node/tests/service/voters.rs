@@ -1,7 +1,7 @@
 //! Voters that come back from a power cut, or with a history that a restore has undone.
 
 use client::{GiveUpError, MetaLink};
-use protocol::cluster::GetStatus;
+use protocol::cluster::{GetStatus, Retire, Retirement};
 use protocol::namespace::{Cookie, List, MAX_PAGE, ROOT};
 use protocol::status::Health;
 use simhost::Image;
@@ -57,14 +57,62 @@ pub async fn await_health(link: &MetaLink) {
 
 #[test]
 fn twelve_servers_outlive_a_power_cut_that_destroys_the_metadata_node_and_a_voter() {
-    scenario(async |site| {
-        let link = site.cluster(12).await;
-        make_all(&link, 0..20).await;
-        let (all, lost) = (everyone(site), voters(&link).await.remove(1));
-        site.power_off(&all.join(" "));
-        site.start(&without(&all, &["m0", &lost]).join(" ")).await;
-        assert_eq!(timeout(seconds(15), count(&link)).await, Ok(20));
-    });
+    for returns_empty in [false, true] {
+        scenario(async |site| {
+            let link = site.cluster(12).await;
+            make_all(&link, 0..19).await;
+            let file = site.client("writer").await.create_path("19", Default::default()).await.unwrap();
+            file.write_all(0, &[1; 300_000]).await.unwrap();
+            let (all, lost) = (everyone(site), voters(&link).await.remove(1));
+            site.power_off(&format!("writer {}", all.join(" ")));
+            site.wipe(&format!("m0 {lost}"));
+            let starters = if returns_empty { all } else { without(&all, &["m0", &lost]) };
+            site.start(&starters.join(" ")).await;
+            assert_eq!(timeout(seconds(15), count(&link)).await, Ok(20));
+
+            let mended = async {
+                await_health(&link).await;
+                await_voters(&link, |voters| {
+                    voters.len() == 8 && voters.iter().all(|it| starters.contains(it))
+                })
+                .await;
+            };
+            timeout(seconds(180), mended).await.expect("it mends itself");
+            if !returns_empty {
+                // A new client knows no other address.
+                site.start("m0").await;
+            }
+            await_leader(&link, "m0").await;
+            let file = site.client("reader").await.open_path("19").await.unwrap();
+            assert!(Vec::from(file.read(0, 300_000).await.unwrap()) == [1; 300_000]);
+        });
+    }
+}
+
+/// The seat that is changing hands is the lost server's, or that of one which is being drained.
+#[test]
+fn twelve_servers_outlive_that_power_cut_in_the_middle_of_a_change_of_voters() {
+    for is_draining in [false, true] {
+        scenario(async |site| {
+            let link = site.cluster(12).await;
+            make_all(&link, 0..20).await;
+            let (all, seated) = (everyone(site), voters(&link).await);
+            let unseat = async {
+                if is_draining {
+                    let drain = Retire { server: site.nodes[&seated[2]].id(), how: Retirement::Drain };
+                    link.call(drain).await.unwrap().unwrap();
+                } else {
+                    site.power_off(&seated[1]);
+                }
+            };
+            sleep(seconds(5)).await;
+            tokio::join!(biased; site.world.next_rare("voters changed"), unseat);
+            sleep(site.world.dice().millis(0..=20)).await;
+            site.power_off(&all.join(" "));
+            site.start(&without(&all, &["m0", &seated[1]]).join(" ")).await;
+            assert_eq!(timeout(seconds(45), count(&link)).await, Ok(20));
+        });
+    }
 }
 
 #[test]
