@@ -14,6 +14,9 @@ use vault::Blob;
 use crate::book::{self, Tenure};
 use crate::server::{Server, refusal};
 
+/// A read lies in a buffer of whole disk blocks, but its user is charged only its length. So a short one is copied out.
+const COPIED_BELOW: usize = 16 << 10;
+
 /// Why blocks of a fragment could not be had.
 enum ReadError {
     /// The disk gave these bytes, and some fail their checksums.
@@ -115,7 +118,9 @@ impl Server {
             self.vault.read_blob(fragment, header.stripe.sealed_range(tenure.seat, blocks.clone())).await;
         drop(turn);
         match read {
-            Ok(sealed) if header.stripe.verify(tenure.seat, blocks, &sealed).is_ok() => Ok(sealed),
+            Ok(sealed) if header.stripe.verify(tenure.seat, blocks, &sealed).is_ok() => {
+                Ok(if sealed.len() < COPIED_BELOW { Bytes::copy_from_slice(&sealed) } else { sealed })
+            }
             Ok(sealed) => Err(ReadError::Checksum(sealed)),
             Err(error) if is_about_the_bytes(&error) && self.vault.failed().now_or_never().is_none() => {
                 Err(ReadError::Unreadable(error))

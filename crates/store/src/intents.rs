@@ -81,6 +81,9 @@ impl Intents {
         }
         if intents.is_empty() {
             self.by_chunk.remove(&key);
+        } else {
+            // Only the intents are counted against their users, so the room of those that have gone must go too.
+            intents.shrink_to(2 * intents.len());
         }
     }
 
@@ -134,6 +137,15 @@ mod tests {
         (0..1000).for_each(|at| intents.note(&header(1, 2000 - u64::from(at), at..at + 1), 99).unwrap());
         assert_eq!(intents.most_of_one_user(), PER_CHUNK_MAX);
         assert!((0..1000).all(|at| highest(&intents, at..at + 1) >= Some(2000 - u64::from(at))));
+    }
+
+    #[test]
+    fn a_chunk_that_was_crowded_keeps_no_room_that_is_not_counted() {
+        let mut intents = Intents::default();
+        (0..64).for_each(|at| intents.note(&header(1, 1, at..at + 1), 99).unwrap());
+        intents.note(&header(1, 2, 1..64), 99).unwrap();
+        assert_eq!(intents.most_of_one_user(), 2);
+        assert!(intents.by_chunk.values().all(|intents| intents.capacity() <= 4));
     }
 
     #[test]

@@ -30,6 +30,8 @@ use crate::shares::Share;
 
 /// How many fragments one lookup reads at a time.
 const READS: usize = 16;
+/// The memory that each of them takes in the answer, besides its bytes.
+const PART_OVERHEAD: usize = 128;
 
 /// How many marks are applied before the user's turn is checked again.
 const MARKS_PER_TURN: usize = 16;
@@ -337,7 +339,7 @@ impl Server {
             let records = match &seen {
                 // A compaction's lookups wait for the pace, and are few.
                 Ok(Seen { value: Ok((_, (found, _))), .. }) if lookup.floor.is_none() => {
-                    found.records.len() + found.cuts.len()
+                    found.records.len() + found.cuts.len() + found.unwritten.len()
                 }
                 _ => 0,
             };
@@ -352,7 +354,7 @@ impl Server {
         self.pace
             .admit(if lookup.floor.is_some() { Priority::Background } else { Priority::Client }, bytes)
             .await;
-        let room = caller.reserve(bytes).await;
+        let room = caller.reserve(bytes + wanted.len() * PART_OVERHEAD).await;
 
         let records = &found.records;
         let reads = stream::iter(wanted).map(|Blocks { index, fragment, blocks, bytes }| async move {

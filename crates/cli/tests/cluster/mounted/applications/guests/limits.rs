@@ -536,7 +536,11 @@ fn only_root_and_a_files_only_owner_may_fetch_its_records() {
 #[tokio::test]
 async fn lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory() {
     let site = Site::new();
-    let (user, seat) = reader_of_pile(&site, ATTACKER, None).await;
+    let user = User::new(&site, ATTACKER, "pile", Right::Read);
+    // On the other seats the fragments are empty, and the answers have no blocks.
+    let stripe = user.header(0, |_| {}).stripe;
+    let seat = stripe.code.seats().find(|&seat| stripe.sealed_len(seat) > 0).unwrap();
+    User::new(&site, ATTACKER, "pile", Right::Write).pile(seat, std::iter::repeat_n(0, 1000)).await;
     let address = &user.group.member(seat).address;
     let server = (0..5).map(Node::Store).find(|&node| site.cluster.address(node) == *address).unwrap();
     let peak_mebibytes = || {
