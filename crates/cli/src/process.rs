@@ -119,10 +119,10 @@ fn abort_on_panic() {
     }));
 }
 
-/// Keeps root from using a node's directory that is, or lies below, another user's.
+/// Keeps root from using a node's directory that another user could swap, or move files out of.
 pub fn check_directory(dir: &std::path::Path) -> Result<()> {
     if rustix::process::geteuid().is_root() {
-        harness::check_owners(dir)?;
+        harness::check_guarded(dir)?;
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::{ControlFlow, Range};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
@@ -19,7 +19,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 use rustix::net::sockopt;
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Resource, geteuid, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -153,12 +153,16 @@ impl Machine for Computer {
 
     fn open_disk(&self, directory: &Path) -> io::Result<Arc<dyn Disk>> {
         let path = std::path::absolute(directory)?;
-        fs::create_dir_all(&path)
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o755)
+            .create(&path)
             .map_err(|error| if is_dangling(CWD, &path) { dangling() } else { error })?;
         if let Some(parent) = path.parent() {
             File::open(parent)?.sync_all()?;
         }
         let handle = File::open(&path)?;
+        check_owner(".", handle.metadata()?.uid())?;
         Directory::lock(path, handle, &self.runtime)
     }
 }
@@ -201,6 +205,17 @@ fn dangling() -> io::Error {
     io::Error::new(io::ErrorKind::NotFound, "it is a symbolic link whose target is missing")
 }
 
+/// Keeps root from using what another user has put in a directory that all may write, such as the top of a scratch disk.
+fn check_owner(name: &str, owner: u32) -> io::Result<()> {
+    // In a user namespace, root's files have another owner.
+    if owner == 0 || !geteuid().is_root() || owner == fs::metadata("/")?.uid() {
+        return Ok(());
+    }
+    let reason =
+        format!("`{name}` belongs to another user ({owner}); move it away, or run this as that user");
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
+}
+
 /// Every call names a file relative to `handle`. By path, it would reach any disk that was mounted there later.
 struct Directory {
     /// Where it was when it was opened.
@@ -219,10 +234,16 @@ impl Directory {
     }
 
     fn open_at(&self, name: &str, flags: OFlags) -> io::Result<File> {
-        match openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o600)) {
-            Ok(file) => Ok(file.into()),
-            Err(error) => Err(error.into()),
-        }
+        let open = |flags| openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o600));
+        let file = File::from(match open(flags | OFlags::NOFOLLOW) {
+            Err(Errno::LOOP | Errno::NOTDIR) => {
+                check_owner(name, statat(&self.handle, name, AtFlags::SYMLINK_NOFOLLOW)?.st_uid)?;
+                open(flags)?
+            }
+            opened => opened?,
+        });
+        check_owner(name, file.metadata()?.uid())?;
+        Ok(file)
     }
 
     /// Opens a name, after `make` if it is missing.
@@ -244,7 +265,7 @@ impl Directory {
 impl Disk for Directory {
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
         let handle = self.open_or_make(name, OFlags::DIRECTORY, || {
-            mkdirat(&self.handle, name, Mode::from_raw_mode(0o777))?;
+            mkdirat(&self.handle, name, Mode::from_raw_mode(0o755))?;
             self.open_at(name, OFlags::DIRECTORY)
         })?;
         self.handle.sync_all()?;

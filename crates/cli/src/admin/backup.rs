@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Seek, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use client::MetaLink;
@@ -46,9 +46,11 @@ impl Backup {
     }
 
     /// Returns the backup's size too. Another user may be able to write in its directory, so the draft is a new
-    /// file with a random name, and is opened only once.
-    async fn save(&self, link: &MetaLink) -> Result<(CopyInfo, u64), BackupError> {
-        let parent = std::path::absolute(&self.file)?.parent().map(Path::to_owned).unwrap_or_default();
+    /// file with a random name, and both it and the directory are opened only once.
+    async fn save(&self, link: &MetaLink) -> Result<(CopyInfo, u64)> {
+        let path = std::path::absolute(&self.file)?;
+        let (parent, name) = path.parent().zip(path.file_name()).context("it names no file")?;
+        let (directory, parent) = harness::pin_directory(parent)?;
         let mut draft = tempfile::Builder::new().prefix("backup-").suffix(".partial").tempfile_in(&parent)?;
         let mut outcome = download(link, draft.as_file_mut()).await;
         for _ in 0..RESTARTS_MAX {
@@ -57,8 +59,8 @@ impl Backup {
             }
         }
         let info = outcome?;
-        let saved = draft.persist(&self.file).map_err(|failure| failure.error)?;
-        File::open(parent)?.sync_all()?;
+        let saved = draft.persist(parent.join(name)).map_err(|failure| failure.error)?;
+        directory.sync_all()?;
         Ok((info, saved.metadata()?.len()))
     }
 }

@@ -46,10 +46,36 @@ fn as_root_no_command_adopts_a_directory_that_another_user_controls() {
         refuses("local down", &place(name), reason);
         refuses("local up --servers 4", &place(name), reason);
     }
-    for (name, reason) in foreign {
+    for (name, reason) in foreign.into_iter().chain(open.into_iter().filter(|(name, _)| *name != "sticky")) {
         refuses("store --listen 127.0.0.1:1", &place(name), reason);
         refuses("recover --yes", &place(name), reason);
     }
+    assert_refused(command(&cluster, "backup").arg(place("sticky/link/backup")), 1, "another user");
+    assert!(!place("ours/backup").exists());
+}
+
+/// The top of a scratch disk is often sticky, and open to all.
+#[tokio::test]
+async fn as_root_a_node_opens_nothing_that_another_user_has_put_in_its_directory() {
+    let scratch = tempfile::TempDir::new().unwrap();
+    let place = |name: &str| scratch.path().join(name);
+    for (prefix, owner) in [("our", None), ("their", OTHER_USER)] {
+        let place = |kind: &str| place(&format!("{prefix}-{kind}"));
+        fs::write(place("file"), PRECIOUS).unwrap();
+        fs::create_dir(place("folder")).unwrap();
+        symlink("our-file", place("file-link")).unwrap();
+        symlink("our-folder", place("folder-link")).unwrap();
+        for kind in ["file", "folder", "file-link", "folder-link"] {
+            lchown(place(kind), owner, None).unwrap();
+        }
+    }
+    let opens = |prefix: &str| {
+        let disk = host::Host::real().open_disk(scratch.path()).unwrap();
+        let files = ["file", "file-link"]
+            .map(|kind| disk.open(&format!("{prefix}-{kind}"), host::Access::Cached).is_ok());
+        [files, ["folder", "folder-link"].map(|kind| disk.folder(&format!("{prefix}-{kind}")).is_ok())]
+    };
+    assert_eq!(["our", "their"].map(opens), [[[true; 2]; 2], [[false; 2]; 2]]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 
@@ -70,7 +71,7 @@ impl Cluster {
         }
         let (home, log) = (self.home(node), self.directory.log(node));
         mountpoint::clear(&home)?;
-        fs::create_dir_all(&home).map_err(at(home))?;
+        fs::DirBuilder::new().recursive(true).mode(0o755).create(&home).map_err(at(home))?;
         let log = fs::File::options().create(true).append(true).open(&log).map_err(at(log))?;
         let mut command = self.command_as(Some(node));
         command.args(self.arguments(node)).process_group(0).stdout(Stdio::null()).stderr(log);
