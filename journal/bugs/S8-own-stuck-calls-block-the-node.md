@@ -17,7 +17,8 @@ And her rename between directories waited 5 s for its file's size, while the ker
 - Asynchronous calls no longer use background requests: see [D2](D2-async-append-scrambled.md).
 - A rename's lookup waits 250 ms for a size. If that runs out, that user's renames do not wait at all for 5 s (`fuse/src/patience.rs`).
 
-With `--shared-maps`, stuck writes of mapped pages can still take the background requests, which delays other users' last closes.
+With `--shared-maps`, stuck writes of mapped pages can still take the background requests, which delays other users' last closes. Stuck buffered writes are
+[S20](S20-directory-rename-waits-for-others.md) and [S21](S21-stuck-buffer-holds-the-rename-lock.md).
 
 ## Test
 

@@ -3,11 +3,18 @@
 //! A program writes `checkpoint.tmp` and renames it over `checkpoint`. If the writes were lost and the program did not
 //! notice, that rename would destroy the last good copy.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use protocol::FileId;
 use protocol::namespace::{Body, Cookie, Describe, Find, Kind, MAX_PAGE, Place, Refusal};
+use tokio::time::sleep;
 
 use super::Client;
 use crate::{Error, Result};
+
+/// A directory's rename waits this long for all buffered writes, before it also searches for those that are its own.
+const SEARCH_AFTER: Duration = Duration::from_millis(250);
 
 impl Client {
     /// Waits for every buffered write, as `syncfs` does. It fails while any file lacks some.
@@ -33,8 +40,17 @@ impl Client {
             found => found?,
         };
         if inode.attributes.kind == Kind::Directory {
-            self.session().drain_all().await;
-            return self.check_tree_unspoilt(inode.attributes.id).await;
+            let (top, buffered) = (inode.attributes.id, self.session().files_with_buffered_writes());
+            let search = Box::pin(async {
+                sleep(SEARCH_AFTER).await;
+                self.prepare_tree(top, buffered).await
+            });
+            tokio::select! {
+                biased;
+                () = self.session().drain_all() => {}
+                prepared = search => return prepared,
+            }
+            return self.prepare_tree(top, BTreeSet::new()).await;
         }
         self.session().drain(inode.attributes.id).await;
         self.check_unspoilt(inode.attributes.id).await
@@ -59,13 +75,16 @@ impl Client {
         is_deleted
     }
 
-    /// A file does not know its directories, so the tree is searched. That is slow, but losses are rare.
-    async fn check_tree_unspoilt(&self, top: FileId) -> Result<()> {
+    /// Waits for those of `buffered` that are in a tree, and fails if any file there has lost writes. Files elsewhere may be
+    /// another user's, and stuck at that user's limits.
+    ///
+    /// A file does not know its directories, so the tree is searched. That is slow, but stalls and losses are rare.
+    async fn prepare_tree(&self, top: FileId, buffered: BTreeSet<FileId>) -> Result<()> {
         for id in self.session().spoilt_files() {
             self.forget_loss_if_deleted(id).await;
         }
-        let spoilt = self.session().spoilt_files();
-        let mut pages = Vec::from_iter((!spoilt.is_empty()).then_some((top, Cookie::DOT_DOT)));
+        let suspects = BTreeSet::from_iter(buffered.into_iter().chain(self.session().spoilt_files()));
+        let mut pages = Vec::from_iter((!suspects.is_empty()).then_some((top, Cookie::DOT_DOT)));
         while let Some((directory, after)) = pages.pop() {
             let entries = match self.readdir(directory, after, MAX_PAGE).await {
                 Err(Error::Refused(Refusal::NotFound)) => continue,
@@ -75,7 +94,8 @@ impl Client {
             for entry in entries {
                 if entry.kind == Kind::Directory {
                     pages.push((entry.id, Cookie::DOT_DOT));
-                } else if spoilt.contains(&entry.id) {
+                } else if suspects.contains(&entry.id) {
+                    self.session().drain(entry.id).await;
                     self.check_unspoilt(entry.id).await?;
                 }
             }

@@ -1,5 +1,7 @@
 //! The files to which this client has lost buffered writes. It remembers them after they are closed.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use protocol::FileId;
 
@@ -39,6 +41,12 @@ impl Session {
     /// The file has been deleted. Descriptors that are still open on it go on failing.
     pub fn forget_spoilt(&self, id: FileId) {
         self.state.lock().spoilt.remove(&id);
+    }
+
+    /// The files that [`Self::drain_all`] waits for.
+    pub fn files_with_buffered_writes(&self) -> BTreeSet<FileId> {
+        let state = self.state.lock();
+        state.files.iter().filter(|(_, open)| !open.buffer.is_empty()).map(|(&id, _)| id).collect()
     }
 
     /// Waits for every buffered write.

@@ -5,7 +5,7 @@ use client::namespace::{
 };
 use client::{Buffering, Client, Handle, Options};
 use protocol::guest::Right;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, await_leader, scenario, seconds};
 
@@ -230,5 +230,24 @@ fn a_directory_is_not_moved_while_an_open_file_in_it_has_writes_that_will_be_los
         file.write(0, b"lost").await.unwrap();
         let moved = client.rename(ROOT, b"new", ROOT, b"good", RenameMode::Replace).await;
         assert!(matches!(moved, Err(client::Error::Lost(_))), "{moved:?}");
+    });
+}
+
+/// S20. The stuck file may be another user's.
+#[test]
+fn a_directorys_rename_waits_for_stuck_writes_only_if_they_are_below_it() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        client.mkdir(ROOT, b"other", Permissions::default()).await.unwrap();
+        let (machine, servers) = (site.world.node("a"), ["s0", "s1", "s2", "s3", "s4"]);
+        servers.iter().for_each(|server| site.world.cut(&machine, &site.world.node(server)));
+        file.write(5, b"stuck").await.unwrap();
+        drop(file);
+        let rename = |from, to| client.rename(ROOT, from, ROOT, to, RenameMode::Replace);
+        timeout(seconds(1), rename(b"other", b"another")).await.expect("it has no such file").unwrap();
+        let mut publish = Box::pin(rename(b"top", b"published"));
+        assert!(timeout(seconds(5), &mut publish).await.is_err());
+        servers.iter().for_each(|server| site.world.mend(&machine, &site.world.node(server)));
+        publish.await.unwrap();
     });
 }

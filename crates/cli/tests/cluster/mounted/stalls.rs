@@ -241,3 +241,40 @@ fn a_rename_between_directories_does_not_wait_for_the_size_of_its_file() {
         assert!(began.elapsed() < Duration::from_secs(5));
     }
 }
+
+#[test]
+#[should_panic(expected = "S21: an unrelated rename waited")]
+fn known_bug_s21_the_rename_of_a_file_with_stuck_buffered_writes_holds_up_other_renames() {
+    const FILES: usize = 40;
+    let cluster = crate::fixture::launch(Plan { code: Some("1+2".into()), ..Plan::servers(14).mounts(1) });
+    let mount = OddMount::start(&cluster, r#"exec "$2" mount --buffered "$1""#);
+    let [from, to, mut here, mut there] = ["from", "to", "here", "there"].map(|name| mount.join(name));
+    for directory in [&from, &to, &here, &there, &here.join("unrelated")] {
+        fs::create_dir(directory).unwrap();
+    }
+    let files = Vec::from_iter((0..FILES).map(|file| open(&from.join(file.to_string()))));
+    files.iter().for_each(|file| file.write_all_at(b"bytes", 0).and_then(|()| file.sync_all()).unwrap());
+    // Some of the files have all their servers among these, and the metadata service goes on.
+    let voters = cluster.status().unwrap()["voters"].to_string();
+    let others =
+        Vec::from_iter(servers(&cluster).filter(|&server| !voters.contains(&cluster.address(server))));
+    others.iter().for_each(|&server| cluster.pause(server).unwrap());
+    let has_waited = thread::scope(|scope| {
+        let publisher = scope.spawn(|| {
+            for (name, file) in (0..FILES).map(|file| file.to_string()).zip(&files) {
+                file.write_all_at(b"more", 5).unwrap();
+                fs::rename(from.join(&name), to.join(&name)).unwrap();
+            }
+        });
+        let (mut has_waited, began) = (false, Instant::now());
+        while !has_waited && !publisher.is_finished() && began.elapsed() < Duration::from_secs(120) {
+            let (paths, (done, outcome)) = ([&here, &there].map(|it| it.join("unrelated")), mpsc::channel());
+            scope.spawn(move || _ = done.send(fs::rename(&paths[0], &paths[1])));
+            has_waited = outcome.recv_timeout(Duration::from_secs(10)).map(Result::unwrap).is_err();
+            (here, there) = (there, here);
+        }
+        others.iter().for_each(|&server| cluster.resume(server));
+        has_waited
+    });
+    assert!(!has_waited, "S21: an unrelated rename waited");
+}
