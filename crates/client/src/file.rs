@@ -243,12 +243,16 @@ impl File {
 
     async fn write_pinned(&self, offset: u64, bytes: &[u8], pinned: Option<Generation>) -> Result<()> {
         let span = span(offset, bytes.len())?;
-        let (change, mut order) = (self.begin_change()?, WriteOrder::default());
-        order.look(self, offset, self.shared.layout.pieces(span.clone()).count()).await;
-        stream::iter(self.shared.layout.pieces(span))
-            .map(Ok)
-            .try_for_each_concurrent(PIPELINE, |piece| {
-                let turn = order.next(piece.in_file());
+        let change = self.begin_change()?;
+        let pieces = Vec::from_iter(self.shared.layout.pieces(span)).into_iter();
+        let turns = stream::unfold((pieces, WriteOrder::default()), |(mut pieces, mut order)| async move {
+            let piece = pieces.next()?;
+            order.look(self, piece.in_file().start, pieces.len() + 1).await;
+            let turn = order.next(piece.in_file());
+            Some((Ok((piece, turn)), (pieces, order)))
+        });
+        turns
+            .try_for_each_concurrent(PIPELINE, |(piece, turn)| {
                 let draft = self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity, turn);
                 self.store(Draft { pinned, ..draft }, change.as_ref())
             })

@@ -128,4 +128,41 @@ mod tests {
             Ok(())
         });
     }
+
+    #[test]
+    fn ranks_that_write_unaligned_slabs_of_a_new_file_neither_queue_nor_send_a_record_twice() {
+        passes(2, plan, async |cluster, workload| {
+            let (slab, mut ranks) = (cluster.plan.chunk as usize * 160 + 7, Vec::new());
+            for rank in 0..8 {
+                let machine = cluster.world.node(&format!("rank{rank}"));
+                let client = workload.worker_on(cluster, &machine).await.client;
+                let file = client.create_path("checkpoint", Default::default()).await.expect("all is well");
+                ranks.push((client, file));
+            }
+            let alone = ranks[0].0.create_path("alone", Default::default()).await.expect("all is well");
+            cluster.world.set_latency(simhost::Latency { usual: 20, ..simhost::Latency::QUICK });
+            let (bytes, began) = (vec![1; slab], cluster.world.elapsed());
+            alone.write_all(0, &bytes).await.expect("all is well");
+            let in_order = cluster.world.elapsed() - began;
+
+            let write = async |(rank, (_, file)): (usize, &(_, client::Handle))| {
+                file.write_all((rank * slab) as u64, &bytes).await.expect("all is well");
+                cluster.world.elapsed() - began - in_order
+            };
+            let times = futures::future::join_all(ranks.iter().enumerate().map(write)).await;
+            // Even the first rank, which extends the file from its end until it looks at the size again.
+            assert!(times.iter().all(|&time| time * 2 < in_order), "{times:?}, against {in_order:?}");
+            for path in ["record sent after its intent", "reader waits for a settler", "new epoch to settle"]
+            {
+                assert_eq!(cluster.world.count_rare(path), 0, "{path}");
+            }
+            for name in ["checkpoint", "alone"] {
+                ranks[0].0.unlink(client::namespace::ROOT, name.as_bytes()).await.expect("all is well");
+            }
+            for (client, _) in ranks {
+                client.shutdown().await;
+            }
+            Ok(())
+        });
+    }
 }
