@@ -15,13 +15,15 @@ Each empty directory took its predecessor's seats. Mounting the disks hid all th
 A newcomer at a known address is a stand-in until the old id is removed. A group seats one stand-in at most, and only one votes. The limit is one and not m, because a write that has just returned
 survives one loss: with two stand-ins among its k + 1 holders, it would vanish with them. Other seats go to real spares at once.
 A server frees a shard only when the service says so: if the group is whole, or if k members are whole and there is no other spare.
+Once the real disk is back, `status` advises removing the stand-in only when that needs no force.
 
 ## Test
 
 `servers_that_start_without_their_disks_in_turn_lose_nothing_that_is_written_meanwhile` and `a_server_that_comes_back_keeps_its_shard_until_the_group_is_whole` in `crates/sim/src/removals.rs`.
-`a_group_takes_a_second_stand_in_only_once_the_first_is_confirmed` in `crates/meta/src/cluster/tests/groups.rs`.
+`twelve_servers_heal_three_wipes_unaided_and_a_fourth_once_it_is_confirmed` in the same file.
+`a_group_takes_a_second_stand_in_only_once_the_first_is_confirmed` and `force_is_not_advised_merely_to_take_a_stand_in_off_the_list` in `crates/meta/src/cluster/tests/groups.rs`.
 
 ## Cost
 
-Now waiting for an operator's `server remove`: a second wiped server in a group with no real spare. The group is degraded meanwhile.
+Now waiting for an operator's `server remove`: a second wiped server in a group with no real spare. On twelve servers at 8+2 that is the fourth whose loss nobody has confirmed. The group is degraded meanwhile.
 A shard is freed a second or two later than before. A shard that is kept is not read from: it is only not destroyed. Heartbeat replies have a new field.

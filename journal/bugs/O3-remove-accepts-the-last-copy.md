@@ -14,10 +14,15 @@ The check left out the groups in which the server was a former, was skipped when
 
 The server's groups get new epochs, so that every write it took part in must be decided. In each, m other members must have caught up and marked every earlier write, and k of those must
 lack nothing and have heard all the others' news. That is checked on a repeat too. `--force` overrides it: see O6.
+After a restore the service may not know all of a server's groups. The first fix missed that, so plain removal is now refused until every group is reported and confirmed.
+
+Each member's word is its last report. In theory one could be taken for whole on a report from just before it heard of a missed write, beside its peers' from just after.
+That needs m + 1 members out in turn and a link that mends during the check, and 120 seeds that aimed at it did not hit it.
 
 ## Test
 
 `a_server_is_not_removed_while_a_write_cannot_be_decoded_without_it` in `crates/sim/src/removals.rs`, as a member and as a former. The model has `removal-*`.
+`after_a_restore_no_server_is_removed_that_may_have_joined_a_group_since_the_copy` in `crates/meta/src/cluster/tests/groups.rs`.
 
 ## Cost
 

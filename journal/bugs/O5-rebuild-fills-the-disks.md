@@ -13,12 +13,14 @@ Successors were chosen with no look at their room, and healing went on to the la
 ## Fix
 
 A successor is seated only if the seat, with what it already owes, leaves a twentieth of its disk free. Otherwise the member stays down, and `status` says that there is no room.
-If writes wait, one successor is seated whatever its room. A seat's size is only an estimate, so a rebuild also stops at that line, except for rescues.
+If writes wait, one successor is seated whatever its room. A seat's size is only an estimate, so a rebuild also stops at that line, and rescues at a fortieth.
+The first fix let rescues fill a disk, which at one parity takes one reboot, and looked at the room only before it fetched a fragment, so that those on their way overran the line.
 
 ## Test
 
-`no_rebuild_starts_that_would_fill_a_disk_unless_writes_wait_for_it` in `crates/meta/src/cluster/tests/groups.rs`. The limit on healing has no test of its own.
+`no_rebuild_starts_that_would_fill_a_disk_unless_writes_wait_for_it` in `crates/meta/src/cluster/tests/groups.rs`.
+`crates/node/tests/service/rebuilds.rs` has both limits on healing.
 
 ## Cost
 
-A nearly full cluster stays degraded until the server returns, files are deleted or servers are added. A drain stops at the same line. With m members out, rescues can still fill a disk down to its reserve.
+A nearly full cluster stays degraded until the server returns, files are deleted or servers are added. A drain stops at the same line. With m members out, records that do not fit stay without a spare fragment.

@@ -232,7 +232,16 @@ impl Space {
 
     /// Whether a rebuild may put so many more bytes on the disk. The last twentieth is left to applications.
     pub fn has_room_to_rebuild(&self, bytes: u64) -> bool {
-        self.free.saturating_sub(bytes) >= self.used.saturating_add(self.free) / 20 && bytes <= self.free
+        self.leaves_one_part_in(20, bytes)
+    }
+
+    /// Likewise for the records that one more loss would destroy. Those may take half of that twentieth.
+    pub fn has_room_to_rescue(&self, bytes: u64) -> bool {
+        self.leaves_one_part_in(40, bytes)
+    }
+
+    fn leaves_one_part_in(&self, parts: u64, bytes: u64) -> bool {
+        self.free.checked_sub(bytes).is_some_and(|left| left >= self.used.saturating_add(self.free) / parts)
     }
 }
 

@@ -240,6 +240,7 @@ fn known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition(
         sleep(SECOND * 60).await;
         worker.write(0, cluster.plan.span).await.expect("the group has new members");
         reader.read(0, cluster.plan.span).await;
+        reader.write(0, cluster.plan.span).await.expect("the two acknowledge writes too");
         set_paths(cluster, true, &island, &mainland);
         Ok(())
     };
@@ -309,6 +310,133 @@ fn at_three_copies_a_successor_that_was_cut_off_is_unfenced_though_another_membe
         sleep(SECOND * 10).await;
         set_paths(cluster, true, &all[..1], &all[1..]);
         cluster.add(Role::Store);
+        Ok(())
+    });
+}
+
+/// Two of twelve servers are spare in a group of the default code, and it takes one stand-in.
+#[test]
+fn twelve_servers_heal_three_wipes_unaided_and_a_fourth_once_it_is_confirmed() {
+    passes(2, plan("8+2", 12), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        for (nth, server) in all[..4].iter().enumerate() {
+            server.wipe();
+            sleep(SECOND * 60).await;
+            if nth == 3 {
+                worker.write(0, cluster.plan.span).await.expect("one member may be missing");
+                let displaced = status(cluster).await.servers.into_iter();
+                let awaited = displaced.filter(|it| it.awaited).map(|it| it.id).next();
+                let awaited = awaited.expect("no group takes a second stand-in");
+                assert_eq!(retire(cluster, awaited, Retirement::Remove).await, Ok(()));
+            }
+            inspection::await_health(cluster).await?;
+            worker.read(0, cluster.plan.span).await.expect("it has healed");
+        }
+        Ok(())
+    });
+}
+
+/// Switches servers off, forces them out, and starts them again with their disks.
+async fn force_out_by_mistake(cluster: &Cluster, servers: &[Node]) {
+    let (mut ids, daemons) = (Vec::new(), Vec::from_iter(servers.iter().map(|node| daemon(cluster, node))));
+    for node in servers {
+        ids.push(row(cluster, node).await.id);
+    }
+    servers.iter().for_each(Node::power_off);
+    let removals = async {
+        sleep(SECOND * 30).await;
+        for server in ids {
+            assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+        }
+    };
+    join(join_all(daemons.iter().map(|it| cluster.hold_down(it, SECOND * 90))), removals).await;
+    sleep(SECOND * 30).await;
+}
+
+#[test]
+fn a_group_whose_members_were_all_forced_out_is_served_when_they_return() {
+    for code in ["1+2", "2+1"] {
+        passes(2, plan(code, 9), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            force_out_by_mistake(cluster, &all[..3]).await;
+            inspection::await_health(cluster).await?;
+            worker.read(0, cluster.plan.span).await.expect("every disk is intact");
+            Ok(())
+        });
+    }
+}
+
+/// Two seats go to successors just as the third member stops, so those never learn anything.
+#[test]
+fn a_group_with_only_empty_successors_is_served_when_its_forced_out_members_return() {
+    passes(2, plan("2+1", 10), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let ids = join_all([0, 2, 1].map(async |nth| row(cluster, &all[nth]).await.id)).await;
+        let daemons = [0, 1, 2].map(|nth| daemon(cluster, &all[nth]));
+        all[..2].iter().for_each(Node::power_off);
+        let removals = async {
+            sleep(SECOND * 30).await;
+            all[2].power_off();
+            for server in ids {
+                assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+            }
+        };
+        join(join_all(daemons.iter().map(|it| cluster.hold_down(it, SECOND * 90))), removals).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("every disk is intact");
+        Ok(())
+    });
+}
+
+#[test]
+fn nobody_is_told_to_empty_a_forced_out_server_whose_fragments_are_needed() {
+    passes(2, plan("8+2", 10), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        force_out_by_mistake(cluster, &all[..3]).await;
+        let findings = status(cluster).await.findings.join("\n");
+        assert!(findings.contains("add a server") && !findings.contains("empty its directory"), "{findings}");
+        (0..3).for_each(|_| cluster.add(Role::Store));
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("every disk is intact");
+        Ok(())
+    });
+}
+
+/// No disk is lost and nothing is written, so whatever the operator does, all must be there once every server is back.
+#[test]
+fn servers_that_are_forced_out_at_any_moment_lose_nothing_if_they_return() {
+    let plan = |dice: &Dice| plan(dice.pick(&["1+2", "2+1", "2+2", "4+2"]), 10)(dice);
+    passes(8, plan, async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let dice = cluster.world.dice();
+        let copies = Vec::from_iter(cluster.daemons().into_iter().map(|it| (it.node.snapshot(), it)));
+        let absence = async |node: &Node| {
+            let server = row(cluster, node).await.id;
+            sleep(dice.millis(1000..=25_000)).await;
+            node.power_off();
+            let removal = async {
+                sleep(dice.millis(0..=30_000)).await;
+                let how = dice.pick(&[Retirement::Remove, Retirement::Force, Retirement::Force]);
+                let _ = cluster.service().call(Retire { server, how }).await;
+            };
+            join(cluster.hold_down(&daemon(cluster, node), dice.millis(10_000..=80_000)), removal).await;
+        };
+        let restore = async {
+            if dice.chance(0.5) {
+                sleep(dice.millis(20_000..=100_000)).await;
+                let voter = format!("{}/voter", crate::cluster::DIR);
+                copies.iter().for_each(|(image, daemon)| daemon.node.restore_directory(image, &voter));
+            }
+        };
+        let victims = all[..cluster.plan.code.n() + 1].iter().filter(|_| dice.chance(0.7)).take(4);
+        join(join_all(victims.map(absence)), restore).await;
+        (0..4).for_each(|_| cluster.add(Role::Store));
+        sleep(SECOND * 30).await;
+        inspection::await_health(cluster).await?;
+        let mut reader = workload.worker(cluster).await;
+        drop(worker);
+        reader.create("a", false).await.expect("all is well");
+        reader.read(0, cluster.plan.span).await.expect("every disk is intact");
         Ok(())
     });
 }

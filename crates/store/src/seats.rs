@@ -297,6 +297,13 @@ impl Member {
             && !sabotaged(Sabotage::WaitForNoFormer)
     }
 
+    /// Whether it is still blank, and a former that it passed over as lost is back in this later epoch.
+    fn regains_a_former(&self, later: &Group) -> bool {
+        let (before, after) = (self.group.member(self.tenure.seat), later.member(self.tenure.seat));
+        let is_back = |server| after.formers.iter().any(|it| it.server == server && !it.is_lost());
+        self.standing == Standing::Blank && before.formers.iter().any(|it| it.is_lost() && is_back(it.server))
+    }
+
     pub(crate) fn trust(&self) -> Trust {
         Trust { blank: self.standing == Standing::Blank, fenced: self.fenced, heir: self.heir }
     }
@@ -368,6 +375,9 @@ impl Server {
                 seats.left_caught_up.remove(&tenure);
                 let term = self.begin_term(&group, seat, book::head(tables, tenure)?);
                 let member = match before.filter(|before| before.tenure == tenure) {
+                    Some(before) if before.regains_a_former(&group) => {
+                        Member { group, term, formers_read: 0, ..before }
+                    }
                     Some(before) => Member { group, term, ..before },
                     None => join(tables, tenure, group, term, self.config.lease_horizon.clone())?,
                 };

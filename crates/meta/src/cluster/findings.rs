@@ -232,7 +232,11 @@ fn uncut(survey: &Survey) -> Option<String> {
 
 fn displaced(server: &ServerStatus, survey: &Survey) -> Option<String> {
     let (address, removal) = (server.displaced_from.as_ref()?, retire::advice(survey, server.id));
-    Some(if survey.roster.servers[&server.id].stands_in_for.iter().any(|&other| survey.is_up(other)) {
+    let has_stood_in =
+        survey.roster.servers[&server.id].stands_in_for.iter().any(|&other| survey.is_up(other));
+    Some(if has_stood_in && retire::check_needless(survey, server.id).is_err() {
+        format!("stood in for the server that is back at {address}; keep what it stored until health is ok")
+    } else if has_stood_in {
         format!("stood in for the server that is back at {address}; to take it off the list, run {removal}")
     } else {
         format!(
@@ -245,8 +249,11 @@ fn displaced(server: &ServerStatus, survey: &Survey) -> Option<String> {
 fn forced_out(server: &ServerStatus, survey: &Survey) -> Option<String> {
     let is_forced = |group: &Group| group.seat_of(server.id).is_some_and(|seat| group.member(seat).forced);
     (survey.is_up(server.id) && survey.roster.groups_of(server.id).any(is_forced)).then(|| {
-        "was removed by force, and cannot have its seats back; add a server, or empty its directory"
-            .to_owned()
+        let advice = match retire::check_needless(survey, server.id) {
+            Ok(()) => "add a server, or empty its directory",
+            Err(_) => "add a server, and keep its directory, which may have the last copy of a fragment",
+        };
+        format!("was removed by force, and cannot have its seats back; {advice}")
     })
 }
 

@@ -177,7 +177,8 @@ pub fn can_confirm(survey: &Survey, group: &Group) -> bool {
     let has_spoken = |&seat: &_| {
         let member = group.member(seat);
         let remembers = |standing| standing >= Standing::Joining || !member.formers.is_empty();
-        survey.is_gone(member.server) || survey.report(group, seat).is_some_and(|it| remembers(it.standing))
+        let is_given_up = member.forced || survey.is_gone(member.server);
+        is_given_up || survey.report(group, seat).is_some_and(|it| remembers(it.standing))
     };
     let is_empty = |seat: &_| {
         !has_spoken(seat)

@@ -9,12 +9,12 @@ use std::time::Duration;
 use protocol::cluster::{Objection, Retire, Retirement, SeatReport};
 use protocol::meta::{MIN_DOMAINS, RequestId};
 use protocol::quorum::{Standing, fence_quorum};
-use protocol::{Group, Seat, ServerId};
+use protocol::{Group, GroupId, Seat, ServerId};
 use tokio::time::{Instant, sleep};
 
 use super::survey::Survey;
 use super::tables::{Duty, Server};
-use super::{Command, Service};
+use super::{Command, Service, restore};
 use crate::Deposed;
 
 /// How long members that are up get to show that they can do without a server, before its removal is refused.
@@ -78,8 +78,9 @@ pub fn decide(survey: &Survey, request: &Retire) -> Result<Command, Objection> {
         (Retirement::Remove | Retirement::Force, true) => return Err(Objection::Running),
         (Retirement::Cancel, true) => return Ok(Command::Assign(server.id, Duty::Serve)),
         (Retirement::Force, false) => {
-            let needy =
-                groups_naming(survey, server.id).filter(|it| shortfall(survey, it, server.id).is_some());
+            let needy = groups_naming(survey, server.id).filter(|it| {
+                shortfall(survey, it, server.id).is_some() && has_survivor(survey, it, server.id)
+            });
             return Ok(Command::Force(server.id, needy.map(|group| group.id).collect()));
         }
         (Retirement::Drain, true) => Duty::Drain,
@@ -117,10 +118,37 @@ fn groups_naming(survey: &Survey, server: ServerId) -> impl Iterator<Item = &Gro
     survey.roster.groups_of(server).chain(survey.roster.former_groups_of(server))
 }
 
-fn check_needless(survey: &Survey, leaver: ServerId) -> Result<(), Objection> {
+/// Whether a group may have another member to go on from. If not, force would gain nothing, and would keep the group
+/// from going on with the leaver, should that return.
+fn has_survivor(survey: &Survey, group: &Group, leaver: ServerId) -> bool {
+    group.code.seats().any(|seat| {
+        let member = group.member(seat);
+        let is_empty = survey.report(group, seat).is_some_and(|report| report.standing <= Standing::Blank);
+        let is_out = member.server == leaver || member.forced || survey.is_gone(member.server);
+        !is_out && !is_empty || member.formers.iter().any(|it| it.server != leaver && !it.is_lost())
+    })
+}
+
+/// After a restore, the leaver may have a seat that the service has yet to hear of.
+fn check_groups_known(survey: &Survey) -> Result<(), Objection> {
+    let roster = &survey.roster;
+    let unconfirmed =
+        Vec::from_iter(roster.groups.iter().filter(|it| !restore::is_confirmed(it, roster.era)));
+    let groups = unconfirmed.len() + roster.unreported as usize;
+    if groups == 0 {
+        return Ok(());
+    }
+    let unreported = || (0..).map(GroupId).find(|&id| roster.group(id).is_none());
+    let group = unconfirmed.first().map(|group| group.id).or_else(unreported).unwrap_or_default();
+    let needed = roster.charter.map_or(1, |charter| charter.code.m());
+    Err(Objection::MayHoldLastCopy { groups, undecodable: 0, group, sound: 0, needed })
+}
+
+/// Whether the other servers have shown that they have every write that this one may have acknowledged.
+pub fn check_needless(survey: &Survey, leaver: ServerId) -> Result<(), Objection> {
     let needy = groups_naming(survey, leaver).filter_map(|it| Some((it, shortfall(survey, it, leaver)?)));
     let needy: Vec<_> = needy.collect();
-    let Some(&(group, (sound, needed))) = needy.first() else { return Ok(()) };
+    let Some(&(group, (sound, needed))) = needy.first() else { return check_groups_known(survey) };
     let is_undecodable = |group: &Group| {
         // A replacement has the headers long before it has the fragments.
         let has_shard = |&seat: &Seat| {

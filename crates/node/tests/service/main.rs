@@ -18,6 +18,7 @@ mod locks;
 mod losses;
 mod opens;
 mod permits;
+mod rebuilds;
 mod restored_truncates;
 mod restores;
 mod site;

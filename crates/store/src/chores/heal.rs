@@ -118,14 +118,7 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
     let (server, stripe) = (&post.server, &header.stripe);
     let bytes = stripe.sealed_len(post.seat);
     let _room = pass.room.acquire_many(bytes.min(BYTES) as u32).await.ok()?;
-    // The service judges room by an estimate, and seats a replacement regardless if writes wait for one.
-    let must_leave_room =
-        rebuild.priority != Priority::Rescue && !post.group.member(post.seat).formers.is_empty();
-    let space = server.space();
-    if space.free < bytes as u64 || must_leave_room && !space.has_room_to_rebuild(bytes as u64) {
-        tracing::debug!(group = %post.group.id, "no room to heal a fragment");
-        return None;
-    }
+    check_room(post, rebuild.priority, bytes as u64)?;
     server.pace.admit(rebuild.priority, bytes).await;
     let peer = post.step(|member, book| {
         let still_wanted = book.entry(header)?.is_some_and(|entry| entry.fragment.is_none());
@@ -139,6 +132,8 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
         None => have_decoded(post, &rebuild, peer).await?,
     };
     server.vault.room().await;
+    // Many others were on their way meanwhile.
+    check_room(post, rebuild.priority, bytes as u64)?;
     if post.step(|_, book| book.restore(header, fragment)).ok()? {
         tracing::debug!(rare = "healed a fragment", group = %post.group.id, ?header);
         if rebuild.priority == Priority::Rescue {
@@ -152,6 +147,21 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
         traffic.healed_bytes += bytes as u64;
     }
     Some(())
+}
+
+/// A rebuild leaves room for applications. The service judges room only by an estimate, and seats a replacement
+/// regardless if writes wait for one.
+fn check_room(post: &Post, priority: Priority, bytes: u64) -> Option<()> {
+    let space = post.server.space();
+    let has_room = match priority {
+        _ if post.group.member(post.seat).formers.is_empty() => bytes <= space.free,
+        Priority::Rescue => space.has_room_to_rescue(bytes),
+        _ => space.has_room_to_rebuild(bytes),
+    };
+    if !has_room {
+        tracing::debug!(group = %post.group.id, "no room to heal a fragment");
+    }
+    has_room.then_some(())
 }
 
 async fn have_decoded(post: &Post, rebuild: &Rebuild, peer: Seat) -> Option<Bytes> {

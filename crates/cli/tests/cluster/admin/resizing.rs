@@ -72,6 +72,7 @@ fn drain_and_remove_refuse_with_the_reason() {
     assert_refused(&mut command(&cluster, "server drain 1234"), 1, "no server has the id");
     assert_refused(&mut ask("drain", 0), 1, "add a server first");
     assert_refused(&mut ask("remove", 0), 1, "it is running");
+    assert_refused(&mut ask("remove --force", 0), 1, "it is running; switch it off first");
 
     let dead = kill_servers(&cluster, 3);
     assert_refused(&mut ask("drain", dead[0]), 1, "it is down");

@@ -7,6 +7,7 @@ use protocol::history::Era;
 use protocol::status::{Health, ServerState};
 
 use super::super::roster::Roster;
+use super::super::survey::Survey;
 use super::super::{Command, Tuning, founding, restore, retire};
 use super::Cluster;
 
@@ -211,6 +212,53 @@ async fn after_a_restore_the_removal_that_status_advises_is_accepted() {
         let how = if finding.contains("remove --force") { Retirement::Force } else { Retirement::Remove };
         assert!(retire::decide(&survey, &Retire { server: ServerId(0), how }).is_ok(), "{finding}");
     }
+}
+
+#[tokio::test]
+async fn after_a_restore_no_server_is_removed_that_may_have_joined_a_group_since_the_copy() {
+    let mut cluster = Cluster::formatted(6).await;
+    cluster.stop([0]);
+    cluster.pass(100);
+    assert_eq!(cluster.seats(0) + cluster.former_seats(0), 0);
+    let removal = |era, unreported| {
+        let mut restored = Roster::load(&cluster.vault.lock()).unwrap();
+        (restored.era, restored.unreported) = (Era(era), unreported);
+        let survey = Survey { roster: Arc::new(restored), ..cluster.survey() };
+        retire::decide(&survey, &Retire { server: ServerId(0), how: Retirement::Remove })
+    };
+    assert!(removal(0, 0).is_ok());
+    assert!(matches!(removal(1, 0), Err(Objection::MayHoldLastCopy { .. })));
+    assert!(matches!(removal(0, 1), Err(Objection::MayHoldLastCopy { .. })));
+}
+
+#[tokio::test]
+async fn after_a_restore_a_group_does_not_wait_for_a_member_that_was_forced_out_and_runs_again() {
+    let mut cluster = Cluster::with_code(4, "2+2".parse().unwrap()).await;
+    cluster.unmarked.extend(0..4);
+    cluster.stop([0]);
+    cluster.pass(10);
+    assert_eq!(cluster.retire(0, Retirement::Force), Ok(()));
+    cluster.start(0);
+    cluster.pass(10);
+    let survey = cluster.survey();
+    assert!(
+        survey.roster.groups.iter().all(|it| it.has_forced_removal() && restore::can_confirm(&survey, it))
+    );
+}
+
+#[tokio::test]
+async fn force_is_not_advised_merely_to_take_a_stand_in_off_the_list() {
+    let mut cluster = Cluster::with_code(10, "8+2".parse().unwrap()).await;
+    cluster.stop([4]);
+    cluster.start_at(40, "host4");
+    cluster.pass(100);
+    cluster.stop([40]);
+    cluster.start(4);
+    cluster.lagging.extend(0..10);
+    cluster.pass(4);
+    let findings = cluster.status().findings;
+    let finding = findings.iter().find(|finding| finding.contains("stood in for")).unwrap();
+    assert!(!finding.contains("--force"), "{finding}");
 }
 
 #[tokio::test]

@@ -1,0 +1,66 @@
+//! Rebuilds onto disks that cannot take them. They stop while applications still have room.
+
+use client::Client;
+use client::namespace::OpenOptions;
+use protocol::cluster::GetStatus;
+use tokio::time::sleep;
+
+use crate::site::{Site, scenario, seconds};
+
+/// Six servers at 2+2, each with about 8 MiB of one file.
+async fn loaded(site: &mut Site) -> Client {
+    site.start("m0 s0 s1 s2 s3 s4 s5").await;
+    site.link("m0").format(6, "2+2".parse().ok(), |_| {}).await.unwrap();
+    let client = site.client("a").await;
+    for name in 0..192 {
+        write(&client, &name.to_string(), 128 << 10).await;
+    }
+    sleep(seconds(30)).await;
+    client
+}
+
+async fn write(client: &Client, name: &str, bytes: usize) {
+    let file = client.create_path(name, OpenOptions::default()).await.unwrap();
+    file.write(0, &vec![7; bytes]).await.unwrap();
+}
+
+/// Leaves room on each disk for a ninth as much again as it holds.
+async fn shrink_disks(site: &Site, client: &Client) {
+    for server in client.meta().call(GetStatus).await.unwrap().servers {
+        let node = site.world.node(server.address.trim_end_matches(":1"));
+        node.set_capacity(server.space.total - server.space.free + server.space.used / 9);
+    }
+}
+
+/// How full the fullest disk is, in percent, once rebuilding has gone as far as it will.
+async fn fullest_in_the_end(client: &Client) -> u64 {
+    sleep(seconds(200)).await;
+    let servers = client.meta().call(GetStatus).await.unwrap().servers;
+    servers.iter().map(|server| server.space.percent_full()).max().unwrap()
+}
+
+#[test]
+fn a_rebuild_stops_short_of_the_last_room_though_there_was_enough_when_it_began() {
+    scenario(async |site| {
+        let client = loaded(site).await;
+        site.power_off("s5");
+        site.world.next_rare("replace").await;
+        shrink_disks(site, &client).await;
+        let fullest = fullest_in_the_end(&client).await;
+        assert!((94..=96).contains(&fullest), "a disk is {fullest}% full");
+        write(&client, "new", 16 << 10).await;
+    });
+}
+
+#[test]
+fn rescues_leave_room_too() {
+    scenario(async |site| {
+        let client = loaded(site).await;
+        shrink_disks(site, &client).await;
+        sleep(seconds(5)).await;
+        site.power_off("s4 s5");
+        let fullest = fullest_in_the_end(&client).await;
+        assert!((96..=98).contains(&fullest), "a disk is {fullest}% full");
+        write(&client, "new", 16 << 10).await;
+    });
+}
