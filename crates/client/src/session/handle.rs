@@ -133,6 +133,9 @@ impl Handle {
                 permit: None,
             }
         });
+        if !reservation.in_doubt {
+            state.bypass_new_buffer(id);
+        }
         if let Some(granted) = granted.filter(|_| !reservation.in_doubt) {
             client.session().begin_permit(&mut state, id, granted);
         }

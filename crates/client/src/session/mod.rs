@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 pub use buffer::Buffering;
-use buffer::{Buffer, Sample};
+use buffer::{Buffer, Bypass, Sample};
 use certainty::Moment;
 pub(crate) use changes::Change;
 use eviction::Evictions;
@@ -81,6 +81,8 @@ struct State {
     undeclared: BTreeSet<FileId>,
     /// The buffers of the files that have lost writes, open or closed. Some may have been written again since.
     spoilt: BTreeMap<FileId, Arc<Buffer>>,
+    /// The truncates and changes of times that are under way, each with its bypass if the file has been open meanwhile.
+    inode_changes: BTreeMap<(FileId, u64), Option<Bypass>>,
     /// Set when the client shuts down, after which nothing more is buffered.
     is_ending: bool,
     permits: Permits,
@@ -137,6 +139,7 @@ impl Session {
             closed: Vec::new(),
             undeclared: BTreeSet::new(),
             spoilt: BTreeMap::new(),
+            inode_changes: BTreeMap::new(),
             is_ending: false,
             permits: Permits::default(),
             evictions: Evictions::default(),

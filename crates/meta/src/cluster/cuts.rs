@@ -192,6 +192,12 @@ pub fn pending(tables: &Tables, file: FileId) -> Result<Option<Generation>, Erro
         .map(|pending| pending.generation))
 }
 
+/// The number of a file's bar or cut, if a truncate may still change the file under it.
+pub fn under_way(tables: &Tables, file: FileId) -> Result<Option<Generation>, Error> {
+    let pending = tables.get(CUTS, &file.0)?.filter(|pending| !matches!(pending.step, Step::Lift(_)));
+    Ok(pending.map(|pending| pending.generation))
+}
+
 /// Whether the cut that [`truncate`] named is complete, or its file is buried. A restored service can tell that only
 /// of the last cut in its copy, because any other number of that era may have been a bar that was never used.
 pub fn is_complete(tables: &Tables, file: FileId, cut: Generation) -> Result<bool, Error> {

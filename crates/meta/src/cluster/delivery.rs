@@ -77,6 +77,17 @@ impl Service {
         }
     }
 
+    /// The same, but if a bar stands, it also waits until that has been lifted or its cut is complete.
+    pub async fn await_truncate(&self, file: FileId) -> Result<(), Deposed> {
+        let mut deliveries = self.deliveries.subscribe();
+        let under_way = || self.leader.peek(|tables| cuts::under_way(tables, file));
+        let Some(awaited) = under_way()? else { return Ok(()) };
+        while under_way()? == Some(awaited) {
+            _ = tokio::time::timeout(LOOK_AGAIN, deliveries.changed()).await;
+        }
+        Ok(())
+    }
+
     /// Has the cuts that are committed sent now.
     pub fn hasten_cuts(&self) {
         self.delivery_bell.notify_one();

@@ -49,7 +49,7 @@ use std::time::Duration;
 
 pub use capacity::Capacity;
 pub use command::{Command, apply};
-pub use cuts::{generation, pending as pending_cut, replaces_last_cut, shared_cut, truncate};
+pub use cuts::{generation, replaces_last_cut, shared_cut, truncate, under_way as truncate_under_way};
 pub use graves::{bury, is_buried};
 pub use layouts::{choose_layout, groups_fit_layout};
 pub use restore::{addresses, begin_era, forgotten_era, in_use_again, learn};

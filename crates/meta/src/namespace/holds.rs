@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use protocol::namespace::{
-    Access, BeginLease, Changes, Close, Hold, HoldId, LeaseId, Open, Opened, Refusal, Retake, SetAttributes,
+    Access, BeginLease, Body, Changes, Close, Hold, HoldId, LeaseId, Open, Opened, Refusal, Retake,
+    SetAttributes,
 };
 use protocol::{FileId, Timestamp};
 use vault::Tables;
@@ -119,10 +120,15 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     };
     reopened::note(edit.tables, id)?;
     take(edit.tables, hold, id, usage.write_only);
-    // A permit's holder must not be surprised by a cut. A client that truncates waits for all cuts up to its own.
-    let is_cut_pending =
-        usage.wanted.is_some() && !truncate && cluster::pending_cut(edit.tables, id)?.is_some();
-    let grant = permits::grant(edit.tables, id, hold, usage.wanted.filter(|_| !is_cut_pending))?;
+    // A permit's holder must not be surprised by a cut, and a bar may be that of a dead caller on the same client, whose
+    // request is still on its way. An open that truncates waits for its own cut.
+    let own_cut = match &inode.body {
+        Body::File(contents) if truncate => Some(contents.generation),
+        _ => None,
+    };
+    let may_be_cut = usage.wanted.is_some()
+        && cluster::truncate_under_way(edit.tables, id)?.is_some_and(|cut| Some(cut) != own_cut);
+    let grant = permits::grant(edit.tables, id, hold, usage.wanted.filter(|_| !may_be_cut))?;
     Ok(Opened { inode, existed: true, grant })
 }
 

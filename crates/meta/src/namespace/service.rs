@@ -161,12 +161,15 @@ impl Service {
         self.cluster.raise_bar(&call, &groups).await.map(Ok)
     }
 
-    /// The reply waits for the file's cuts, because the holder of an exclusive permit believes that it knows the size.
+    /// The reply waits for the file's truncate, because the holder of an exclusive permit believes that it knows the size.
     async fn exchange(&self, id: RequestId, caller: Credentials, call: Exchange) -> Result<Bytes, Deposed> {
-        let file = call.file;
+        let (file, wants_permit) = (call.file, call.usage.wanted.is_some());
         let outcome = self.commit(id, caller, Change::Exchange(call)).await?;
         self.recalls.wake_waiters();
-        self.cluster.await_cuts(file).await?;
+        match wants_permit {
+            true => self.cluster.await_truncate(file).await?,
+            false => self.cluster.await_cuts(file).await?,
+        }
         Ok(outcome)
     }
 

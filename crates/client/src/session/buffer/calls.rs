@@ -18,7 +18,7 @@ use super::sender::Sender;
 use super::{Buffer, Buffering, Bypass, CallKind, WHOLE_FILE};
 use crate::file::{Guard, concat};
 use crate::session::handle::Watch;
-use crate::session::{Change, Handle, Session};
+use crate::session::{Change, Handle, Session, State};
 use crate::{Error, File, Measure, Result};
 
 /// A larger write is not buffered, because one write may overshoot the limit on memory by its own size.
@@ -468,6 +468,40 @@ impl Drop for Snapshot<'_> {
     }
 }
 
+/// An entry in [`State::inode_changes`]. Dropping it leaves its change in doubt.
+struct InodeChange<'a> {
+    session: &'a Session,
+    key: (FileId, u64),
+}
+
+impl<'a> InodeChange<'a> {
+    fn begin(session: &'a Session, id: FileId) -> Self {
+        let state = &mut *session.state.lock();
+        let key = (id, state.next());
+        state.inode_changes.insert(key, state.files.get(&id).map(|open| open.buffer.bypass(WHOLE_FILE)));
+        Self { session, key }
+    }
+
+    fn end(&self) -> Option<Bypass> {
+        self.session.state.lock().inode_changes.remove(&self.key).flatten()
+    }
+}
+
+impl Drop for InodeChange<'_> {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
+
+impl State {
+    /// Has the changes that are under way go around the buffer of a file that has just been opened.
+    pub(in crate::session) fn bypass_new_buffer(&mut self, id: FileId) {
+        for (_, bypass) in self.inode_changes.range_mut((id, 0)..=(id, u64::MAX)) {
+            *bypass = self.files.get(&id).map(|open| open.buffer.bypass(WHOLE_FILE));
+        }
+    }
+}
+
 impl Session {
     /// The buffer of a file that is open here.
     pub fn buffer(&self, id: FileId) -> Option<Arc<Buffer>> {
@@ -486,12 +520,16 @@ impl Session {
         }
     }
 
-    /// Runs a truncate or a change of times after the file's buffered writes, and buffers none meanwhile.
+    /// Runs a truncate or a change of times after the file's buffered writes, and buffers none meanwhile, even if the
+    /// file is opened here only after it has begun.
     pub async fn around_buffer<T>(&self, id: FileId, change: impl Future<Output = Result<T>>) -> Result<T> {
-        let Some(buffer) = self.buffer(id) else { return change.await };
-        let bypass = buffer.bypass(WHOLE_FILE);
-        buffer.drain().await;
-        bypass.conclude(change.await)
+        let running = InodeChange::begin(self, id);
+        self.drain(id).await;
+        let outcome = change.await;
+        match running.end() {
+            Some(bypass) => bypass.conclude(outcome),
+            None => outcome,
+        }
     }
 
     /// Buffers no more, and waits for every buffered write.
