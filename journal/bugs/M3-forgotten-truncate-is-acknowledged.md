@@ -16,9 +16,12 @@ It succeeds only if the tables show that cut to be complete, or the file to be b
 truncate that names a bar of an earlier era, so that a retry never makes it a second time. The cut is spread to all the file's groups if any
 member has it, and its bar is lifted if none does (`meta/src/cluster/lost_bars.rs`).
 
+Members refuse a new bar for that file meanwhile. At first such a bar was sent together with those of other files, which then failed with it,
+again and again, for as long as one server was down. It now goes apart.
+
 ## Test
 
-`node/tests/service/restored_truncates.rs`, and `truncates-without-forgotten` in the model.
+`node/tests/service/restored_truncates.rs`, the simulator's `--restores`, and `truncates-without-forgotten` in the model.
 
 ## Cost
 

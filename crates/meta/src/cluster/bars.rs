@@ -44,6 +44,8 @@ pub struct Bars {
     pub complete: BTreeMap<FileId, (Generation, Instant)>,
     /// The groups that have taken its stamp.
     pub stamped: BTreeSet<GroupId>,
+    /// The files on which servers report a bar of an earlier era. They refuse a new one until that has ended.
+    pub forgotten: BTreeSet<FileId>,
     /// Callers that want different lengths take turns, so that they do not all propose a bar at once.
     queues: BTreeMap<FileId, Weak<tokio::sync::Mutex<()>>>,
 }

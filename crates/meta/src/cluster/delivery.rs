@@ -197,10 +197,12 @@ fn pack(
 ) -> Result<(Vec<BarId>, Vec<Parcel>), Error> {
     let (stamp, mut unused) = (history::stamp(tables)?, Vec::new());
     // Cuts go apart, because they wait for the anchor and for readers' leases, and a bar that waits is lifted.
-    let mut lines: BTreeMap<(Vec<GroupId>, bool), Line> = BTreeMap::new();
+    // So do the bars that members will refuse.
+    let mut lines: BTreeMap<(Vec<GroupId>, bool, bool), Line> = BTreeMap::new();
     for row in tables.range(CUTS, ..) {
         let (file, mut pending) = row.map(|(file, pending)| (FileId(file), pending))?;
-        let key = (std::mem::take(&mut pending.groups), pending.step == Step::Cut);
+        let key =
+            (std::mem::take(&mut pending.groups), pending.step == Step::Cut, bars.forgotten.contains(&file));
         let (line, id) = (lines.entry(key).or_default(), (file, pending.generation));
         match pending.bar(file) {
             _ if in_flight.contains(&file) => line.in_flight += 1,
@@ -212,7 +214,7 @@ fn pack(
             _ => {}
         }
     }
-    let parcels = lines.iter().flat_map(|((groups, _), Line { in_flight, waiting })| {
+    let parcels = lines.iter().flat_map(|((groups, ..), Line { in_flight, waiting })| {
         let steps = &waiting[..waiting.len().min(MOST_FILES.saturating_sub(*in_flight))];
         let files = (MOST_FACTS / groups.len().max(1)).max(1);
         steps.chunks(files).map(|steps| Parcel { stamp, groups: groups.clone(), steps: steps.to_vec() })

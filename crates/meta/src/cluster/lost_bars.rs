@@ -35,6 +35,8 @@ impl Service {
         loop {
             let (now, reported) = (Instant::now(), self.reported_bars());
             first_seen.retain(|bar, _| reported.contains(bar));
+            let forgotten = reported.iter().filter(|(_, bar)| Era::of_generation(*bar) < self.leader.era());
+            self.bars.lock().forgotten = forgotten.map(|&(file, _)| file).collect();
             let mut due = Vec::new();
             for id @ (file, bar) in reported.into_iter().filter(|id| !in_flight.contains(id)) {
                 let since = *first_seen.entry(id).or_insert(now);

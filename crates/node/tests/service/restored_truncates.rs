@@ -151,3 +151,27 @@ fn status_says_that_a_forgotten_bar_waits_for_a_server() {
         assert_eq!(write_and_watch(&scene.next).await.len(), OLD.len());
     });
 }
+
+#[test]
+fn a_truncate_that_waits_for_a_forgotten_bar_holds_up_no_other_files() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let other = site.client("c").await;
+        let mut files = Vec::new();
+        for name in 0..60 {
+            files.push(other.create_path(&name.to_string(), Default::default()).await.unwrap().id());
+        }
+        sleep(seconds(5)).await;
+        let copies = copy_voters(site);
+        scene.kill_with_request_held_up(site, 0).await;
+        site.power_off("a");
+        put_back(site, &copies, "m0 s0 s1 s2 s3").await;
+        sleep(seconds(30)).await;
+        let others = futures::future::try_join_all(files.iter().map(|&id| other.truncate(id, 1)));
+        tokio::select! {
+            biased;
+            outcome = timeout(seconds(5), others) => drop(outcome.expect("they waited too").unwrap()),
+            outcome = other.truncate(scene.next.id(), 1) => panic!("it passed the bar: {outcome:?}"),
+        }
+    });
+}
