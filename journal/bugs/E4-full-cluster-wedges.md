@@ -20,7 +20,7 @@ Each kind of row that no fragment pays for:
 | The note that a file has spilled, which precedes a write | Refused, and the write fails with `ENOSPC`. |
 | The mark or header of a record that others have stored | Put off: the member reads its peers' logs again when it has room. Otherwise one full server was killed by the writes that went around it. |
 | Cuts that lengthen a file | Refused before they are committed. |
-| A file's first cut, which leaves rows in all its groups | If it frees little, at most 25 a second on a nearly full server, and refused once they have taken what half of its ballast would hold. Deleting the file, or shortening a large one, still works. |
+| A file's first cut, which leaves rows in all its groups | If it frees little or nothing, as `O_TRUNC` of an empty file does, at most 25 a second on a nearly full server, and refused once they have taken what half of its ballast would hold. Deleting the file, or shortening a large one, still works. |
 | Floors, settled epochs, tombstones; a voter's holds and answers | Taken. There is at most one for each chunk, file, or open file of a mount. |
 
 The ballast is spent in steps of 64 KiB and refilled after each checkpoint, and its last MiB is for the log alone. A vault with no room for its first checkpoint opens without it, commits deletes on that last

@@ -42,6 +42,7 @@ with its sabotage `WriteUnderBar`, and `model/check truncates-`. Drawn seeds kil
   machines, 512 ranks that open one file with `O_TRUNC` take one bar and under 50 ms, and 512 different lengths take 20 s.
 - On real processes, 512 ranks on four mounts opened one file with `O_TRUNC` in 4.0 s, against 2.3 s before, and one `ftruncate` took 45 ms, against 18 ms.
   Those are single runs on an overloaded machine, of a debug build against a release build.
+- Truncates that follow each other without a pause slow a file's writes. With four such callers on simulated machines, the slowest of 75 changes took 4 s.
 - Each open file pays one more round for its first write after another node's truncate. An append and a `fallocate` ask one group twice, at once.
 - A lifted bar leaves one row and its log entry on each member. The next bar or cut replaces them, so they do not add up.
 - The wire and disk formats change.

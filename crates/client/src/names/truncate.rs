@@ -89,9 +89,7 @@ impl Client {
 
     /// A write in doubt can keep a file from being measured, and must not keep it from being emptied.
     async fn shortens_by(&self, id: FileId, size: u64) -> Result<Option<u64>> {
-        let excess = Box::pin(async {
-            Ok(Some(self.stat(id).await?.size).filter(|&old| old > 0).and_then(|old| old.checked_sub(size)))
-        });
+        let excess = Box::pin(async { Ok(self.stat(id).await?.size.checked_sub(size)) });
         match size {
             0 => timeout(MEASURE_TIMEOUT, excess).await.unwrap_or(Ok(Some(u64::MAX))),
             _ => excess.await,

@@ -273,7 +273,7 @@ fn an_append_beside_a_truncate_lands_before_it_or_after_it_and_leaves_no_hole() 
 }
 
 #[test]
-fn on_full_servers_a_file_can_be_shortened_but_truncates_that_free_nothing_are_refused() {
+fn on_full_servers_a_file_can_be_shortened_or_emptied_but_not_lengthened() {
     scenario(async |site| {
         let scene = Scene::set(site).await;
         let empty = scene.client.create_path("empty", OpenOptions::default()).await.unwrap();
@@ -294,7 +294,8 @@ fn on_full_servers_a_file_can_be_shortened_but_truncates_that_free_nothing_are_r
                 .map(|error| std::io::Error::from_raw_os_error(error.errno()).kind())
         };
         let no_space = Some(std::io::ErrorKind::StorageFull);
-        assert_eq!([errno(&scene.dying, 100).await, errno(&empty, 0).await], [no_space; 2]);
+        assert_eq!([errno(&scene.dying, 100).await, errno(&empty, 1).await], [no_space; 2]);
+        scene.client.open_truncated(empty.id()).await.expect("an empty file can be emptied");
         assert_eq!([errno(&scene.dying, 20).await, errno(&scene.dying, 21).await], [None, no_space]);
         assert_eq!(scene.contents().await, OLD[..20]);
         assert_eq!([errno(&scene.dying, 0).await, errno(&scene.dying, 0).await], [None; 2]);
@@ -314,6 +315,32 @@ fn a_dead_truncaters_bar_fails_no_call_even_with_a_short_deadline() {
             sleep(seconds(5)).await;
             assert!(is_there(&scene.contents().await), "{way}");
             scene.next.write(0, OLD).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn truncates_that_follow_each_other_without_a_pause_starve_no_change() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let truncate_for_ever = async |size| {
+            loop {
+                scene.client.truncate(scene.dying.id(), size).await.unwrap();
+            }
+        };
+        let changes = async {
+            let mut longest = seconds(0);
+            for way in (0..3).cycle().take(6) {
+                let began = Instant::now();
+                drop(change(&scene.next, way).await);
+                longest = longest.max(began.elapsed());
+            }
+            longest
+        };
+        tokio::select! {
+            biased;
+            _ = futures::future::join_all((10..14).map(truncate_for_ever)) => {}
+            longest = changes => assert!(longest < seconds(30), "{longest:?}"),
         }
     });
 }
