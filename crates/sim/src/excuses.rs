@@ -37,6 +37,8 @@ pub(crate) enum Target {
     LockHolder(Arc<str>),
     /// A staged scenario does its own harm, and judges its own errors. That excuses no lack of space.
     Everything,
+    /// The metadata service's history. A restore ends every lease, however soon it is over.
+    History,
 }
 
 /// A call that returned an error.
@@ -102,9 +104,9 @@ impl Excuses {
                 && call.open.is_some_and(|(file, _)| self.has_stuck_change(file, call, history))
         };
         match call.error {
-            Error::Full | Error::Refused(Refusal::NoSpace) => call.needs_space && met(&Target::Space),
-            // Only a truncate that frees nothing gets this.
-            Error::Refused(Refusal::ServersFull) => met(&Target::Space),
+            Error::Full | Error::Refused(Refusal::NoSpace | Refusal::ServersFull) => {
+                call.needs_space && met(&Target::Space)
+            }
             Error::Unavailable | Error::Meta(_) => was_delayed() || awaited_a_peer(),
             // It is also the error of a call under a lock that waited in vain for a renewal.
             Error::Refused(Refusal::Lapsed) => may_have_lapsed() || was_delayed(),
@@ -116,8 +118,7 @@ impl Excuses {
                 .open
                 .is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, call.began, plan)),
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
-            // Only staged scenarios restore the metadata.
-            Error::Refused(Refusal::Forgotten) => met(&Target::Everything),
+            Error::Refused(Refusal::Forgotten) => met(&Target::History),
             Error::Lost(file) => first_write(history, call.client, file.0, 0).is_some_and(|since| {
                 plan.buffered && self.may_have_failed_a_write(call.machine, since, plan)
             }),
@@ -140,7 +141,14 @@ impl Excuses {
 
     /// Whether a client may have lost its lease after `since`.
     pub(crate) fn may_have_lapsed(&self, machine: &Arc<str>, since: Duration) -> bool {
-        self.disturbed_for(&Target::Client(machine.clone()), since).is_some_and(|time| time >= SHORTEST_LAPSE)
+        let is_restore = |it: &Episode| {
+            it.target == Target::History && it.ended.is_none_or(|end| end + AFTERMATH >= since)
+        };
+        let was_restored = self.episodes.lock().iter().any(is_restore);
+        was_restored
+            || self
+                .disturbed_for(&Target::Client(machine.clone()), since)
+                .is_some_and(|time| time >= SHORTEST_LAPSE)
     }
 
     /// Whether a descriptor that was open after `since` may have lost its lock.

@@ -8,10 +8,36 @@ use simhost::{Dice, Image};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, DIR, Role};
+use crate::faults::Fault;
+use crate::plan::KILL_SHARES;
 use crate::scenario::demand;
 use crate::traps::{SECOND, forgetful};
-use crate::workload::Workload;
+use crate::workload::{Deed, LOCKED, Workload};
 use crate::{Failure, Plan, inspection};
+
+impl Plan {
+    /// A plan with many truncates, whose faults include restores. A restore undoes changes to names, so there are none.
+    pub fn draw_with_restores(dice: &Dice) -> Self {
+        let mut plan = Self::draw_stormy(dice).with_shipped_timers();
+        plan.deeds.retain(|(_, deed)| !matches!(deed, Deed::Rename | Deed::Unlink));
+        plan.deeds.push((dice.pick(&[4, 12]), Deed::Truncate));
+        // Rot never counts as healed, so no restore could follow it. A restore could bring back a drain that was cancelled.
+        plan.faults.retain(|(_, fault)| !matches!(fault, Fault::Rot | Fault::Drain));
+        let weight = plan.faults.iter().map(|(weight, _)| weight).sum::<u32>() / dice.pick(&[1, 3]);
+        plan.faults.push((weight + 1, Fault::Restore));
+        Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan }
+    }
+}
+
+/// Makes every file that the workers will use, so that all copies of the metadata have them.
+pub(crate) async fn make_files(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let mut worker = workload.worker(cluster).await;
+    for name in workload.names().into_iter().chain([LOCKED.into()]) {
+        demand(cluster, "a create", async { while worker.create(&name, false).await.is_none() {} }).await?;
+    }
+    worker.client.shutdown().await;
+    Ok(())
+}
 
 pub(crate) fn plan(dice: &Dice) -> Plan {
     forgetful(dice, dice.weighted(&[(1, "1+2"), (1, "2+2"), (1, "3+2")]), 6)
@@ -71,6 +97,15 @@ async fn take_new_id(
 #[test]
 fn old_copies_of_every_voter_lose_no_bytes_and_repeat_no_file_id() {
     crate::regressions::passes(6, plan, restore_twice);
+}
+
+#[test]
+fn drawn_plans_with_restores_pass() {
+    for seed in 0..8 {
+        if let Err(failure) = crate::simulate(seed, simhost::Tracing::Off, Plan::draw_with_restores).outcome {
+            panic!("seed {seed}: {failure}");
+        }
+    }
 }
 
 /// The copies are older than a node's open, and that node is paused, so it cannot take its hold again.

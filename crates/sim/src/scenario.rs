@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::excuses::Target;
 use crate::faults::{self, Fault, Faults};
 use crate::workload::{Worker, Workload};
-use crate::{Plan, bent, inspection};
+use crate::{Plan, bent, inspection, restores};
 
 /// How long each thing that must happen may take, in simulated time.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(400);
@@ -160,6 +160,9 @@ async fn storms(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (plan, dice) = (&cluster.plan, cluster.world.dice().fork());
     let faults = Faults::new(cluster, workload);
     cluster.has_operator.set(!plan.gentle);
+    if plan.has(Fault::Restore) {
+        Box::pin(restores::make_files(cluster, workload)).await?;
+    }
     storm(plan, &dice, &faults, workload).await?;
     if plan.bent {
         for _ in 1..bent::STORMS {

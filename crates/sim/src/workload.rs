@@ -539,6 +539,9 @@ impl Worker {
                         | Call::Allocate { .. }
                         | Call::Create { .. }
                         | Call::Rename { .. }
+                ) || matches!(
+                    (&call, error),
+                    (Call::Truncate { size: 1.., .. }, Error::Refused(Refusal::ServersFull))
                 );
                 self.judge(&mut ledger, &call.to_string(), needs_space, began, error);
                 Outcome::Failed(error.to_string())

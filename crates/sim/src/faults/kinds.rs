@@ -47,6 +47,8 @@ pub(crate) enum Fault {
     Rot,
     /// A storage server runs for a while without its disk. What it stores meanwhile is a loss.
     Unmounted,
+    /// A loss: old copies of every voter are put back, perhaps with one server's whole disk. See [`crate::restores`].
+    Restore,
 }
 
 impl Fault {
@@ -88,13 +90,20 @@ impl Fault {
                 | Self::BlindSpot
                 | Self::FullDisk
                 | Self::Unmounted
+                | Self::Restore
         )
     }
 
     pub(crate) fn is_loss(self) -> bool {
         matches!(
             self,
-            Self::Wipe | Self::OldDisk | Self::Destruction | Self::Decapitation | Self::Rot | Self::Unmounted
+            Self::Wipe
+                | Self::OldDisk
+                | Self::Destruction
+                | Self::Decapitation
+                | Self::Rot
+                | Self::Unmounted
+                | Self::Restore
         )
     }
 }

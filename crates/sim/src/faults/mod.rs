@@ -20,7 +20,7 @@ use simhost::{Dice, Image, Latency, Node, Stop};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::kinds::Fault;
-use crate::cluster::{Cluster, Daemon, Role};
+use crate::cluster::{Cluster, DIR, Daemon, Role};
 use crate::excuses::{Disturbance, Target};
 use crate::workload::Workload;
 use crate::{Failure, bent, inspection, operator, voters};
@@ -57,12 +57,14 @@ pub(crate) struct Faults<'a> {
     rotting: OnceCell<Rc<Daemon>>,
     /// An earlier copy of one daemon's disk.
     backup: RefCell<Option<(Rc<Daemon>, Image)>>,
+    /// Earlier copies of all of them, taken at one instant.
+    copies: RefCell<Vec<(Rc<Daemon>, Image)>>,
 }
 
 impl<'a> Faults<'a> {
     pub(crate) fn new(cluster: &'a Cluster, workload: &'a Workload) -> Self {
-        let (loss_unhealed, rotting, backup) = Default::default();
-        Self { cluster, workload, dice: cluster.world.dice().fork(), loss_unhealed, rotting, backup }
+        let (loss_unhealed, rotting, backup, copies) = Default::default();
+        Self { cluster, workload, dice: cluster.world.dice().fork(), loss_unhealed, rotting, backup, copies }
     }
 
     /// One episode, from beginning to end.
@@ -73,6 +75,12 @@ impl<'a> Faults<'a> {
             return Ok(());
         }
         let _until_healed = fault.is_loss().then(|| self.workload.excuses().disturb(Target::Daemons));
+        let _until_noticed =
+            (fault == Fault::Restore).then(|| self.workload.excuses().disturb(Target::History));
+        if fault.is_loss() && !matches!(fault, Fault::OldDisk | Fault::Restore) {
+            // They may belong to a node that is no more.
+            self.copies.take();
+        }
         Box::pin(self.inflict(fault, culprit)).await;
         // Rot goes unnoticed until something reads it, so the cluster's word does not end that loss.
         if alone && fault != Fault::Rot {
@@ -88,8 +96,11 @@ impl<'a> Faults<'a> {
         Ok(())
     }
 
-    /// Perhaps copies a disk, for a later [`Fault::OldDisk`].
+    /// Perhaps copies disks, for a later [`Fault::OldDisk`] or [`Fault::Restore`].
     pub(crate) fn back_up(&self) {
+        if self.cluster.plan.has(Fault::Restore) && !self.loss_unhealed.get() && self.dice.chance(0.3) {
+            self.copy_all();
+        }
         if self.cluster.plan.has(Fault::OldDisk) && (self.backup.borrow().is_none() || self.dice.chance(0.2))
         {
             let daemon = self.daemon();
@@ -220,6 +231,7 @@ impl<'a> Faults<'a> {
                 join_all(victims.iter().map(|victim| self.wipe(victim))).await;
             }
             Fault::Rot => self.rot(),
+            Fault::Restore => self.put_voters_back().await,
             Fault::Unmounted => self.cluster.unmount_while(&self.server(), sleep(time + NOTICE * 2)).await,
         }
     }
@@ -348,6 +360,43 @@ impl<'a> Faults<'a> {
         if let Some((daemon, image)) = self.backup.take() {
             self.restore(&daemon, image, self.time()).await;
         }
+    }
+
+    fn copy_all(&self) {
+        tracing::debug!("copies every disk");
+        let copy = |daemon: Rc<Daemon>| (daemon.clone(), daemon.node.snapshot());
+        self.copies.replace(self.cluster.daemons().into_iter().map(copy).collect());
+    }
+
+    /// Both the copy and the restore lie in wait for a truncate. Some servers come back late.
+    async fn put_voters_back(&self) {
+        let await_truncate = async || {
+            self.workload.burst();
+            let _or_none_came = timeout(AMBUSH, self.cluster.world.next_rare("bar complete")).await;
+            sleep(self.dice.millis(0..=self.dice.pick(&[10, 50, 200]))).await;
+        };
+        await_truncate().await;
+        if self.copies.borrow().is_empty() || self.dice.chance(0.4) {
+            self.copy_all();
+            match self.dice.chance(0.5) {
+                true => await_truncate().await,
+                false => sleep(self.dice.millis(0..=50)).await,
+            }
+        }
+        let old_disk = self.dice.chance(0.3).then(|| self.server());
+        tracing::debug!(old_disk = ?old_disk.as_ref().map(|it| it.node.name()), "puts every voter back");
+        let (daemons, empty) = (self.cluster.daemons(), Image::default());
+        for daemon in &daemons {
+            let copies = self.copies.borrow();
+            match copies.iter().find(|(copied, _)| Rc::ptr_eq(copied, daemon)).map(|(_, image)| image) {
+                Some(image) if old_disk.as_ref().is_some_and(|old| Rc::ptr_eq(old, daemon)) => {
+                    daemon.node.restore(image.clone())
+                }
+                image => daemon.node.restore_directory(image.unwrap_or(&empty), &format!("{DIR}/voter")),
+            }
+        }
+        let late = daemons.iter().filter(|_| self.dice.chance(0.25));
+        join_all(late.map(|daemon| self.cluster.hold_down(daemon, self.time()))).await;
     }
 
     /// An old disk at its worst. Some machines miss a burst of calls, one that took part forgets it, and then
