@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blocks::{BLOCK_BYTES, block_ceiling, block_floor};
 use crate::key::Key;
-use crate::parity::{Parity, SECTOR, SectorSums};
+use crate::parity::{Parity, SECTOR, SectorSums, sum_at};
 use crate::segments::{Position, SegmentId};
 use crate::slate::Slate;
 
@@ -186,6 +186,14 @@ impl Header {
         self.outline.change_bytes == 0
     }
 
+    /// Whether the batch's sector at this offset is known to have been written as zeros.
+    pub(crate) fn is_padding(&self, offset: u64) -> bool {
+        let Self { outline, parity_sums, .. } = self;
+        (outline.changes().end..outline.copy_offset()).contains(&offset)
+            || (outline.end_offset()..outline.parity().start).contains(&offset)
+            || outline.parity().contains(&offset) && sum_at(parity_sums, offset) == checksum(&[0; SECTOR])
+    }
+
     pub(crate) fn encode(&self, identity: Identity) -> Vec<u8> {
         let Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment } = self.outline;
         let mut bytes = Vec::with_capacity(HEADER_BYTES as usize);
@@ -308,7 +316,7 @@ impl Batch {
     }
 }
 
-pub(crate) fn count_zero_sectors(bytes: &[u8]) -> u32 {
+fn count_zero_sectors(bytes: &[u8]) -> u32 {
     // Most sectors are told apart by their first byte.
     bytes.chunks(SECTOR).filter(|sector| sector[0] == 0 && **sector == [0; SECTOR]).count() as u32
 }

@@ -67,6 +67,16 @@ impl Parity {
     }
 }
 
+/// The checksum of the sector of a parity block that lies at this offset of a segment.
+pub(crate) fn sum_at(sums: &SectorSums, offset: u64) -> u32 {
+    sums[offset as usize % BLOCK / SECTOR]
+}
+
+/// Whether a sector is that part of the parity with these checksums, and not merely zeros.
+pub(crate) fn is_parity_sector(sums: &SectorSums, offset: u64, sector: &[u8]) -> bool {
+    sector != [0; SECTOR] && checksum(sector) == sum_at(sums, offset)
+}
+
 /// Cuts bytes that lie at `offset` at the boundaries of blocks. Each part comes with its offset within its block.
 fn by_block(offset: u64, bytes: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     let within = offset as usize % BLOCK;

@@ -12,6 +12,8 @@
 //!
 //! A tear leaves some sector as it was before, which beyond the end of the log is zeros. So a header counts its batch's
 //! sectors of zeros. If no more are found, every sector was written, and the batch may have been acknowledged before it rotted.
+//! The same power cut may also spoil a block, which must not hide the tear. So wherever it is known what a sector held
+//! before, or should hold now, that sector is judged alone.
 //!
 //! Only the last batch's blobs are checked, or even read.
 
@@ -22,11 +24,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use host::BLOCK;
 
-use crate::batch::{Boundary, HEADER_BYTES, Header, Identity, checksum, count_zero_sectors};
+use crate::batch::{Boundary, HEADER_BYTES, Header, Identity, checksum};
 use crate::blocks::{BLOCK_BYTES, block_ceiling, block_floor, read_or_zeros};
 use crate::error::{Error, Result};
 use crate::overlay::Overlay;
-use crate::parity::{Parity, SECTOR, SectorSums};
+use crate::parity::{Parity, SECTOR, SectorSums, is_parity_sector};
 use crate::segments::{Position, SegmentId, Segments};
 
 /// How much is read at once when looking for a header.
@@ -57,9 +59,11 @@ pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -
     }
     let last_header = log.find_last(start.next)?;
     let (mut changes, mut end, mut repair) = (Overlay::default(), start, None);
-    let mut last_parity = None;
-    while let Some((Header { outline, parity_sums, .. }, bytes, repaired)) = log.batch_after(end)? {
-        last_parity = Some(parity_sums);
+    let (mut earlier_parity, mut last_parity) = (None, log.parity_before(start.next)?);
+    while let Some((Header { outline, parity_sums, .. }, bytes, repaired)) =
+        log.batch_after(end, last_parity)?
+    {
+        earlier_parity = std::mem::replace(&mut last_parity, Some(parity_sums));
         if !changes.apply_all(&bytes) {
             return Err(outline.segment().corrupt("has a malformed batch"));
         }
@@ -74,7 +78,9 @@ pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -
     if is_next_lost && log.length(end.next.segment)? <= block_ceiling(end.next.offset) {
         return Err(end.next.segment.corrupt("is cut short"));
     }
-    let is_next_rotten = !is_next_lost && log.is_rotten(end, last_parity)?;
+    // If the last batch's second copy was torn, what lies where it ends is the parity of the batch before.
+    let is_next_rotten =
+        !is_next_lost && !log.holds_parity(end.next, earlier_parity)? && log.is_rotten(end, last_parity)?;
     Ok(Replayed { changes, end, is_next_lost, is_next_rotten, repair })
 }
 
@@ -136,7 +142,11 @@ impl Log<'_> {
     }
 
     /// The next batch and its changes, unless it is torn or lost or was never written.
-    fn batch_after(&self, start: Boundary) -> Result<Option<(Header, Bytes, Option<Repair>)>> {
+    fn batch_after(
+        &self,
+        start: Boundary,
+        last_parity: Option<SectorSums>,
+    ) -> Result<Option<(Header, Bytes, Option<Repair>)>> {
         let segment = start.next.segment;
         let length = self.length(segment)?;
         let Some(header) = self.header_after(start, length)? else { return Ok(None) };
@@ -156,7 +166,7 @@ impl Log<'_> {
                 if !parity.is_overwritten(&parity_sums) {
                     match parity.repair(offset, &blobs, blob_sum) {
                         Some((at, bytes)) => repair = Some(Repair { at: segment.at(at), bytes }),
-                        None if self.may_be_torn(&header)? => return Ok(None),
+                        None if self.may_be_torn(&header, last_parity)? => return Ok(None),
                         None => {
                             tracing::warn!("the last batch of `{}` has rotted, and is kept", segment.name())
                         }
@@ -173,22 +183,50 @@ impl Log<'_> {
         Ok(changes.map(|changes| (header, changes, repair)))
     }
 
+    /// Describes the parity of the batch that ends here, if its second header is in the same block and is sound.
+    fn parity_before(&self, end: Position) -> Result<Option<SectorSums>> {
+        let at = end.segment.at(block_floor(end.offset));
+        let bytes = self.read(at.segment, at.offset..at.offset + HEADER_BYTES)?;
+        let header = Header::decode(&bytes, self.identity, at).filter(|it| it.outline.end().next == end);
+        Ok(header.map(|header| header.parity_sums))
+    }
+
+    /// Whether the sector around a position is that part of the parity with these checksums.
+    fn holds_parity(&self, Position { segment, offset }: Position, sums: Option<SectorSums>) -> Result<bool> {
+        let start = offset - offset % SECTOR as u64;
+        let sector = self.read(segment, start..start + SECTOR as u64)?;
+        Ok(sums.is_some_and(|sums| is_parity_sector(&sums, start, &sector)))
+    }
+
     /// Whether some sector of a batch may still be as it was before the batch was written.
-    fn may_be_torn(&self, Header { outline, zero_sectors, .. }: &Header) -> Result<bool> {
-        let (Position { segment, offset }, mut found) = (outline.start.next, 0);
-        for piece in outline.fresh_sectors().into_iter().flat_map(pieces) {
-            found += count_zero_sectors(&self.read(segment, piece)?);
+    fn may_be_torn(&self, header: &Header, last_parity: Option<SectorSums>) -> Result<bool> {
+        let (outline, start) = (header.outline, header.outline.start.next);
+        let [before, after] = outline.fresh_sectors();
+        let reused = before.end..after.start;
+        let (mut padding, mut zeros, mut has_reused_zeros) = (0, 0, false);
+        for piece in pieces(before.start..after.end) {
+            let bytes = self.read(start.segment, piece.clone())?;
+            for (sector, at) in bytes.chunks(SECTOR).zip(piece.step_by(SECTOR)) {
+                let (is_zeros, is_reused) = (sector == [0; SECTOR], reused.contains(&at));
+                if is_reused && last_parity.is_some_and(|sums| is_parity_sector(&sums, at, sector)) {
+                    return Ok(true);
+                } else if header.is_padding(at) {
+                    padding += u32::from(!is_reused);
+                } else if is_zeros && at + SECTOR as u64 > outline.changes().start {
+                    return Ok(true);
+                } else if is_reused {
+                    has_reused_zeros |= is_zeros;
+                } else {
+                    zeros += u32::from(is_zeros);
+                }
+            }
         }
-        let first = Header::decode(
-            &self.read(segment, offset..offset + HEADER_BYTES)?,
-            self.identity,
-            outline.start.next,
-        );
-        let has_first = first.is_some_and(|first| !first.is_end_marker());
-        // A small batch's second copy lies in the block that is not counted.
-        let lacks_second =
-            self.has_only_zeros(segment, outline.copy_offset()..outline.copied_changes().start)?;
-        Ok(found > *zero_sectors || lacks_second || !has_first && !self.is_garbage(outline.start.next)?)
+        let first = self.read(start.segment, start.offset..start.offset + HEADER_BYTES)?;
+        let has_first = Header::decode(&first, self.identity, start).is_some_and(|it| !it.is_end_marker());
+        // The reused block's zeros were not counted, but blobs that have none elsewhere seldom have any there.
+        Ok(padding + zeros > header.zero_sectors
+            || has_reused_zeros && padding == header.zero_sectors
+            || !has_first && !self.is_garbage(start)?)
     }
 
     /// Whether the place of a header begins with what was never written there: neither zeros, nor any header.
@@ -200,11 +238,11 @@ impl Log<'_> {
     }
 
     /// Whether a batch that cannot be replayed follows `end`, and no tear explains its state. `last_parity` describes
-    /// the parity of the batch before it, if that was replayed.
+    /// the parity of the batch before it, if that is known.
     fn is_rotten(&self, end: Boundary, last_parity: Option<SectorSums>) -> Result<bool> {
         let (Position { segment, offset }, length) = (end.next, self.length(end.next.segment)?);
         if let Some(header) = self.header_after(end, length)? {
-            let is_torn = self.may_be_torn(&header)?;
+            let is_torn = self.may_be_torn(&header, last_parity)?;
             if is_torn {
                 tracing::warn!(
                     "dropping the last batch of `{}`, at offset {offset}, which is torn",
@@ -219,6 +257,13 @@ impl Log<'_> {
         // One bad sector where the log ends is no sign of a batch. Nor is the parity that follows it.
         let (after, mut parity) = (block_ceiling(offset + HEADER_BYTES), Parity::default());
         parity.add(0, &self.read(segment, after..after + BLOCK_BYTES)?);
+        // Every batch covers that block, and a small one has its second header at the start of it.
+        let mut sectors = parity.0.chunks(SECTOR).zip((after..).step_by(SECTOR));
+        if parity.0[..SECTOR] == [0; SECTOR]
+            || last_parity.is_some_and(|sums| sectors.any(|(sector, at)| is_parity_sector(&sums, at, sector)))
+        {
+            return Ok(false);
+        }
         Ok(last_parity.is_some_and(|sums| parity.is_overwritten(&sums))
             || !self.has_only_zeros(segment, after + BLOCK_BYTES..length)?)
     }

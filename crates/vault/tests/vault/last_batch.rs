@@ -1,11 +1,15 @@
 //! A last batch that nothing follows: it is dropped in silence only if a tear explains its damage.
 
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use host::BLOCK;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use simhost::{Node, Spoil, Stop};
 use stripeline_vault::{Error, Options, Vault};
+use tokio::time::sleep;
 
 use crate::machine::{DIRECTORY, commit, open, simulate, while_running};
 use crate::model::FILES;
@@ -66,7 +70,7 @@ fn no_tear_is_taken_for_rot() {
             let length = |nth: u64| [0, 100, 3900, 9000, 30_000][(seed / nth % 5) as usize];
             let vault = open(&node).await.unwrap();
             add(&vault, 0, vec![1; length(1) + seed as usize % 512]).await.unwrap();
-            tokio::time::sleep(std::time::Duration::from_millis(seed % 2 * 10)).await;
+            sleep(Duration::from_millis(seed % 2 * 10)).await;
             node.stop_after_disk_changes(1, Stop::PowerOff);
             while_running(&node, add(&vault, 1, sparse(length(5)))).await;
             node.power_off();
@@ -80,6 +84,51 @@ fn no_tear_is_taken_for_rot() {
                 );
             }
         });
+    }
+}
+
+/// Cuts the power in the middle of a batch, and fills one of the log's blocks that are in use with garbage. Returns
+/// whether the vault then says that it has lost something, and whether it has kept the batch with wrong bytes.
+fn after_tear_and_garbage(seed: u64, choose: impl Fn(&[u64]) -> u64) -> (bool, bool) {
+    simulate(seed, async |node| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let [first, second] = [(); 2].map(|()| {
+            let most = [1, 300, 4500, 9000, 30_000][random.random_range(0..5)];
+            Vec::from_iter((0..random.random_range(0..most)).map(|_| random.random::<u8>()))
+        });
+        let vault = open(&node).await.unwrap();
+        add(&vault, 0, first).await.unwrap();
+        // The batch before has no end marker, or has one, or is checkpointed too.
+        sleep(Duration::from_millis([0, 10, 5000][seed as usize % 3])).await;
+        node.stop_after_disk_changes(1, Stop::PowerOff);
+        while_running(&node, add(&vault, 1, second.clone())).await;
+        node.power_off();
+        node.spoil(LOG, choose(&node.used_blocks(LOG)), Spoil::Garbage);
+        let vault = Vault::salvage(&node.boot(), Path::new(DIRECTORY), Options::tiny()).await.unwrap();
+        let blob = vault.lock().get(FILES, &1).unwrap();
+        let is_wrong = match blob {
+            Some(blob) => vault.read_blob(blob, 0..blob.len()).await.unwrap() != second,
+            None => false,
+        };
+        (vault.is_incomplete().await.unwrap(), is_wrong)
+    })
+}
+
+/// One power cut can do both to every server, and a group whose members are all blank serves nothing.
+#[test]
+fn no_tear_is_taken_for_a_loss_though_the_last_block_that_was_written_is_spoilt_too() {
+    for seed in 0..3000 {
+        let (is_lost, _) = after_tear_and_garbage(seed, |blocks| blocks[blocks.len() - 1]);
+        assert!(!is_lost, "seed {seed}");
+    }
+}
+
+/// The last block but two is most often the one in which the blobs end, and padding follows them.
+#[test]
+fn garbage_where_zeros_were_written_hides_no_tear() {
+    for seed in 0..1500 {
+        let (_, is_wrong) = after_tear_and_garbage(seed, |blocks| blocks[blocks.len().saturating_sub(3)]);
+        assert!(!is_wrong, "seed {seed}");
     }
 }
 
