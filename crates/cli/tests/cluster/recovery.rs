@@ -6,11 +6,12 @@ use std::path::Path;
 use std::process::Command;
 
 use client::namespace::{OpenOptions, Striping};
-use client::{Client, Error};
+use client::{Client, Error, Miss};
 use harness::{Cluster, Node, Plan, wait_until};
 use host::Host;
 use protocol::cluster::FetchGroups;
-use protocol::{FileId, GroupId};
+use protocol::store::{Lookup, Refusal};
+use protocol::{FileId, GroupId, Seats};
 use serde_json::{Value, json};
 
 use crate::fixture::{Running, assert_refused, command, connect, json, launch, meta_link};
@@ -450,9 +451,12 @@ fn a_late_servers_tombstone_does_not_free_a_file_that_was_rewritten_after_the_re
     let backup = back_up(&cluster);
     // Only three servers hear of the deletion. Two of them then lose their disks, and the third is slow to return.
     let (late, wiped, unaware) = (voters[0], &voters[1..3], [&voters[3..], &others[..]].concat());
+    let group = with_client(&cluster, async |it| it.open_path("file").await.unwrap().layout().first_group());
     cluster.kill_all(unaware.iter().copied()).unwrap();
     with_client(&cluster, async |client| client.remove_path("file").await.unwrap());
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    for node in [late, wiped[0], wiped[1]] {
+        wait_until("a tombstone", || Ok(has_tombstone(&cluster, node, group, id))).unwrap();
+    }
     cluster.kill_all([META, late, wiped[0], wiped[1]]).unwrap();
     wiped.iter().for_each(|&node| cluster.wipe(node).unwrap());
     succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
@@ -470,6 +474,18 @@ fn a_late_servers_tombstone_does_not_free_a_file_that_was_rewritten_after_the_re
     assert_holds(&cluster, "file", &bytes(2, MIB));
     with_client(&cluster, async |client| client.remove_path("file").await.unwrap());
     await_status(&cluster, "the late server to join", |it| it["health"] == "ok");
+}
+
+/// A server answers a lookup only once what the answer rests on is on its disk.
+fn has_tombstone(cluster: &Cluster, node: Node, group: GroupId, file: FileId) -> bool {
+    with_client(cluster, async |client| {
+        let group = client.meta().call(FetchGroups(vec![group])).await.unwrap().remove(0);
+        let (at, columns) = (group.at(), Seats::default());
+        let lookup = Lookup { at, file, chunk: 0, range: 0..1, columns, floor: None, lease: None };
+        let answer =
+            client.servers().ask_at(&group, &cluster.address(node), lookup, Default::default()).await;
+        matches!(answer, Err(Miss::Refused(Refusal::Deleted)))
+    })
 }
 
 #[test]
