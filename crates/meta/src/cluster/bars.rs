@@ -21,7 +21,7 @@ const DOUBLINGS_MAX: u8 = 3;
 
 /// A truncate that cuts off this much for each of its file's groups is taken to free more than its rows take.
 const FREED_BYTES_MIN: u64 = 64 << 10;
-/// The time between the first truncates of small files, while one of their servers has less than this free, and less
+/// The time between truncates that free little, while one of their servers has less than this free, and less
 /// than a sixteenth of its disk.
 const CRAMPED_PAUSE: Duration = Duration::from_millis(40);
 const CRAMPED_BYTES: u64 = 256 << 20;
@@ -81,16 +81,14 @@ impl Service {
 
     /// Whether the members of a file's groups have room for the rows that a truncate would leave.
     ///
-    /// One that does not shorten the file is refused wherever writes are. A file's first leaves rows even in groups that hold
-    /// none of it, so emptying many small files takes more room than it frees. Those are slowed down beside a full server,
+    /// One that does not shorten the file is refused wherever writes are. Each leaves rows even in groups that hold
+    /// none of the file, so shortening many small files takes more room than it frees. Those are slowed down beside a full server,
     /// so that its heartbeats keep up, and refused once it has only the room for deletes.
     pub async fn admit_truncate(&self, call: &RaiseBar, groups: &[GroupId]) -> Result<bool, Deposed> {
-        let is_first =
-            self.leader.peek(|tables| super::cuts::generation(tables, call.id))? == Generation::default();
         let frees_more = call.shortens_by.is_some_and(|bytes| bytes >= FREED_BYTES_MIN * groups.len() as u64);
         let may_free_nothing = call.shortens_by.is_none();
         let mut room = self.room_in(groups)?;
-        if is_first && !frees_more && room.is_cramped && !(may_free_nothing && room.stops_writes) {
+        if !frees_more && room.is_cramped && !(may_free_nothing && room.stops_writes) {
             let _turn = self.cramped_truncates.lock().await;
             room = self.room_in(groups)?;
             if room.is_exhausted {

@@ -1,8 +1,9 @@
 //! Jobs that go on after ENOSPC. Whatever they do, no node stops, and files can be read, shortened and deleted.
 
-use client::namespace::{OpenOptions, ROOT, Refusal};
+use client::namespace::{Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT, Refusal};
 use client::{Client, Error, Handle};
 use futures::future::join_all;
+use protocol::FileId;
 use protocol::cluster::GetStatus;
 use protocol::status::Health;
 use tokio::time::sleep;
@@ -133,5 +134,96 @@ fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
         sleep(seconds(60)).await;
         assert_eq!(site.world.count_rare("store reopened"), 0);
         restart_and_empty(site, &client).await;
+    });
+}
+
+/// Leaves the servers half of their reserve, beside files of two bytes that take no blocks, and cuts each of those to
+/// `size`. Returns how many were refused.
+async fn shorten_small_files(site: &Site, client: &Client, were_emptied: bool, size: u64) -> usize {
+    let make = async |name: u32| {
+        let file = create(client, &name.to_string()).await;
+        if were_emptied {
+            client.truncate(file.id(), 0).await.unwrap();
+        }
+        file.extend(2).await.map(|()| file.id()).unwrap()
+    };
+    let (mut files, mut refused) = (Vec::<FileId>::new(), 0);
+    for first in (0..600).step_by(25) {
+        files.extend(join_all((first..first + 25).map(make)).await);
+    }
+    sleep(seconds(30)).await;
+    for node in SERVERS.split_whitespace().map(|name| site.world.node(name)) {
+        node.set_capacity(node.used() + vault::Options::tiny().reserve_bytes / 2);
+    }
+    sleep(seconds(5)).await;
+    for some in files.chunks(16) {
+        for cut in join_all(some.iter().map(|&file| client.truncate(file, size))).await {
+            assert!(matches!(cut, Ok(()) | Err(Error::Refused(Refusal::ServersFull))), "{cut:?}");
+            refused += usize::from(cut.is_err());
+        }
+    }
+    refused
+}
+
+#[test]
+fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let client = site.client("a").await;
+        shorten_small_files(site, &client, true, 1).await;
+        sleep(seconds(30)).await;
+        assert_eq!(site.world.count_rare("store reopened"), 0);
+        for name in 0..600 {
+            client.unlink(ROOT, name.to_string().as_bytes()).await.unwrap();
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "E4: full servers refuse to shorten a file")]
+fn known_bug_e4_emptying_very_many_small_files_on_full_servers_fails_in_the_end() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let refused = shorten_small_files(site, &site.client("a").await, false, 0).await;
+        assert!(refused == 0, "E4: full servers refuse to shorten a file");
+    });
+}
+
+#[test]
+#[should_panic(expected = "E4: open files and their locks have eaten the reserve")]
+fn known_bug_e4_a_client_that_dies_with_very_many_locks_eats_the_reserve() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let (client, names) =
+            (site.client("a").await, Vec::from_iter((0..2500).map(|it: u32| it.to_string())));
+        for some in names.chunks(25) {
+            join_all(some.iter().map(|name| create(&client, name))).await;
+        }
+        fill(site, &client, SERVERS, u64::MAX).await;
+        let (locker, mut held) = (site.client("b").await, Vec::new());
+        let hold = async |name: &String| {
+            let (family, owner, mode) = (LockFamily::Range, LockOwner(1), LockMode::Exclusive);
+            let file = create(&locker, name).await;
+            file.lock(Lock { family, owner, mode, range: Lock::EVERYTHING, pid: 1, uid: 0 }).await.unwrap();
+            file
+        };
+        let is_kept = |name| {
+            DISK_BYTES.saturating_sub(site.world.node(name).used()) > vault::Options::tiny().reserve_bytes / 4
+        };
+        let check = || {
+            assert!(
+                SERVERS.split_whitespace().all(is_kept),
+                "E4: open files and their locks have eaten the reserve"
+            );
+        };
+        for some in names.chunks(25) {
+            held.extend(join_all(some.iter().map(hold)).await);
+            check();
+        }
+        site.world.node("b").power_off();
+        for _ in 0..120 {
+            sleep(seconds(1)).await;
+            check();
+        }
     });
 }

@@ -327,6 +327,32 @@ fn a_neighbour_that_takes_all_the_room_again_and_again_gets_little_of_the_ballas
     });
 }
 
+#[test]
+#[should_panic(expected = "E4: nothing can be freed")]
+fn known_bug_e4_a_neighbour_that_takes_every_free_block_for_long_enough_outlasts_the_ballast() {
+    simulate(0, async |node| {
+        node.set_capacity(8 << 20);
+        let host = node.boot();
+        let vault = Vault::open(&host, Path::new(DIRECTORY), Options::tiny()).await.unwrap();
+        let blobs = fill(&vault, 100).await;
+        settle().await;
+        for key in 0..100 {
+            crowd(&node, &host);
+            vault.lock().put(ROWS, &key, &vec![1; BLOCK]);
+            if commit(&vault).await.is_err() {
+                break;
+            }
+        }
+        crowd(&node, &host);
+        let free_all = async {
+            let vault = open(&node).await?;
+            blobs.iter().for_each(|&blob| vault.lock().free_blob(blob));
+            commit(&vault).await
+        };
+        assert!(!matches!(free_all.await, Err(Error::Full)), "E4: nothing can be freed");
+    });
+}
+
 /// Leaves a full disk, blobs in the index, and more rows in the log than the ballast could checkpoint.
 async fn crash_with_no_room_for_a_checkpoint(node: &Node) -> Vec<Blob> {
     let options = Options { overlay_bytes: 8 << 20, replay_bytes: 8 << 20, ..Options::tiny() };
