@@ -20,7 +20,7 @@ trying, and `status` says whose it is. A folder that is given as `--dir` is refu
 ## Test
 
 `node/tests/service/folders.rs`: `servers_leave_one_anothers_records_untouched_and_status_says_whose_they_are`,
-`no_folder_is_used_by_another_node_or_in_another_place_or_without_its_owner`, `a_folder_is_not_taken_for_a_whole_directory`.
+`no_folder_is_used_by_another_node_or_in_another_place_or_without_its_owner`, `a_folder_is_not_taken_for_a_whole_directory`. All three fail with the checks switched off.
 
 ## Cost
 

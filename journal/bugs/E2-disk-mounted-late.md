@@ -19,7 +19,7 @@ directory that has files, it exits, so that the restart finds the real disk.
 ## Test
 
 `a_directory_that_takes_the_path_of_an_open_one_is_never_touched` in `host/src/real.rs`, and
-`a_server_whose_disk_comes_late_leaves_it_untouched_and_stops_so_that_a_restart_finds_it` in `node/tests/service/folders.rs`.
+`a_server_whose_disk_comes_late_leaves_it_untouched_and_stops_so_that_a_restart_finds_it` in `node/tests/service/folders.rs`. The first fails if files are opened by path, and the second if paths are not compared.
 
 ## Cost
 

@@ -26,7 +26,7 @@ Each kind of row that no fragment pays for:
 The ballast is spent in steps of 64 KiB and refilled after each checkpoint, and its last MiB is for the log alone. A vault with no room for its first checkpoint opens without it, commits deletes on that last
 ballast, and punches out the freed fragments before it checkpoints (`vault/src/starved.rs`).
 
-At first only a file's first cut was held back. Shortening 600 files that had been cut before then stopped the metadata service for good.
+At first only a file's first cut was held back. Shortening 600 files that had been cut before then stopped the servers, and they did not come back.
 
 ## What is left
 
@@ -34,6 +34,7 @@ None of these loses data or gives a wrong answer.
 
 - **Shortening very many small files is refused in the end.** A cut must be in all of its file's groups, or a late write could land, and so it takes more room than such a file frees. Taking them all was tried, and is what
   wedged the cluster. To promise them room, every file would have to reserve its rows in all its groups when it is made. That was not built.
+  The refusal also waits for a heartbeat. With a reserve of 512 KiB, and none of the room that the row logs may yet take, the cuts of two seconds were enough to stop the nodes.
 - **Holds, locks and settled epochs are never refused.** They are bounded by the files that are open, and not by the room. With a reserve of 512 KiB, a client that locked 2,500 files on full servers and then died stopped
   every node. At the usual 256 MiB, that would be about a million files. Refusing them would refuse reads, because a reader opens and may lock; and a dead client's locks cannot pass on without their settled epochs.
 - **A commit needs a block from somewhere.** If another program takes every block the moment that it is free, for long enough to outlast the ballast, the node waits until that program's files are removed.

@@ -16,7 +16,7 @@ A lookup has a thread of its own, and all who want that name meanwhile share it 
 
 ## Test
 
-`lookups_that_hang_hold_up_no_disk_job_and_no_other_name` in `host/src/real.rs`.
+`lookups_that_hang_hold_up_no_disk_job_and_no_other_name` in `host/src/real.rs`. It hangs if lookups run in the pool.
 
 ## Cost
 

@@ -137,9 +137,15 @@ fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
     });
 }
 
-/// Leaves the servers half of their reserve, beside files of two bytes that take no blocks, and cuts each of those to
+/// Leaves the servers so many bytes of `room`, beside files of two bytes that take no blocks, and cuts each of those to
 /// `size`. Returns how many were refused.
-async fn shorten_small_files(site: &Site, client: &Client, were_emptied: bool, size: u64) -> usize {
+async fn shorten_small_files(
+    site: &Site,
+    client: &Client,
+    room: u64,
+    were_emptied: bool,
+    size: u64,
+) -> usize {
     let make = async |name: u32| {
         let file = create(client, &name.to_string()).await;
         if were_emptied {
@@ -153,7 +159,7 @@ async fn shorten_small_files(site: &Site, client: &Client, were_emptied: bool, s
     }
     sleep(seconds(30)).await;
     for node in SERVERS.split_whitespace().map(|name| site.world.node(name)) {
-        node.set_capacity(node.used() + vault::Options::tiny().reserve_bytes / 2);
+        node.set_capacity(node.used() + room);
     }
     sleep(seconds(5)).await;
     for some in files.chunks(16) {
@@ -170,7 +176,9 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
     scenario(async |site| {
         site.cluster(5).await;
         let client = site.client("a").await;
-        shorten_small_files(site, &client, true, 1).await;
+        // The reserve, and what the row logs may yet take: about as much as writes leave.
+        let room = vault::Options::tiny().reserve_bytes / 4 * 7;
+        shorten_small_files(site, &client, room, true, 1).await;
         sleep(seconds(30)).await;
         assert_eq!(site.world.count_rare("store reopened"), 0);
         for name in 0..600 {
@@ -184,7 +192,8 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
 fn known_bug_e4_emptying_very_many_small_files_on_full_servers_fails_in_the_end() {
     scenario(async |site| {
         site.cluster(5).await;
-        let refused = shorten_small_files(site, &site.client("a").await, false, 0).await;
+        let room = vault::Options::tiny().reserve_bytes / 2;
+        let refused = shorten_small_files(site, &site.client("a").await, room, false, 0).await;
         assert!(refused == 0, "E4: full servers refuse to shorten a file");
     });
 }
