@@ -63,7 +63,7 @@ pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -
     while let Some((Header { outline, parity_sums, .. }, bytes, repaired)) =
         log.batch_after(end, last_parity)?
     {
-        earlier_parity = std::mem::replace(&mut last_parity, Some(parity_sums));
+        earlier_parity = last_parity.replace(parity_sums);
         if !changes.apply_all(&bytes) {
             return Err(outline.segment().corrupt("has a malformed batch"));
         }
