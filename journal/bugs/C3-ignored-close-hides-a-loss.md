@@ -35,5 +35,5 @@ costs more requests, and renaming a directory lists all that is under it.
 
 - The mount cannot tell that another node has overwritten the lost bytes in place, because compaction merges records. It goes on refusing them until it is mounted again.
 - A program that recovers in place must rewrite all the lost bytes before a sync succeeds. Meanwhile the file is unbuffered there, each read costs another lookup, and `syncfs` fails.
-- Renaming a directory waits for all of the mount's buffers.
+- Renaming a directory waits for the buffers of the files below it, open or not: see S20.
 - A permit that is granted after the open costs one more request.
