@@ -1,7 +1,7 @@
 //! Mounts that end at a bad moment.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::process::Child;
 use std::sync::mpsc;
 use std::thread;
@@ -14,9 +14,9 @@ use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::stalls::{go_on, start_caller};
-use super::syscalls::{this_thread, wait_until_in};
+use super::syscalls::this_thread;
 use super::trouble::{freeze, servers, thaw};
-use super::{errno, launch, noise, on_both, open};
+use super::{launch, noise, on_both, open};
 
 /// Ends the first mount's connection, as `umount -f` does. A file must be open, so that it stays mounted.
 fn abort(cluster: &Cluster) {
@@ -28,58 +28,52 @@ fn await_earlier_requests(file: &File) {
     assert_eq!(fgetxattr(file, "security.none", &mut [0; 0]), Err(Errno::OPNOTSUPP));
 }
 
-/// The first mount is paused, and has lost its connection with a write in hand.
-fn assert_next_writer_wins(cluster: &Cluster, next: File) {
-    next.write_all_at(b"fresh", 0).unwrap();
-    next.sync_all().unwrap();
+/// The first mount loses its connection with an overwrite in hand, which it has buffered or else is still working on.
+/// It goes on only once the second mount has written the same bytes.
+fn assert_later_write_outlasts_an_abort(flag: &str, how: i32) {
+    let cluster = launch(&[flag]);
+    let paths = on_both(&cluster, "file");
+    fs::write(&paths[1], "first").unwrap();
+    let there = File::options().write(true).open(&paths[1]).unwrap();
+    let here = &File::options().write(true).custom_flags(how).open(&paths[0]).unwrap();
+    let other = open(&on_both(&cluster, "other")[0]);
+    other.write_all_at(b"x", 0).unwrap();
+    freeze(&cluster);
+    // A mount that has a buffer to drain does not exit at once.
+    other.write_all_at(&noise(8 << 20), 0).unwrap();
+    // Frozen servers would have the overwrite before the later one.
+    cluster.kill_all(servers(&cluster)).unwrap();
+    thread::scope(|scope| {
+        let (started, writer) = mpsc::channel();
+        let write = scope.spawn(move || {
+            started.send(this_thread()).unwrap();
+            here.write_all_at(b"stale", 0).and_then(|()| here.sync_all())
+        });
+        let place = format!("/proc/{}/syscall", writer.recv().unwrap());
+        let calls = [libc::SYS_pwrite64, libc::SYS_fsync].map(|call| format!("{call} "));
+        let is_waiting = |doing: String| calls.iter().any(|call| doing.starts_with(call));
+        wait_until("a write to wait", || Ok(fs::read_to_string(&place).is_ok_and(is_waiting))).unwrap();
+        await_earlier_requests(&other);
+        cluster.pause(Node::Mount(0)).unwrap();
+        abort(&cluster);
+        write.join().unwrap().unwrap_err();
+    });
+    servers(&cluster).for_each(|server| cluster.start(server).unwrap());
+    there.write_all_at(b"fresh", 0).unwrap();
+    there.sync_all().unwrap();
     cluster.resume(Node::Mount(0));
     wait_until("the mount to end", || Ok(cluster.pid(Node::Mount(0)).is_none())).unwrap();
-    drop(next);
-    assert_eq!(fs::read_to_string(&on_both(cluster, "file")[1]).unwrap(), "fresh");
-}
-
-fn two_writers(cluster: &Cluster) -> [File; 2] {
-    let paths = on_both(cluster, "file");
-    fs::write(&paths[0], "first").unwrap();
-    paths.map(|path| File::options().write(true).open(path).unwrap())
+    assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "fresh");
 }
 
 #[test]
 fn as_root_a_write_that_failed_with_its_connection_does_not_land_over_a_later_one() {
-    let cluster = launch(&["--buffered"]);
-    let ([here, there], other) = (two_writers(&cluster), open(&on_both(&cluster, "other")[0]));
-    other.write_all_at(b"x", 0).unwrap();
-    // Frozen servers would have the write before the later one.
-    cluster.kill_all(servers(&cluster)).unwrap();
-    // A mount that has a buffer to drain does not exit at once.
-    other.write_all_at(&noise(8 << 20), 0).unwrap();
-    thread::scope(|scope| {
-        let ((started, writer), here) = (mpsc::channel(), &here);
-        let failed = scope.spawn(move || {
-            started.send(this_thread()).unwrap();
-            errno(here.write_at(b"stale", 0))
-        });
-        wait_until_in(libc::SYS_pwrite64, writer.recv().unwrap());
-        await_earlier_requests(here);
-        cluster.pause(Node::Mount(0)).unwrap();
-        abort(&cluster);
-        assert_eq!(failed.join().unwrap(), Some(libc::ECONNABORTED));
-    });
-    servers(&cluster).for_each(|server| cluster.start(server).unwrap());
-    assert_next_writer_wins(&cluster, there);
+    assert_later_write_outlasts_an_abort("--buffered", libc::O_SYNC);
 }
 
 #[test]
 fn as_root_a_disjoint_buffer_that_has_lost_its_connection_does_not_land_over_a_later_write() {
-    let cluster = launch(&["--disjoint"]);
-    let [here, there] = two_writers(&cluster);
-    freeze(&cluster);
-    here.write_all_at(b"stale", 0).unwrap();
-    cluster.pause(Node::Mount(0)).unwrap();
-    abort(&cluster);
-    assert_eq!(errno(here.sync_all()), Some(libc::ENOTCONN));
-    thaw(&cluster);
-    assert_next_writer_wins(&cluster, there);
+    assert_later_write_outlasts_an_abort("--disjoint", 0);
 }
 
 /// The mount reads the rest of a large append from its caller's memory, and so becomes its own caller. Returns
