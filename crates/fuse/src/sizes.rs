@@ -6,17 +6,23 @@
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo, PollEvents};
 use parking_lot::Mutex;
 use protocol::guest::Right;
+use tokio::time::timeout;
 
 use crate::calls::Call;
+use crate::descriptors::Descriptor;
 use crate::files::OpenFile;
 use crate::isolation;
 use crate::trails::Caller;
 use crate::volume::{Failure, Result, Volume};
+
+/// How long a seek waits for the file's last byte, which may be in doubt, before it does without.
+const LAST_BYTE_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Volume {
     /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
@@ -47,30 +53,51 @@ impl Volume {
 
     /// Makes the kernel's size cover every write that has returned, on any node.
     pub(crate) async fn catch_up_size(&self, caller: &Caller, file: &OpenFile) -> Result<()> {
-        while !self.insist_on_size(caller, file, file.handle.measure().await?.size).await? {}
-        Ok(())
+        loop {
+            let size = file.handle.measure().await?.size;
+            if self.insist_on_size(caller, file, size, self.last_byte(file, size).await?).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// Prepares for a seek to the end, and returns the size. The kernel drops our reply if it has meanwhile taken
     /// another, perhaps measured earlier, or a store. So its own size must be right already.
     pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, mut size: u64) -> Result<u64> {
         loop {
-            self.lower_size(caller, file.node(), size).await?;
-            if self.insist_on_size(caller, file, size).await? {
+            let byte = match self.lower_size(caller, file.node(), size).await? {
+                None => self.last_byte(file, size).await?,
+                Some(sought) => match timeout(LAST_BYTE_PATIENCE, self.last_byte(file, size)).await {
+                    Ok(Err(client::Error::Unwritten(_))) | Err(_) => {
+                        return self.refresh_size(caller, sought).await.map(|()| size);
+                    }
+                    Ok(byte) => byte?,
+                },
+            };
+            if self.insist_on_size(caller, file, size, byte).await? {
                 return Ok(size);
             }
             size = file.handle.measure().await?.size;
         }
     }
 
+    /// Sets the kernel's size by a `stat`, which is slower than a store but needs none of the file's bytes.
+    async fn refresh_size(&self, caller: &Caller, sought: Descriptor) -> Result<()> {
+        let deadline = self.client.servers().options().deadline;
+        let refreshed =
+            isolation::require(caller.uid, deadline, move || sought.lead().refresh_size()).await?;
+        refreshed.map_err(untold("a file's size"))
+    }
+
     /// No message lowers the kernel's size for certain, but a `stat` can be repeated.
-    async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+    /// Returns the seek's descriptor, if the mount can reach it.
+    async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<Option<Descriptor>> {
         let Some(seek) = Call::of(caller).await?.filter(|call| call.number == libc::SYS_lseek) else {
-            return Ok(());
+            return Ok(None);
         };
         let look = || self.descriptor(caller, seek.descriptor(0), node);
         if look().await?.is_none() {
-            return Ok(());
+            return Ok(None);
         }
         self.void_replies(node)?;
         let sought = look().await?.ok_or(Errno::EBADF)?;
@@ -80,7 +107,7 @@ impl Volume {
             let lowered = isolation::require(caller.uid, deadline, move || sought.lower_size()).await?;
             lowered.map_err(untold("of a truncate"))?;
         }
-        Ok(())
+        Ok(Some(sought))
     }
 
     /// Has the kernel drop the attributes of every request that it has already made, the seek's own included.
@@ -91,15 +118,26 @@ impl Volume {
         kernel.inval_inode(node, NO_PAGES, 0).map_err(untold("to drop old attributes"))
     }
 
+    /// The byte whose store would raise the kernel's size to `size`. None if the file is empty, or if shared mappings
+    /// are allowed, for the store could overwrite a byte of one.
+    async fn last_byte(&self, file: &OpenFile, size: u64) -> client::Result<Option<Bytes>> {
+        let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) else { return Ok(None) };
+        file.handle.read(last, 1).await.map(Some)
+    }
+
     /// False if a truncate has taken the last byte since the size was measured, so that there is none to store.
-    /// Does nothing if shared mappings are allowed, for the store could overwrite a byte of one.
-    async fn insist_on_size(&self, caller: &Caller, file: &OpenFile, size: u64) -> Result<bool> {
-        let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) else { return Ok(true) };
-        let byte = file.handle.read(last, 1).await?;
+    async fn insist_on_size(
+        &self,
+        caller: &Caller,
+        file: &OpenFile,
+        size: u64,
+        byte: Option<Bytes>,
+    ) -> Result<bool> {
+        let Some(byte) = byte else { return Ok(true) };
         if byte.is_empty() {
             return Ok(false);
         }
-        self.raise_size(caller, file, last, byte).await.map(|()| true)
+        self.raise_size(caller, file, size - 1, byte).await.map(|()| true)
     }
 
     /// Makes the kernel's size cover the byte at `last`.

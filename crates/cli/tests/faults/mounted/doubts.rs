@@ -1,6 +1,7 @@
 //! Every node dies in the middle of a checkpoint, and one server stays away. It may know that a write had returned.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
 use std::ops::Range;
 use std::sync::Barrier;
 use std::thread;
@@ -80,14 +81,19 @@ fn ranges_in_doubt(trial: &Trial, name: &str) -> Result<Vec<Range<u64>>> {
     report["problems"].as_array().context("no list of problems")?.iter().map(range).collect()
 }
 
-/// With no operator, the rebuild finishes, and all works but reading the bytes in doubt.
-fn use_all_the_rest(trial: &mut Trial, absent: Node) -> Result<()> {
+fn await_the_rest(trial: &Trial, absent: Node) -> Result<()> {
     await_status(trial, "the rest of the rebuild", |status| {
         let is_joining = servers(status).any(|server| server["state"] == "joining");
         server(trial, status, absent)["seats"] == 0
             && status["rebuild"]["remaining_bytes"] == 0
             && !is_joining
     })?;
+    Ok(())
+}
+
+/// With no operator, the rebuild finishes, and all works but reading the bytes in doubt.
+fn use_all_the_rest(trial: &mut Trial, absent: Node) -> Result<()> {
+    await_the_rest(trial, absent)?;
     for entry in fs::read_dir(trial.dir(0))? {
         entry?.metadata()?;
     }
@@ -171,4 +177,32 @@ fn with_three_copies_a_group_waits_until_a_dead_server_is_removed() -> Result<()
 fn with_three_copies_a_group_goes_on_when_the_server_returns() -> Result<()> {
     let (trial, absent) = crash("1+2")?;
     bring_back(trial, absent)
+}
+
+/// Cuts the interrupted file off where a write in doubt ends. Returns its size, and the server that is awaited.
+fn end_in_doubt() -> Result<(Trial, u64, Node)> {
+    let (mut trial, absent) = crash("4+2")?;
+    await_the_rest(&trial, absent)?;
+    let size = ranges_in_doubt(&trial, "interrupted")?.last().context("no write is in doubt")?.end;
+    let mut user = trial.recorder(1)?;
+    let file = user.open("interrupted")?.context("it is gone")?;
+    succeeded(user.truncate(&file, size)?)?;
+    Ok((trial, size, absent))
+}
+
+#[test]
+fn a_seek_finds_the_end_of_a_file_whose_last_byte_is_in_doubt() -> Result<()> {
+    let (trial, size, absent) = end_in_doubt()?;
+    assert_eq!(File::open(trial.dir(0).join("interrupted"))?.seek(SeekFrom::End(0))?, size);
+    bring_back(trial, absent)
+}
+
+#[test]
+#[should_panic(expected = "A2: a copy of saved bytes fails")]
+fn known_bug_a2_saved_bytes_can_be_copied_from_a_file_whose_last_byte_is_in_doubt() {
+    let (trial, ..) = end_in_doubt().expect("the scene is set");
+    let from = File::open(trial.dir(0).join("interrupted")).expect("it opens");
+    let to = File::create(trial.dir(0).join("copy")).expect("it is created");
+    let copied = rustix::fs::copy_file_range(&from, None, &to, None, 1000);
+    assert!(copied == Ok(1000), "A2: a copy of saved bytes fails: {copied:?}");
 }
