@@ -6,8 +6,9 @@
 //!
 //! The lone voter is a quorum by itself, so a copy of its disk would be one too, whenever it was put back. Two rules
 //! keep such a copy out of the group that has grown since. It is superseded as soon as its node hears that the group
-//! has other voters ([`Stage`]). And it takes a new id at each start, so until then the group's leader finds a stranger
-//! there, and not a follower with other entries under the same terms and indexes.
+//! has other voters ([`Stage`]), from a directory or from one of those voters.
+//! And it takes a new id at each start, so until then the group's leader finds a stranger there, and not a follower
+//! with other entries under the same terms and indexes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +60,7 @@ pub(crate) fn of(tables: &Tables) -> Result<RecoveryId, Error> {
 pub(crate) struct Stage {
     pub recovery: RecoveryId,
     /// Whether the group has more than the one voter that [`found`] made.
-    has_grown: bool,
+    pub has_grown: bool,
 }
 
 impl Stage {
@@ -71,6 +72,17 @@ impl Stage {
     pub fn of_voter(tables: &Tables) -> Result<Self, Error> {
         Ok(Self { recovery: of(tables)?, has_grown: !is_alone(tables)? })
     }
+}
+
+/// Whether the tables prove that their group has committed a change to several voters.
+///
+/// A joint membership that has not been applied proves nothing, because the lone voter may have lost it in a crash. The one
+/// that follows it is written only after it has been committed.
+pub(crate) fn has_grown(tables: &Tables) -> Result<bool, Error> {
+    let (applied, latest) =
+        (tables.get(MEMBERSHIP, &())?.unwrap_or_default(), Summary::of(tables)?.membership);
+    Ok(applied.voter_ids().count() > 1
+        || matches!(&latest.get_joint_config()[..], [voters] if voters.len() > 1))
 }
 
 fn is_alone(tables: &Tables) -> Result<bool, Error> {

@@ -106,6 +106,12 @@ impl Replica {
         self.peek(|tables| tables.get(VOTE, &())).is_none_or(|vote| vote.is_some())
     }
 
+    /// Whether this node's voter has seen its group seat several voters. Unlike the node's directory, it cannot lag behind
+    /// what the voter has acknowledged.
+    pub fn has_seen_growth(&self) -> bool {
+        self.peek(recovery::has_grown).unwrap_or_default()
+    }
+
     /// Gets rid of this node's voter if it is `unwanted`, and then enlists. With `keep`, the files are set aside.
     pub async fn renew(&self, unwanted: VoterId, keep: bool) -> VoterId {
         let mut seats = self.shared.seat.subscribe();
@@ -172,6 +178,11 @@ impl Replica {
         self.shared
             .recovery
             .send_if_modified(|latest| std::mem::replace(latest, recovery.max(*latest)) < recovery);
+    }
+
+    /// As [`Self::supersede`], on the word of another voter that [has seen the group grow](Self::has_seen_growth).
+    pub fn note_growth(&self) {
+        self.shared.recovery.send_modify(|latest| latest.has_grown = true);
     }
 
     /// Reads the voter's tables, if its vault is open.

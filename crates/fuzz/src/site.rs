@@ -165,7 +165,7 @@ async fn voter_id(link: &Link) -> Option<u64> {
     let ask = Ask { knows: None, question: Question::Enlist };
     let reply = link.call(Message::new(wire::encode(&ask))).await.ok()?;
     let answer: meta::Answer = wire::decode(&reply.head).ok()?;
-    wire::decode::<(meta::Voter, u64, bool)>(&answer.reply).ok().map(|(_, id, _)| id)
+    wire::decode::<(meta::Voter, u64, bool, bool)>(&answer.reply).ok().map(|(_, id, ..)| id)
 }
 
 /// What both files hold at first.

@@ -8,6 +8,7 @@ use host::Host;
 use parking_lot::Mutex;
 use protocol::meta::{Answer, Ask, Directory, Greeting, Process, Question, Voter};
 use protocol::wire;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use transport::{ClusterKey, Link, Message, Service};
 
@@ -31,6 +32,8 @@ pub(crate) struct Context {
     /// The namespace requests among them, by uid.
     pub requests_by_user: Mutex<BTreeMap<u32, u64>>,
     pub started: Instant,
+    /// Raised when this node's lone voter, as the leader, finds that it is an old copy.
+    pub outgrown: Notify,
 }
 
 /// Why another node gave no answer.

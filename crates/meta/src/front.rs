@@ -22,6 +22,7 @@ use crate::backup::{self, Shelf};
 use crate::context::Context;
 use crate::lobby::Lobby;
 use crate::office::Office;
+use crate::voters::Recruit;
 use crate::{format, history};
 
 /// The largest request. With its envelope it must fit in one of Raft's messages.
@@ -88,6 +89,10 @@ impl Front {
     /// Notes that a node of some cluster is about.
     pub fn met_member(&self, address: &str, directory: Directory) {
         self.lobby.lock().met_member(address, directory.cluster);
+        // An old copy of a lone voter may have begun an era, and so have a directory that outranks this one.
+        if self.context.directory().is_some_and(|own| own.cluster == directory.cluster) {
+            self.replica.supersede(&directory);
+        }
         self.context.link.hear_of(directory);
     }
 
@@ -181,7 +186,9 @@ impl Front {
     async fn enlist(&self) -> Option<Reply> {
         self.context.directory().inspect(|directory| self.replica.supersede(directory));
         let id = self.replica.enlist().await;
-        Some((Verdict::Answered, wire::encode(&(&self.context.node, id, self.replica.has_a_past()))))
+        let (has_a_past, has_seen_growth) = (self.replica.has_a_past(), self.replica.has_seen_growth());
+        let recruit = Recruit { node: self.context.node.clone(), id, has_a_past, has_seen_growth };
+        Some((Verdict::Answered, wire::encode(&recruit)))
     }
 
     /// A voter from before a restore may have the only copy of what the restore undid, so its files are kept.
@@ -272,10 +279,8 @@ impl Front {
                 return Err(reason);
             }
             // A node that sends a directory has just turned out to belong to a cluster.
-            if let (None, Ok((server, id, _))) =
-                (answer.directory, wire::decode::<(_, _, bool)>(&answer.reply))
-            {
-                voters.insert(id, server);
+            if let (None, Ok(Recruit { node, id, .. })) = (answer.directory, wire::decode(&answer.reply)) {
+                voters.insert(id, node);
             }
         }
         if voters.len() == MIN_DOMAINS {

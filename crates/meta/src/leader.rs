@@ -100,6 +100,15 @@ impl Leader {
         self.present.recovery != Default::default() && self.voters().len() == 1
     }
 
+    /// Has this voter stopped for good, because it is an old copy of the lone voter of a group that has grown.
+    pub(crate) fn stand_down(&self) -> Deposed {
+        tracing::warn!(
+            "another voter has a later history than this lone one, which therefore does not serve"
+        );
+        self.context.outgrown.notify_one();
+        Deposed
+    }
+
     /// Whether every voter answers and has caught up, and none is being replaced.
     pub fn voters_whole(&self) -> bool {
         !self.tenure.is_changing()

@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,6 +42,8 @@ pub(crate) struct Office {
     views: Views,
     backups: Schedule,
     opened: Instant,
+    /// Whether the whip has made a round since most storage servers were heard.
+    has_canvassed: AtomicBool,
 }
 
 impl Office {
@@ -63,6 +66,7 @@ impl Office {
             views: Views::default(),
             backups: Schedule::default(),
             opened: Instant::now(),
+            has_canvassed: AtomicBool::new(false),
             formatted,
         })
     }
@@ -129,10 +133,14 @@ impl Office {
     /// A change that a lone voter acknowledges is on one disk. But with too few nodes left for a full set of voters, the
     /// files must still be within reach, and `status` then says that the service is degraded.
     ///
-    /// It never serves before a storage server has registered, because it may be an old copy of a voter whose group has
-    /// grown since. Only the other nodes can tell it so.
+    /// It never serves before it has asked the storage servers for their voters, because it may be an old copy of a voter whose
+    /// group has grown since. Only the other nodes can tell it so.
     async fn await_fellow_voters(&self) {
-        let may_serve_alone = || self.opened.elapsed() >= LONE_VOTER_WAIT && self.cluster.has_a_server_up();
+        let may_serve_alone = || {
+            self.opened.elapsed() >= LONE_VOTER_WAIT
+                && self.cluster.has_a_server_up()
+                && self.has_canvassed.load(SeqCst)
+        };
         while self.leader.is_alone() && !may_serve_alone() {
             sleep(LONE_VOTER_WAIT / 100).await;
         }
@@ -182,7 +190,9 @@ impl Office {
         }
         let mut whip = Whip::new(self.leader.clone(), self.volunteers.clone());
         loop {
+            let has_witnesses = self.namespace.initialized();
             let right = whip.step(self.cluster.candidates()).await?;
+            self.has_canvassed.store(has_witnesses, SeqCst);
             self.context.link.adopt(self.leader.directory());
             if right && !self.is_formatted() {
                 self.leader.propose(None, format::Command::Finish).await?;

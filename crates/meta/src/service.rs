@@ -92,6 +92,7 @@ impl MetaService {
                 requests: Mutex::default(),
                 requests_by_user: Mutex::default(),
                 started: Instant::now(),
+                outgrown: Notify::new(),
             }),
             office: Mutex::default(),
             chartered: Notify::new(),
@@ -150,7 +151,11 @@ async fn follow_recoveries(front: &Front) -> Infallible {
     let mut directories = front.context.link.directory();
     loop {
         directories.borrow_and_update().as_ref().inspect(|directory| front.replica.supersede(directory));
-        directories.changed().await.expect("the link holds the sender");
+        tokio::select! {
+            biased;
+            changed = directories.changed() => changed.expect("the link holds the sender"),
+            () = front.context.outgrown.notified() => front.replica.note_growth(),
+        }
     }
 }
 

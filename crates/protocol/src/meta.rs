@@ -113,7 +113,8 @@ pub enum Question {
     Greet(Greeting),
     /// Which node and process it is. The reply is a [`Process`].
     Identify,
-    /// To get ready to vote. The reply, if it can, is the node, its voter id, and whether that voter has a past.
+    /// To get ready to vote. The reply, if it can, is the node, its voter id, whether that voter has a past, and
+    /// whether it has seen its group seat several voters.
     Enlist,
     /// To form a cluster, or to say how far that has got. The reply is a [`FormatProgress`].
     Format(Format),

@@ -337,6 +337,41 @@ fn an_old_disk_of_the_recovered_voter_serves_nothing_and_is_set_aside() {
     assert_holds(&cluster, "kept", &bytes(1, MIB));
 }
 
+/// A server hears of new voters with a heartbeat, and stores the news later still. So a power cut can leave a voter on a node
+/// whose directory knows nothing of it.
+#[test]
+fn an_old_disk_of_the_recovered_voter_yields_to_voters_whose_nodes_never_heard_of_them() {
+    let cluster = launch(plan(5, "2+2", "1h"));
+    let (home, saved) = (cluster.home(META), cluster.home(META).with_extension("saved"));
+    let backup = back_up(&cluster);
+    cluster.kill_all(daemons(5)).unwrap();
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    copy(&home, &saved);
+    let files = (0..5).flat_map(|server| fs::read_dir(cluster.home(Node::Store(server))).unwrap());
+    let identities: Vec<_> = files
+        .map(Result::unwrap)
+        .filter(|file| file.file_name().to_string_lossy().starts_with("identity"))
+        .map(|file| (file.path(), fs::read(file.path()).unwrap()))
+        .collect();
+    assert!(identities.len() >= 5);
+    start_all(&cluster, daemons(5));
+    await_voters(&cluster);
+    write(&cluster, "kept", 0, &bytes(1, MIB));
+
+    cluster.kill_all(daemons(5)).unwrap();
+    identities.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(&saved, &home).unwrap();
+    cluster.start(META).unwrap();
+    await_status(&cluster, "the old copy to lead", |it| it["leader"] == cluster.address(META));
+    start_all(&cluster, (0..5).map(Node::Store));
+
+    assert_holds(&cluster, "kept", &bytes(1, MIB));
+    await_voters(&cluster);
+    assert!(cluster.log(META).contains("the superseded one's files are kept"));
+    assert!((0..5).all(|server| !cluster.log(Node::Store(server)).contains("the forgotten one's files")));
+}
+
 #[test]
 fn a_write_through_an_old_descriptor_is_refused_or_shows_in_lost_and_found() {
     let cluster = launch(plan(6, "2+2", "1h"));

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::meta::{MIN_DOMAINS, Question, Verdict, Voter};
 use protocol::wire;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{Deposed, Leader, cluster};
@@ -45,6 +46,15 @@ impl Volunteers {
         volunteers.retain(|_, asked| asked.elapsed() < GRACE / 2);
         volunteers.keys().map(|address| Voter { address: address.clone(), server: None }).collect()
     }
+}
+
+/// A node's reply to [`Question::Enlist`] and [`Question::Renew`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Recruit {
+    pub node: Voter,
+    pub id: VoterId,
+    pub has_a_past: bool,
+    pub has_seen_growth: bool,
 }
 
 /// The leader's care of the voters, for one tenure.
@@ -141,7 +151,15 @@ impl Whip {
     /// Has each node start a voter, or name the one it has, and admits those that are new or have moved.
     /// Returns whether any was.
     async fn recruit(&mut self, nodes: Vec<&Voter>, members: &[Member]) -> Result<bool, Deposed> {
-        let ids = join_all(nodes.iter().map(|node| self.enlist(node))).await;
+        let recruits = join_all(nodes.iter().map(|node| self.ask_for_voter(node, Question::Enlist))).await;
+        // A group never shrinks to one voter. So a lone leader that does not know such a voter is the one that is out of date.
+        let is_later = |it: &Recruit| {
+            it.has_seen_growth && !members.iter().any(|member| member.id == it.id && !member.has_diverged)
+        };
+        if self.leader.is_alone() && recruits.iter().flatten().any(is_later) {
+            return Err(self.leader.stand_down());
+        }
+        let ids = join_all(recruits.into_iter().map(async |recruit| self.enlist(recruit?).await)).await;
         let mut admitted = false;
         for (node, id) in nodes.into_iter().zip(ids) {
             match id {
@@ -163,8 +181,7 @@ impl Whip {
 
     /// A voter that has left the members never returns. Its vote might outrank this leader's, and its log might be from
     /// before a restore. So its node makes a new one, as it does for a member whose log has diverged.
-    async fn enlist(&self, node: &Voter) -> Option<VoterId> {
-        let (id, has_a_past) = self.ask_for_voter(node, Question::Enlist).await?;
+    async fn enlist(&self, Recruit { node, id, has_a_past, .. }: Recruit) -> Option<VoterId> {
         let has_diverged =
             || self.leader.tenure.members().iter().find(|it| it.id == id).map(|it| it.has_diverged);
         if !has_a_past || has_diverged() == Some(false) {
@@ -177,15 +194,14 @@ impl Whip {
             member => member.is_some(),
         };
         tracing::info!(rare = "voter renewed", voter = %id, address = node.address, has_diverged, "replacing an outdated voter");
-        let (new, has_a_past) =
-            self.ask_for_voter(node, Question::Renew { voter: id.0, has_diverged }).await?;
-        (!has_a_past).then_some(new)
+        let new = self.ask_for_voter(&node, Question::Renew { voter: id.0, has_diverged }).await?;
+        (!new.has_a_past).then_some(new.id)
     }
 
-    async fn ask_for_voter(&self, node: &Voter, question: Question) -> Option<(VoterId, bool)> {
+    async fn ask_for_voter(&self, node: &Voter, question: Question) -> Option<Recruit> {
         let answer = self.leader.ask(&node.address, question).await?;
-        let (there, id, has_a_past): (Voter, VoterId, bool) = wire::decode(&answer.reply).ok()?;
-        (answer.verdict == Verdict::Answered && there == *node).then_some((id, has_a_past))
+        let recruit: Recruit = wire::decode(&answer.reply).ok()?;
+        (answer.verdict == Verdict::Answered && recruit.node == *node).then_some(recruit)
     }
 
     /// Makes `holders` the voters if that is safe, and says whether they were already.
