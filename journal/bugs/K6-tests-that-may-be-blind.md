@@ -1,6 +1,6 @@
 # K6. Some tests excused too much, or may have gone blind
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -25,6 +25,11 @@ The report did not name the three scenarios. These four restart a server in the 
 | `a_dropped_record_does_not_keep_coming_back_…` | Not tried: it was known to pass, and [another test](../bugs.md#dropped-records-came-back-from-a-former-every-second) pins the rule. It still inherits and drops records. |
 
 So none was changed. The model's configurations need no fix, only time. [Its README](../../model/README.md#the-last-results) says which have been run.
+
+## What is left
+
+The simulator excuses an error for lost buffered writes by any fitting fault since that node first wrote the file, even once the file has been emptied
+(`known_bug_k6_…` in `sim/src/excuses.rs`). Narrowing that was not tried. Most of the model's configurations have not been run together since its rules changed.
 
 ## Test
 

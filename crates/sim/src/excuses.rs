@@ -224,3 +224,36 @@ fn has_unfinished_write(history: &History, file: u64, byte: u64, now: Duration, 
 fn may_remove_a_name(event: &Event) -> bool {
     matches!(event.call, Call::Rename { .. } | Call::Unlink { .. })
 }
+
+#[cfg(test)]
+mod tests {
+    use checker::Outcome;
+    use simhost::Tracing;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "K6: a loss is excused after the file was emptied")]
+    fn known_bug_k6_the_excuse_for_lost_writes_ends_when_the_file_is_emptied() {
+        let run = simhost::run(0, Tracing::Off, async |world| {
+            let plan = Plan { buffered: true, ..Plan::quiet(&world.dice().fork(), "2+2", 5) };
+            let (excuses, mut history) = (Excuses::new(&world), History::default());
+            let mut record = |call| {
+                let now = world.elapsed().as_nanos() as u64;
+                let ticket = history.begin(0, now, call);
+                history.finish(ticket, now + 1, Outcome::Done);
+            };
+            record(Call::Write { file: 1, offset: 0, len: 1, stamp: checker::Stamp(1) });
+            drop(excuses.disturb(Target::Space));
+            tokio::time::sleep(AFTERMATH * 2).await;
+            record(Call::Truncate { file: 1, size: 0 });
+            tokio::time::sleep(AFTERMATH).await;
+            let (error, machine, began) =
+                (&Error::Lost(protocol::FileId(1)), &"client0".into(), world.elapsed());
+            let call =
+                FailedCall { error, needs_space: false, machine, client: 0, began, open: Some((1, began)) };
+            excuses.cover(&call, &plan, &history)
+        });
+        assert!(!run.outcome.expect("it runs"), "K6: a loss is excused after the file was emptied");
+    }
+}
