@@ -1,6 +1,6 @@
-# M50. A voter whose disk fails for a while looks empty, and is given up
+# M50. A voter whose disk failed for a while looked empty, and was given up
 
-Status: open, not reached
+Status: fixed
 
 ## How it showed
 
@@ -8,20 +8,24 @@ Status: open, not reached
 
 ## Cause
 
-By its trace: two of four voters were put back to disks from before those changes, and a third had missed them. The service rightly waited for the fourth, whose disk gave errors for 85 s.
-A node whose voter cannot open its folder is reported just like one that has lost it: it "answers without its copy of the metadata" (`VoterState::Empty`). So the
-simulator's operator ran `server give-up`, and the other three went on without the changes. When the fourth came back, its files were set aside as `damaged-1.*`.
-
-The runbook says that `give-up` can lose changes beside two old disks. But nothing tells the operator that this copy still exists.
+Two of four voters were put back to disks from before those changes, and a third had missed them. The service rightly waited for the fourth, whose disk gave errors for 85 s.
+A node whose voter could not open its folder was reported just like one that had lost it. So the simulator's operator ran `server give-up`, and the other three went on without the changes.
 
 ## Fix
 
-Not tried. A node's report should say that its voter has files which it cannot open, and why. `status` should show that, and `give-up` should refuse such a voter unless it is forced.
+A node counts its `voter` folder as empty only once it has listed it and found it so. Otherwise its report names the leftovers (`Replica::leftovers`): a folder that fails, is damaged, is another
+node's or is still being opened, or files that were set aside. `status` shows them, and `give-up` refuses without `--force`. A folder that cannot be used counts on any node that answers, since
+a node can change its address and a disk can be mounted under the wrong node. `recover` names such a voter among those that may have later changes.
+
+A voter that answers after it was given up is waited for again. Before, the others could pass over its better log for the rest of that minute.
+
+A bare mount point cannot be told from a wiped disk, for they hold the same bytes. There `give-up` is the operator's word, and `status` asks for the mount to be checked first.
+The simulator's operator follows the runbook.
 
 ## Test
 
-`known_bug_m50_…` in `sim/tests/seeds.rs` replays the seed.
+`a_voter_whose_copy_still_exists_is_not_given_up_without_force` and `a_voter_that_answers_after_it_was_given_up_is_waited_for_again`, in the tests of `node`.
 
 ## Cost
 
-None yet.
+One more field in a node's report. Giving up a voter needs `--force` while any node has a `voter` folder that is beyond repair.

@@ -222,6 +222,7 @@ impl Peer {
         let message = timeout(patience, call).await.map_err(Silence::failed)?.map_err(Silence::failed)?;
         let reply = wire::decode::<Reply>(&message.head).map_err(Silence::failed)??;
         let reply = wire::decode(&reply).map_err(Silence::failed)?;
+        self.network.proof.hear_from(self.id);
         if is_credible(&reply) { Ok(reply) } else { Err(Silence::failed("its reply breaks Raft's rules")) }
     }
 

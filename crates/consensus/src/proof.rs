@@ -119,6 +119,11 @@ impl Proof {
         self.0.lock().given_up.extend(voters.into_iter().map(|voter| (voter, Instant::now())));
     }
 
+    /// A voter that answers was not lost after all, and may know more than the others.
+    pub fn hear_from(&self, voter: VoterId) {
+        self.0.lock().given_up.remove(&voter);
+    }
+
     /// Whether a majority answers, but the service must wait for more.
     pub fn awaits_voters(&self) -> bool {
         self.0.lock().fell_short.is_some_and(|at| at.elapsed() < REPORTED_FOR)

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use host::{Host, Task};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use protocol::meta::{Directory, Voter, VoterAddress};
+use protocol::meta::{Directory, Leftovers, Voter, VoterAddress};
 use protocol::wire;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -57,6 +57,14 @@ struct Shared {
     recovery: watch::Sender<Stage>,
     /// The vault, while it is open. Its voter may be superseded, and so not running.
     vault: Mutex<Option<Vault>>,
+    /// What the folder held when it was last listed.
+    contents: Mutex<Contents>,
+}
+
+#[derive(Clone, Copy)]
+struct Contents {
+    has_vault: bool,
+    has_set_aside: bool,
 }
 
 /// What the keeper of the vault has been asked to do.
@@ -86,6 +94,7 @@ impl Replica {
             fault: watch::Sender::new(None),
             recovery: watch::Sender::default(),
             vault: Mutex::default(),
+            contents: Mutex::new(Contents { has_vault: true, has_set_aside: false }),
         });
         let keeper = host.spawn(shared.clone().keep());
         Self { shared, keeper: tokio::sync::Mutex::new(Some(keeper)) }
@@ -169,6 +178,16 @@ impl Replica {
     /// Why this node's voter cannot run, for as long as it cannot.
     pub fn fault(&self) -> watch::Receiver<Option<String>> {
         self.shared.fault.subscribe()
+    }
+
+    /// The files here that no voter runs on. A folder counts as empty only once it has been listed and found so.
+    pub fn leftovers(&self) -> Option<Leftovers> {
+        let contents = *self.shared.contents.lock();
+        if contents.has_vault && self.peek(|tables| tables.get(VOTE, &())).is_none() {
+            let fault = self.shared.fault.borrow().clone();
+            return Some(Leftovers::Unreadable(fault.unwrap_or_else(|| "it is still being opened".into())));
+        }
+        contents.has_set_aside.then_some(Leftovers::SetAside)
     }
 
     /// Stops the voter for good if its Raft group is older than this directory's, or if it is an old copy of the lone
@@ -328,11 +347,12 @@ impl Shared {
     }
 
     async fn open_and_run(&self) -> Result<(), Failure> {
-        if *self.wish.borrow() != Wish::Enlist && self.is_unused().await {
+        if !self.list().await.has_vault && *self.wish.borrow() != Wish::Enlist {
             self.fault.send_replace(None);
             self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
             return Ok(());
         }
+        self.contents.lock().has_vault = true;
         let vault = Vault::open(&self.host, &self.config.dir, self.config.tuning.vault.clone()).await?;
         self.fault.send_replace(None);
         *self.vault.lock() = Some(vault.clone());
@@ -347,21 +367,28 @@ impl Shared {
             Wish::Enlist => self.set_aside("superseded").await,
             Wish::SetAside => {
                 self.set_aside("forgotten").await;
+                self.list().await;
                 self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
             }
             Wish::Dismiss => {
                 Vault::wipe(&self.host, &self.config.dir).await?;
+                self.list().await;
                 self.wished(|wish| matches!(wish, Wish::Enlist | Wish::Stop)).await;
             }
         }
         Ok(())
     }
 
-    /// Whether the directory is empty, as on most nodes it always is.
-    async fn is_unused(&self) -> bool {
+    /// Looks into the folder, which on most nodes is always empty. One that cannot be listed may hold anything.
+    async fn list(&self) -> Contents {
         let (host, dir) = (self.host.clone(), self.config.dir.clone());
         let names = self.host.unblock(move || host.open_disk(&dir)?.list()).await;
-        names.is_ok_and(|names| names.is_empty())
+        let contents = Contents {
+            has_vault: !names.as_ref().is_ok_and(|names| names.iter().all(|it| Vault::is_set_aside(it))),
+            has_set_aside: names.is_ok_and(|names| names.iter().any(|it| Vault::is_set_aside(it))),
+        };
+        *self.contents.lock() = contents;
+        contents
     }
 
     /// Runs the vault's voter until it fails, or until a wish ends it.
@@ -407,6 +434,7 @@ impl Shared {
         let letter: Letter = wire::decode(&request.head).map_err(Silence::failed)?;
         self.addresses.heard_from(letter.from, letter.address.clone());
         let seat = self.seat.borrow().clone().ok_or(Silence::Stranger)?;
+        seat.proof().hear_from(letter.from);
         seat.answer(letter).await
     }
 }

@@ -171,6 +171,7 @@ impl Front {
             backup: self.shelf.latest().await,
             peers,
             awaits_voters: self.replica.awaits_voters(),
+            leftovers: self.replica.leftovers(),
         }
     }
 

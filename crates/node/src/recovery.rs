@@ -88,7 +88,7 @@ pub struct Recovery {
     pub copy: CopyInfo,
     /// Where it is.
     pub source: Source,
-    /// The voters that did not answer, and so may have a better one.
+    /// The voters that did not answer, or cannot use their files, and so may have a better one.
     pub silent_voters: Vec<String>,
     /// Better copies, which are passed over because a file was named.
     pub passed_over: Vec<Source>,
@@ -162,10 +162,8 @@ impl Recovery {
             !others.is_running(voter)
                 && !known.iter().any(|it| matches!(it.1, Source::Voter(own) if own == voter))
         };
-        let silent = copy
-            .voters
-            .iter()
-            .filter(|(id, voter)| is_silent(*id) && !others.reports.contains_key(&voter.address));
+        let is_empty = |address| others.reports.get(address).is_some_and(|it| it.leftovers.is_none());
+        let silent = copy.voters.iter().filter(|(id, voter)| is_silent(*id) && !is_empty(&voter.address));
         let silent_voters = silent.map(|(_, voter)| voter.address.clone()).collect();
         let passed_over = known
             .into_iter()

@@ -167,6 +167,26 @@ pub struct NodeReport {
     pub peers: Vec<String>,
     /// Whether its voter hears from a majority, but too many of those have restarted to go on without the rest.
     pub awaits_voters: bool,
+    /// What else its `voter` folder holds, or may.
+    pub leftovers: Option<Leftovers>,
+}
+
+/// Files in a node's `voter` folder that no voter runs on. They may be the only copy of some changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leftovers {
+    /// The node cannot use the folder, for this reason.
+    Unreadable(String),
+    /// An earlier voter's files were set aside to make room for a new one.
+    SetAside,
+}
+
+impl fmt::Display for Leftovers {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unreadable(why) => write!(out, "cannot use its `voter` folder: {why}"),
+            Self::SetAside => write!(out, "has set a copy of the metadata aside, as `voter/damaged-N.*`"),
+        }
+    }
 }
 
 /// A request for the leader, by the module that serves it.

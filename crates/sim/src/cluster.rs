@@ -36,6 +36,8 @@ pub(crate) struct Daemon {
     /// Whether bits flip on its disk, without limit.
     pub(crate) rots: Cell<bool>,
     pub(crate) has_bad_sector: Cell<bool>,
+    /// Whether it runs without its disk, which is intact.
+    pub(crate) is_unmounted: Cell<bool>,
     /// Its `SIGTERM`.
     pub(crate) terminate: Arc<Notify>,
 }
@@ -96,6 +98,7 @@ impl Cluster {
             holds: Cell::new(0),
             rots: Cell::new(false),
             has_bad_sector: Cell::new(false),
+            is_unmounted: Cell::new(false),
             terminate: Arc::default(),
         }));
     }
@@ -118,7 +121,9 @@ impl Cluster {
         daemon.node.power_off();
         let disk = daemon.node.snapshot();
         daemon.node.wipe();
+        daemon.is_unmounted.set(true);
         meanwhile.await;
+        daemon.is_unmounted.set(false);
         tracing::debug!("mounts the disk of {} again", daemon.node.name());
         daemon.node.restore(disk);
         // Until it has registered, the service still lists it as displaced.

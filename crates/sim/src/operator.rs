@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use client::VoterState;
 use protocol::cluster::{Retire, Retirement};
+use protocol::meta::Leftovers;
 use protocol::status::ServerStatus;
 use tokio::time::sleep;
 
@@ -28,6 +29,7 @@ pub(crate) async fn run(cluster: &Cluster) -> Infallible {
 }
 
 /// Gives up the voters that `status` says the service waits for, if their machines are destroyed or their disks are.
+/// As the runbook says, a disk that can be mended or mounted is waited for, and force is for files that are beyond repair.
 async fn give_up_voters(cluster: &Cluster) -> Infallible {
     let mut named_before = BTreeSet::new();
     loop {
@@ -37,14 +39,25 @@ async fn give_up_voters(cluster: &Cluster) -> Infallible {
         }
         let link = cluster.service();
         let outage = link.inspect_voters().await.outage().filter(|outage| outage.is_awaiting);
-        let is_lost = |(address, state): &(String, VoterState)| {
-            *state == VoterState::Empty || cluster.scrapped.borrow().contains(address)
+        let daemon = |address: &String| cluster.daemons().into_iter().find(|it| it.address() == *address);
+        let is_beyond_repair = |address: &String, leftovers: &Leftovers| {
+            *leftovers == Leftovers::SetAside || daemon(address).is_some_and(|it| it.rots.get())
         };
+        let is_lost = |(address, state): &(String, VoterState)| match state {
+            VoterState::Empty => daemon(address).is_none_or(|it| !it.is_unmounted.get()),
+            VoterState::Stranded(leftovers) => is_beyond_repair(address, leftovers),
+            _ => cluster.scrapped.borrow().contains(address),
+        };
+        let stranded = Vec::from_iter(outage.iter().flat_map(|it| &it.stranded));
+        let needs_force = !stranded.is_empty() && stranded.iter().all(|it| is_beyond_repair(&it.0, &it.1));
         let named: BTreeSet<_> =
             outage.into_iter().flat_map(|it| it.voters).filter(is_lost).map(|it| it.0).collect();
         let lost: Vec<_> = named.intersection(&named_before).cloned().collect();
         if !lost.is_empty() {
-            let answer = link.give_up_voters(&lost).await;
+            let answer = match needs_force {
+                true => link.give_up_voters_by_force(&lost).await,
+                false => link.give_up_voters(&lost).await,
+            };
             tracing::debug!(?lost, ?answer, "gives up voters");
         }
         named_before = named;

@@ -16,14 +16,3 @@ fn a_seed_replays_exactly_on_any_thread_and_with_or_without_a_trace() {
     }
     assert_ne!(first[0], first[1]);
 }
-
-/// Any change to the cluster's code can move this seed off its path. The case should then be staged: see its journal file.
-#[test]
-#[should_panic(expected = "M50: a change to names was undone")]
-fn known_bug_m50_giving_up_a_voter_whose_disk_only_fails_for_a_while_undoes_a_change_beside_two_old_disks() {
-    let outcome =
-        stripeline_sim::simulate(46_000_471, simhost::Tracing::Off, stripeline_sim::Plan::draw).outcome;
-    let is_undone =
-        outcome.is_err_and(|failure| failure.to_string().contains("names changed in no possible order"));
-    assert!(!is_undone, "M50: a change to names was undone");
-}

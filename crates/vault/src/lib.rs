@@ -142,6 +142,11 @@ impl Vault {
         host.unblock(move || format::set_aside(&*Directory::open(&machine, &path)?)).await
     }
 
+    /// Whether this is the name of a file that was set aside.
+    pub fn is_set_aside(name: &str) -> bool {
+        name.starts_with("damaged-")
+    }
+
     /// Locks the tables. All changes made under one guard are atomic across a crash.
     pub fn lock(&self) -> Tables<'_> {
         Tables::new(&self.shared)

@@ -86,7 +86,7 @@ impl Recover {
         );
         if !silent_voters.is_empty() {
             lines.push(format!(
-                "These voters do not answer, and may have later changes: {}. If they can be started, do that instead.",
+                "These voters do not answer or cannot use their files, and may have later changes: {}. If they can be started, do that instead.",
                 silent_voters.join(", ")
             ));
         }

@@ -49,6 +49,9 @@ pub enum Server {
         /// The voters' addresses, as `stripeline status` shows them
         #[arg(required = true, value_name = "ADDRESS")]
         voters: Vec<String>,
+        /// Give them up even though a node has files that may be a voter's copy, which it cannot use
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         admin: Admin,
     },
@@ -66,7 +69,7 @@ impl Server {
     pub fn run(self) -> Result<()> {
         process::block_on(async {
             match self {
-                Self::GiveUp { voters, admin } => give_up(&voters, &admin).await,
+                Self::GiveUp { voters, force, admin } => give_up(&voters, force, &admin).await,
                 Self::Drain { target, cancel: false } => target.retire(Retirement::Drain).await,
                 Self::Drain { target, cancel: true } => target.retire(Retirement::Cancel).await,
                 Self::Remove { target, force: false } => target.retire(Retirement::Remove).await,
@@ -125,9 +128,12 @@ impl Target {
     }
 }
 
-async fn give_up(voters: &[String], admin: &Admin) -> Result<()> {
+async fn give_up(voters: &[String], force: bool, admin: &Admin) -> Result<()> {
     let link = admin.link()?;
-    link.give_up_voters(voters).await?;
+    match force {
+        true => link.give_up_voters_by_force(voters).await?,
+        false => link.give_up_voters(voters).await?,
+    }
     let status = link.with_deadline(Some(ELECTION_TIMEOUT)).call(GetStatus).await;
     status.context("the voters were given up, but no leader has been elected; see `stripeline status`")?;
     admin.print(

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::backup::CopyInfo;
-use protocol::meta::{Answer, Ask, ClusterId, Directory, NodeReport, Question, Verdict};
+use protocol::meta::{Answer, Ask, ClusterId, Directory, Leftovers, NodeReport, Question, Verdict};
 use protocol::wire;
 use tokio::time::timeout;
 use transport::{Link, Message};
@@ -32,14 +32,16 @@ pub struct Inspection {
 }
 
 /// What has become of a voter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VoterState {
     /// It answers, and has its copy of the metadata.
     Running,
     /// Nothing answers at its address.
     Silent,
-    /// A node answers at its address, without the voter's copy.
+    /// A node answers at its address, without the voter's copy. Its disk may be wiped, or only not mounted.
     Empty,
+    /// A node answers at its address, with files that may be the voter's copy.
+    Stranded(Leftovers),
 }
 
 /// Why the service has no leader, and what to do.
@@ -51,6 +53,9 @@ pub struct Outage {
     pub best_copy: Option<String>,
     /// Whether a majority runs, but has restarted and cannot rule out old disks without the missing voters.
     pub is_awaiting: bool,
+    /// The nodes that may hold a missing voter's copy, and cannot use it. Some may be at other addresses, because a node
+    /// can move and so can a disk.
+    pub stranded: Vec<(String, Leftovers)>,
 }
 
 /// Why no voter was given up.
@@ -65,6 +70,11 @@ pub enum GiveUpError {
     NotMissing(String),
     #[error("{0}; giving voters up cannot make a quorum, so start them or use `stripeline recover`")]
     NoQuorum(String),
+    #[error(
+        "a missing voter's copy may still exist, and be the only one with the latest changes to names: {0} {1}; mend \
+         that, or add --force if it is beyond repair"
+    )]
+    CopyMayExist(String, Leftovers),
 }
 
 impl MetaLink {
@@ -79,7 +89,17 @@ impl MetaLink {
     }
 
     /// Tells the running voters that the missing ones at these addresses are lost for good, so that they stop waiting.
+    /// It refuses while a node has files that may be a missing voter's copy.
     pub async fn give_up_voters(&self, addresses: &[String]) -> Result<(), GiveUpError> {
+        self.give_up(addresses, false).await
+    }
+
+    /// As [`Self::give_up_voters`], on an operator's word that any such files are beyond repair.
+    pub async fn give_up_voters_by_force(&self, addresses: &[String]) -> Result<(), GiveUpError> {
+        self.give_up(addresses, true).await
+    }
+
+    async fn give_up(&self, addresses: &[String], is_forced: bool) -> Result<(), GiveUpError> {
         let found = self.inspect_all(None, Vec::new()).await;
         if let Some(leader) = found.leader() {
             return Err(GiveUpError::Leads(leader.into()));
@@ -90,6 +110,9 @@ impl MetaLink {
         }
         if outage.running() < outage.quorum() && !outage.is_awaiting {
             return Err(GiveUpError::NoQuorum(outage.problem()));
+        }
+        if let Some((address, leftovers)) = outage.stranded.into_iter().next().filter(|_| !is_forced) {
+            return Err(GiveUpError::CopyMayExist(address, leftovers));
         }
         let listed = found.reports.values().flat_map(|it| &it.voter).flat_map(|(_, copy)| &copy.voters);
         let lost = listed.filter(|(id, voter)| addresses.contains(&voter.address) && !found.is_running(*id));
@@ -213,10 +236,13 @@ impl Inspection {
     /// What is wrong, unless a leader answered or no node of any cluster did.
     pub fn outage(&self) -> Option<Outage> {
         let directory = self.directory.as_ref().filter(|_| self.leader().is_none())?;
-        let state = |address: &String, is_running| match (is_running, self.reports.contains_key(address)) {
-            (true, _) => (address.clone(), VoterState::Running),
-            (false, true) => (address.clone(), VoterState::Empty),
-            (false, false) => (address.clone(), VoterState::Silent),
+        let state = |address: &String, is_running| {
+            let state = match self.reports.get(address) {
+                _ if is_running => VoterState::Running,
+                Some(report) => report.leftovers.clone().map_or(VoterState::Empty, VoterState::Stranded),
+                None => VoterState::Silent,
+            };
+            (address.clone(), state)
         };
         let mut voters: Vec<_> =
             match self.best_voter().filter(|(_, it)| it.progress.recovery >= directory.recovery) {
@@ -228,11 +254,18 @@ impl Inspection {
         voters.sort_by(|a, b| a.0.cmp(&b.0));
         let is_awaiting = self.reports.values().any(|report| report.awaits_voters)
             && voters.iter().any(|(_, state)| *state != VoterState::Running);
+        let stranded = self.reports.iter().filter_map(|(address, report)| {
+            let leftovers = report.leftovers.clone()?;
+            let is_missing = voters.iter().any(|it| it.0 == *address && it.1 != VoterState::Running);
+            (is_missing || leftovers != Leftovers::SetAside).then(|| (address.clone(), leftovers))
+        });
+        let stranded = stranded.collect();
         let copies = self.backups().into_iter().take(1).chain(self.best_voter());
         Some(Outage {
             voters,
             best_copy: copies.max_by_key(|(_, it)| it.progress).map(|(address, _)| address.into()),
             is_awaiting,
+            stranded,
         })
     }
 }
@@ -275,11 +308,21 @@ impl Outage {
 
     /// What to do, in order.
     pub fn advice(&self) -> Vec<String> {
+        let mend = self.stranded.iter().map(|(address, leftovers)| {
+            format!("mend {address} if you can, for it may have the latest changes to names; it {leftovers}")
+        });
+        let mount = self.voters.iter().filter(|(_, state)| *state == VoterState::Empty);
+        let mount = mount.map(|(address, _)| format!("check that the disk of {address} is mounted"));
+        mend.chain(mount).chain(self.remedies()).collect()
+    }
+
+    fn remedies(&self) -> Vec<String> {
         if self.is_awaiting {
+            let force = if self.stranded.is_empty() { "" } else { "--force " };
             return vec![
                 "start the missing voters on their own directories, and the service goes on by itself".into(),
                 format!(
-                    "if they are lost for good, run `stripeline server give-up {}`; that loses nothing unless two of \
+                    "if they are lost for good, run `stripeline server give-up {force}{}`; that loses nothing unless two of \
                      the running voters have old disks",
                     self.missing().join(" ")
                 ),
@@ -303,10 +346,11 @@ impl Outage {
 
 impl fmt::Display for VoterState {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.pad(match self {
-            Self::Running => "running",
-            Self::Silent => "does not answer",
-            Self::Empty => "answers without its copy of the metadata",
-        })
+        match self {
+            Self::Running => out.pad("running"),
+            Self::Silent => out.pad("does not answer"),
+            Self::Empty => out.pad("answers without its copy of the metadata"),
+            Self::Stranded(leftovers) => out.pad(&leftovers.to_string()),
+        }
     }
 }

@@ -1,10 +1,10 @@
 //! Voters that come back from a power cut, or with a history that a restore has undone.
 
-use client::{GiveUpError, MetaLink};
+use client::{GiveUpError, MetaLink, VoterState};
 use protocol::cluster::{GetStatus, Retire, Retirement};
 use protocol::namespace::{Cookie, List, MAX_PAGE, ROOT};
 use protocol::status::Health;
-use simhost::Image;
+use simhost::{Image, Node, World};
 use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, await_leader, await_voters, count, make, make_all, scenario, seconds, voters};
@@ -136,6 +136,104 @@ fn a_small_cluster_names_the_voters_that_it_awaits_and_goes_on_once_they_are_giv
             assert_eq!(timeout(seconds(15), count(&link)).await, Ok(20));
         });
     }
+}
+
+/// Of four voters, `s3` misses ten names, `s1` and `s2` forget them, and `s0` is left off with the only copy.
+async fn leave_the_only_copy_on_s0(site: &mut Site) -> MetaLink {
+    let link = site.cluster(4).await;
+    await_voters(&link, |voters| voters == ["s0", "s1", "s2", "s3"]).await;
+    make_all(&link, 0..10).await;
+    let copies = cold_copies(site, &["s1", "s2", "s3"].map(String::from));
+    site.start("s0 s1 s2 s3").await;
+    make_all(&link, 10..20).await;
+    sleep(seconds(2)).await;
+    restore(site, &copies).await;
+    link.with_deadline(None)
+}
+
+#[test]
+fn a_voter_whose_copy_still_exists_is_not_given_up_without_force() {
+    const FOLDER: &str = "/node/voter";
+    /// Makes one node's folder say that it is another's.
+    fn misplace(site: &Site, owner: &str, under: &str) {
+        let mut files = site.world.node(owner).files().into_iter();
+        let name = files.find_map(|(path, _)| Some(path.strip_prefix("/node/voter/owner-")?.to_owned()));
+        let node = site.world.node(under);
+        let folder = node.boot().open_disk(FOLDER.as_ref()).unwrap();
+        folder.open(&format!("owner-{}", name.unwrap()), host::Access::Cached).unwrap();
+        folder.sync().unwrap();
+        node.kill();
+    }
+    type Harm = fn(&Site);
+    let harms: [(&str, Harm); 4] = [
+        ("cannot use its `voter` folder", |site| site.world.node("s0").fail_writes(1.0)),
+        ("and not the `voter` folder", |site| misplace(site, "s1", "s0")),
+        // Its disk is mounted under another node, and it is left with an empty folder.
+        ("and not the `voter` folder", |site| {
+            misplace(site, "s0", "m0");
+            site.world.node("s0").restore_directory(&Image::default(), FOLDER);
+        }),
+        ("damaged-N", |_| {}),
+    ];
+    for (nth, (symptom, harm)) in harms.into_iter().enumerate() {
+        scenario(async |site| {
+            let (link, s0) = (leave_the_only_copy_on_s0(site).await, site.world.node("s0"));
+            let (disk, missing) = (s0.snapshot(), ["s0:1".to_owned()]);
+            harm(site);
+            if symptom == "damaged-N" {
+                vault::Vault::set_aside(&s0.boot(), FOLDER.as_ref()).await.unwrap();
+                s0.kill();
+            }
+            site.start_knowing("s0", "m0 s1").await;
+            site.start("m0").await;
+            sleep(seconds(60)).await;
+
+            let outage = link.inspect_voters().await.outage().expect("no leader is elected");
+            assert_eq!(outage.voters[0].1 == VoterState::Empty, nth == 2, "{outage:?}");
+            let advice = outage.advice().join("; ");
+            assert!(advice.contains(symptom) && advice.contains("give-up --force s0:1"), "{advice}");
+            assert!(matches!(link.give_up_voters(&missing).await, Err(GiveUpError::CopyMayExist(..))));
+            assert!(timeout(seconds(60), count(&link)).await.is_err());
+            if site.world.dice().chance(0.3) {
+                link.give_up_voters_by_force(&missing).await.unwrap();
+                assert_eq!(timeout(seconds(30), count(&link)).await, Ok(10));
+                return;
+            }
+            s0.fail_writes(0.0);
+            s0.restore(disk);
+            site.start("s0").await;
+            assert_eq!(timeout(seconds(30), count(&link)).await, Ok(20));
+        });
+    }
+}
+
+#[test]
+fn a_voter_that_answers_after_it_was_given_up_is_waited_for_again() {
+    scenario(async |site| {
+        let link = leave_the_only_copy_on_s0(site).await;
+        sleep(seconds(60)).await;
+        let [s0, others @ ..] = ["s0", "s1", "s2", "s3"].map(|name| site.world.node(name));
+        let pairs = || others.iter().flat_map(|from| others.iter().map(move |to| (from, to)));
+        pairs().for_each(|(from, to)| site.world.cut(from, to));
+        link.give_up_voters(&["s0:1".into()]).await.unwrap();
+        // It answers each of the others in turn, so it never has the votes to win.
+        let world = site.world.clone();
+        let path = |other, change: fn(&World, &Node, &Node)| {
+            change(&world, &s0, other);
+            change(&world, other, &s0);
+        };
+        others.iter().for_each(|other| path(other, World::cut));
+        site.start("s0").await;
+        for other in &others {
+            path(other, World::mend);
+            sleep(seconds(12)).await;
+            path(other, World::cut);
+        }
+        pairs().for_each(|(from, to)| site.world.mend(from, to));
+        assert!(timeout(seconds(60), count(&link)).await.is_err());
+        others.iter().for_each(|other| path(other, World::mend));
+        assert_eq!(timeout(seconds(60), count(&link)).await, Ok(20));
+    });
 }
 
 #[test]
