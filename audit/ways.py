@@ -64,6 +64,11 @@ def write(way, fd, data, at):
     return dict(libaio=libaio, uring=uring)[way](True, fd, address(buffer), len(data), at or 0)
 
 
+def sync(only_its_range, fd):
+    wait_write_wait = 7
+    if libc.sync_file_range(fd, ctypes.c_long(0), ctypes.c_long(0), wait_write_wait) if only_its_range else libc.syncfs(fd): result(-ctypes.get_errno())
+
+
 def read(way, fd, n, at):
     """Goes on after a short read, so that only a result of 0 counts as the end of the file."""
     def once(n, at):
