@@ -395,6 +395,29 @@ fn a_dropped_write_that_no_size_has_covered_leaves_nothing_behind() {
     });
 }
 
+/// The file is opened while the write is in doubt. Whatever the operator does next, it must be readable to its end.
+#[test]
+#[should_panic(expected = "A10: a failed write has left neither its bytes nor nothing")]
+fn known_bug_a10_a_first_write_in_doubt_leaves_its_bytes_or_nothing() {
+    passes(1, plan("2+2", 5), async |cluster, workload| {
+        let dead = cut_power_during_a_write(cluster, workload).await;
+        cluster.scrap(&dead);
+        sleep(SECOND * 120).await;
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("it opens");
+        if !awaited(cluster).await.is_empty() {
+            remove_awaited(cluster).await;
+        }
+        inspection::await_health(cluster).await?;
+        assert_eq!(
+            unwritten(&worker).await,
+            None,
+            "A10: a failed write has left neither its bytes nor nothing"
+        );
+        Ok(())
+    });
+}
+
 /// Something else has taken most of the reserve on one disk, and another member is down. An append then reaches k
 /// members, and can be neither filled in nor ruled out.
 #[test]

@@ -202,6 +202,25 @@ fn a_second_attempt_on_another_node_that_empties_the_file_starts_afresh() {
 }
 
 #[test]
+#[should_panic(expected = "A11: bytes that another node has saved since the loss cannot be read")]
+fn known_bug_a11_a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        lose_a_write(site, &file).await;
+        assert!(file.sync().await.is_err());
+        drop(file);
+        let again = reopen(&site.client("b").await).await;
+        again.write(0, b"all of it again").await.unwrap();
+        again.sync().await.unwrap();
+        let read = reopen(&client).await.read(0, 100).await;
+        assert_eq!(
+            read.expect("A11: bytes that another node has saved since the loss cannot be read"),
+            "all of it again"
+        );
+    });
+}
+
+#[test]
 fn a_truncate_from_before_the_loss_is_not_taken_for_a_second_attempt() {
     scenario(async |site| {
         let (client, file) = writer(site).await;
