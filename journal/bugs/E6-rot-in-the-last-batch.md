@@ -1,6 +1,6 @@
 # E6. Rot in a log's last batch passed for a torn write
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -8,37 +8,31 @@ At 2+2 a write reached three servers, and the power failed at once. One of them 
 
 ## Cause
 
-A last batch that could not be repaired was always taken for torn, and dropped in silence. Its server then denied the write, and beside the blank one and the one that had missed it, ruled it absent.
+A last batch that could not be repaired was taken for torn, and dropped in silence. Its server then denied the write, and beside the blank one and the one that had missed it, ruled it absent.
+
+The first fix counted each batch's sectors of zeros, and took a batch for torn only if it had more. That left rot to *zeros*, which is byte for byte what a tear leaves. It also took some tears for rot:
+a torn batch whose parity was garbled was kept as damaged, and 0.4% of the tears that had one block of garbage left their server blank.
+
+O1 did not close the rest. A destroyed server is now silent, but the second loss needs no operator: the batch may rot on two servers, or one may lose its `records` folder and keep its identity.
+No rule of the quorums helps. `model/check without-torn-counting` shows that an ordinary power cut leaves a group stuck for good if a member that may have dropped a batch does not count beside a blank one.
 
 ## Fix
 
-A tear leaves some sector as it was, and beyond the end of the log that is zeros. So a batch's header now counts its sectors of zeros (`vault/src/replay.rs`). If no more are found, the batch was
-written in full and has rotted since. It is then replayed with its damage, or, if both copies of its changes are gone, set aside as a loss, and the server is blank. Garbage where both headers were
-is a loss too. The record protocol already allows for both outcomes, so reads wait or fail. A batch that is dropped as torn is logged. A voter treats the loss as a disk that has gone back.
+After a batch is synced, its number is written to the file `receipts`, and that is synced too. Only then is the batch durable (`vault/src/receipts.rs`).
 
-At first that count took some tears for rot. The same power cut may garble a block, which SEMANTICS.md allows on every server at once. Garbage over padding then made up for the zeros of the tear,
-and the old parity that a tear leaves passed for garbage. In a survey of torn batches with one block of garbage, 1.5% went blank. So sectors are now judged one by one wherever their old or new contents are known: padding, the
-changes, the parity, and the parity of the batch before. No tear alone is taken for rot, nor one whose last written block is garbled.
+An end marker in the log could rot to zeros with its batch. A receipt cannot do so unnoticed, because it overwrites an older one in place. A tear leaves the older one, and damage leaves none.
+Each receipt is in two blocks, and even and odd batches have their own pairs. If a pair is gone, the batch after the other pair's counts as synced. If all four blocks are, whatever was begun does.
 
-## What is left
+A batch that may have a receipt is replayed with its damage. If both copies of its changes are gone, its server is blank, and a voter treats that as a disk that has gone back. A batch that has no receipt is
+dropped if it is damaged beyond its parity. So all the guessing from sectors is gone, with both kinds of wrong guess.
 
-Two or more blocks that rot to *zeros*, in a last batch that has not been checkpointed, when its end marker is missing too. The disks are then byte for byte as after an ordinary power cut that tore a write which nobody had acknowledged, and
-destroyed one server: k - 1 holders, one blank member, one torn log. So no rule of the quorums can tell the two apart. One was tried in the model: a member that may have dropped a batch does not
-count beside a blank one. `model/check without-torn-counting` shows that an ordinary power cut then leaves the group stuck for good (S4).
-
-Only a second sync before each acknowledgement, of the end marker, could tell them apart, and only if the zeros spare the marker. So it would narrow the case and not close it, at twice the syncs for every write. It was not built.
-
-Rot is also taken for a tear if the batch looks torn by chance: its one reused block has a sector of zeros and the rest of its fragments have none, or repeats a sector of the parity before it.
-
-The other way round, a tear that takes the second header, with garbage on the first, cannot be told from rot in both. That server goes blank, which risks no wrong answer: 0.4% of the survey's cases.
-A file system that shows stale blocks after a crash, in place of zeros, would make every tear look like rot. ext4 and XFS do not, as they are mounted by default.
+A disk that gives back the *earlier contents* of blocks that it has synced is an old disk, and SEMANTICS.md says what holds for those.
 
 ## Test
 
-`vault/tests/vault/last_batch.rs`: `a_last_batch_that_has_rotted_is_kept_or_reported_lost_whichever_blocks_are_struck`, `no_tear_is_taken_for_rot`,
-`no_tear_is_taken_for_a_loss_though_the_last_block_that_was_written_is_spoilt_too`, `garbage_where_zeros_were_written_hides_no_tear`, and `known_bug_e6_…` for what is left.
+`a_write_that_rots_to_zeros_in_a_power_cut_is_not_denied_beside_a_second_loss` in `crates/sim/src/removals.rs`, and all of `vault/tests/vault/last_batch.rs`.
 
 ## Cost
 
-A header has four more bytes, and a commit looks at one byte of each sector. A server with two blocks of garbage at the very end of its log now rejoins as blank. If a second member of a group is lost then, writes that
-were under way cannot be read until they are overwritten.
+Every commit, on servers and voters, takes two syncs in a row instead of one, and writes 8 KiB more. So a lone small write, or a change to a name, waits about twice as long for the disk. That is reasoned, not measured.
+The disk format has a new file, and a batch's header is 36 bytes shorter. A server whose files are copied one by one while it is being written to may find `receipts` ahead of its log, and then rejoins as blank.

@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use protocol::ServerId;
 use protocol::cluster::{FetchGroups, Objection, Retire, Retirement};
 use protocol::status::{ServerStatus, Status};
-use simhost::{Dice, Node};
+use simhost::{Dice, Node, Spoil};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon, Role};
@@ -81,6 +81,50 @@ fn an_empty_directory_beside_an_old_disk_gives_no_old_bytes() {
         worker.read(0, cluster.plan.span).await.expect("the disk is back");
         Ok(())
     });
+}
+
+/// Zeroes the blocks that a server's log has gained since it had these.
+fn zero_the_end_of_the_log(node: &Node, earlier: &[(String, u64)]) {
+    let fresh = log_blocks(node).into_iter().filter(|block| !earlier.contains(block));
+    fresh.for_each(|(path, offset)| node.spoil(&path, offset, Spoil::Zeros));
+}
+
+fn log_blocks(node: &Node) -> Vec<(String, u64)> {
+    let logs =
+        node.files().into_iter().filter(|(path, _)| path.contains("/records/") && path.ends_with(".log"));
+    logs.flat_map(|(path, _)| node.used_blocks(&path).into_iter().map(move |at| (path.clone(), at))).collect()
+}
+
+/// A write reaches three members of four, and the power fails. On one of them it rots to zeros, and a second loses it
+/// too. No operator is needed for either of these losses, and reads may then fail, but must not give the old bytes.
+#[test]
+fn a_write_that_rots_to_zeros_in_a_power_cut_is_not_denied_beside_a_second_loss() {
+    for is_second_emptied in [false, true] {
+        let plan =
+            |dice: &Dice| Plan { unit: 16 << 10, chunk: 32 << 10, span: 32 << 10, ..plan("2+2", 6)(dice) };
+        passes(4, plan, async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let others = [&all[..3], &all[4..], &[cluster.world.node("admin")]].concat();
+            let earlier = [log_blocks(&all[0]), log_blocks(&all[1])];
+            set_paths(cluster, false, &all[3..4], &others);
+            worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+            cluster.world.node("admin").reset_connections(1.0);
+            all.iter().for_each(Node::power_off);
+            set_paths(cluster, true, &all[3..4], &others);
+            all[..2].iter().for_each(|node| daemon(cluster, node).rots.set(true));
+            zero_the_end_of_the_log(&all[0], &earlier[0]);
+            match is_second_emptied {
+                true => {
+                    all[1].restore_directory(&Default::default(), &format!("{}/records", crate::cluster::DIR))
+                }
+                false => zero_the_end_of_the_log(&all[1], &earlier[1]),
+            }
+            sleep(SECOND * 60).await;
+            worker.read(0, cluster.plan.span).await;
+            worker.write(0, cluster.plan.span).await;
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -20,11 +20,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::blocks::{BLOCK_BYTES, block_ceiling, block_floor};
 use crate::key::Key;
-use crate::parity::{Parity, SECTOR, SectorSums, sum_at};
+use crate::parity::Parity;
 use crate::segments::{Position, SegmentId};
 use crate::slate::Slate;
 
-pub(crate) const HEADER_BYTES: u64 = 109;
+pub(crate) const HEADER_BYTES: u64 = 73;
 /// Room for the changes of about eight fragments, so that most batches allocate it once.
 const CHANGE_BYTES_EXPECTED: usize = 8 << 10;
 
@@ -134,13 +134,6 @@ impl Outline {
         }
     }
 
-    /// The sectors in which a tear leaves zeros. Those are all that it writes, but for the ones that were not empty
-    /// before: its first header replaces an end marker, and the next block may hold the parity of the batch before.
-    pub(crate) fn fresh_sectors(&self) -> [Range<u64>; 2] {
-        let (start, end) = (self.blobs().start, self.parity().end);
-        [start.next_multiple_of(SECTOR as u64)..block_ceiling(start), block_ceiling(start) + BLOCK_BYTES..end]
-    }
-
     /// Where an offset of the segment lies in a buffer that begins with the batch's first block.
     fn in_buffer(&self, offset: u64) -> usize {
         (offset - block_floor(self.start.next.offset)) as usize
@@ -164,34 +157,16 @@ pub(crate) struct Header {
     pub indexed: Lsn,
     pub blob_sum: u32,
     pub change_sum: u32,
-    pub parity_sums: SectorSums,
-    /// How many of [`Outline::fresh_sectors`] are all zeros. If more are found, the batch may have been torn.
-    pub zero_sectors: u32,
 }
 
 impl Header {
     /// A header with no batch, which the next batch overwrites. It shows that the batch before was synced.
     pub(crate) fn end_marker(end: Boundary, indexed: Lsn) -> Self {
-        Self {
-            outline: Outline::empty(end),
-            indexed,
-            blob_sum: 0,
-            change_sum: 0,
-            parity_sums: SectorSums::default(),
-            zero_sectors: 0,
-        }
+        Self { outline: Outline::empty(end), indexed, blob_sum: 0, change_sum: 0 }
     }
 
     pub(crate) fn is_end_marker(&self) -> bool {
         self.outline.change_bytes == 0
-    }
-
-    /// Whether the batch's sector at this offset is known to have been written as zeros.
-    pub(crate) fn is_padding(&self, offset: u64) -> bool {
-        let Self { outline, parity_sums, .. } = self;
-        (outline.changes().end..outline.copy_offset()).contains(&offset)
-            || (outline.end_offset()..outline.parity().start).contains(&offset)
-            || outline.parity().contains(&offset) && sum_at(parity_sums, offset) == checksum(&[0; SECTOR])
     }
 
     pub(crate) fn encode(&self, identity: Identity) -> Vec<u8> {
@@ -200,8 +175,6 @@ impl Header {
         (identity.0, start.next, start.lsn.0, self.indexed.0).encode(&mut bytes);
         (blob_bytes, change_bytes, live_bytes, ends_segment).encode(&mut bytes);
         (self.blob_sum, self.change_sum).encode(&mut bytes);
-        self.parity_sums.iter().for_each(|sum| sum.encode(&mut bytes));
-        self.zero_sectors.encode(&mut bytes);
         checksum(&bytes).encode(&mut bytes);
         assert_eq!(bytes.len() as u64, HEADER_BYTES);
         bytes
@@ -215,24 +188,12 @@ impl Header {
         let (next, lsn, indexed): (Position, _, _) = Key::decode(&mut fields)?;
         let (blob_bytes, change_bytes, live_bytes, ends_segment, blob_sum, change_sum) =
             Key::decode(&mut fields)?;
-        let mut parity_sums = SectorSums::default();
-        for sum in &mut parity_sums {
-            *sum = Key::decode(&mut fields)?;
-        }
-        let zero_sectors = Key::decode(&mut fields)?;
         let start = Boundary { lsn: Lsn(lsn), next, ..Boundary::default() };
         let outline = Outline { start, blob_bytes, change_bytes, live_bytes, ends_segment };
         let is_valid = checksum(body) == u32::from_be_bytes(*sum)
             && (next.offset | blob_bytes | change_bytes | live_bytes) < 1 << 60
             && (found_at == next || found_at == next.segment.at(outline.copy_offset()));
-        is_valid.then_some(Self {
-            outline,
-            indexed: Lsn(indexed),
-            blob_sum,
-            change_sum,
-            parity_sums,
-            zero_sectors,
-        })
+        is_valid.then_some(Self { outline, indexed: Lsn(indexed), blob_sum, change_sum })
     }
 
     /// This header, if it is that of the batch after `start`.
@@ -292,9 +253,7 @@ impl Batch {
         let (outline, changes) = (self.outline, &self.changes[..]);
         assert_eq!(lead.len(), outline.in_buffer(outline.start.next.offset));
         let (blob_sum, change_sum) = (self.blob_sum.finalize() as u32, checksum(changes));
-        let parity_sums = self.parity.sector_sums();
-        let draft = Header { outline, indexed, blob_sum, change_sum, parity_sums, zero_sectors: 0 };
-        let header = draft.encode(identity);
+        let header = Header { outline, indexed, blob_sum, change_sum }.encode(identity);
         let bytes = self.slate.part(0..outline.in_buffer(outline.parity().end));
         let (batch, parity) = bytes.split_at_mut(outline.in_buffer(outline.parity().start));
         parity.copy_from_slice(&self.parity.0[..parity.len()]);
@@ -304,21 +263,8 @@ impl Batch {
         fill(front, &[lead, &header]);
         fill(first, &[changes]);
         fill(second, &[&header, changes]);
-        let zeros_in = |range: Range<u64>| {
-            count_zero_sectors(&bytes[outline.in_buffer(range.start)..outline.in_buffer(range.end)])
-        };
-        let header = Header { zero_sectors: outline.fresh_sectors().map(zeros_in).iter().sum(), ..draft }
-            .encode(identity);
-        for at in [outline.start.next.offset, outline.copy_offset()] {
-            bytes[outline.in_buffer(at)..][..header.len()].copy_from_slice(&header);
-        }
         bytes
     }
-}
-
-fn count_zero_sectors(bytes: &[u8]) -> u32 {
-    // Most sectors are told apart by their first byte.
-    bytes.chunks(SECTOR).filter(|sector| sector[0] == 0 && **sector == [0; SECTOR]).count() as u32
 }
 
 /// Writes `parts` one after another, and then zeros.

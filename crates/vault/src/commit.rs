@@ -4,8 +4,7 @@
 //! the next segment exists, durably, before the batch that points to it is written.
 //!
 //! So a header shows that the batch before it was synced. When no batch follows soon, an *end marker* is written in
-//! its place. Without one, recovery could not tell several bad sectors in the last batch's blobs from a torn write.
-//! (One is repaired from the batch's `parity`, marker or not.)
+//! its place, which shows that none was begun. Each batch also gets one of the `receipts` before anyone hears of it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,6 +18,7 @@ use crate::batch::{Batch, Header, Lsn, fill};
 use crate::blocks::{BLOCK_BYTES, block_floor, read_or_zeros};
 use crate::coalescing::Coalescing;
 use crate::error::{Error, Result};
+use crate::receipts::Receipts;
 use crate::runway::Runway;
 use crate::signal::Urgency;
 use crate::state::Shared;
@@ -38,6 +38,7 @@ pub(crate) struct Writer {
     file: Option<Arc<dyn DiskFile>>,
     /// What the block in which the next batch begins holds before it.
     lead: Vec<u8>,
+    pub receipts: Receipts,
     runway: Runway,
     coalescing: Coalescing,
 }
@@ -103,7 +104,8 @@ impl Writer {
             true => vec![0; (before.end - before.start) as usize],
             false => read_or_zeros(&*shared.segments.reader(segment)?, &segment.name(), before)?.0.to_vec(),
         };
-        Ok(Self { file: None, lead, runway: Runway::default(), coalescing: Coalescing::default() })
+        let receipts = Receipts::open(&shared.directory, shared.identity)?;
+        Ok(Self { file: None, lead, receipts, runway: Runway::default(), coalescing: Coalescing::default() })
     }
 
     /// Writes an end marker, and returns without a sync: nothing is promised on the strength of it.
@@ -162,6 +164,7 @@ impl Writer {
         shared.directory.with_last_room(|| file.write_at(block_floor(outline.start.next.offset), bytes))?;
         self.runway.extend(shared, &*file, &outline)?;
         file.sync().map_err(Error::failed_sync)?;
+        self.receipts.issue(&shared.directory, outline.end().lsn)?;
         let lead_bytes = (outline.end().next.offset % BLOCK_BYTES) as usize;
         let last_block =
             (block_floor(outline.end_offset()) - block_floor(outline.start.next.offset)) as usize;

@@ -15,7 +15,7 @@ use crate::directory::{BALLAST, Directory, INDEX_SUSPECT};
 use crate::error::{Error, Result};
 use crate::key::Key;
 use crate::segments::SegmentId;
-use crate::{index, recover, row_log};
+use crate::{index, receipts, recover, row_log};
 
 const FORMAT: &str = "format";
 const SPARE: &str = "format.spare";
@@ -134,7 +134,7 @@ pub(crate) fn prefix_for(directory: &Directory, files: &[String]) -> Result<Stri
 
 fn is_ours(name: &str) -> bool {
     let tables = [index::FILE, index::DRAFT, INDEX_SUSPECT, row_log::FILE, row_log::DRAFT];
-    [FORMAT, SPARE, DRAFT, BALLAST, recover::INCOMPLETE].contains(&name)
+    [FORMAT, SPARE, DRAFT, BALLAST, receipts::FILE, recover::INCOMPLETE].contains(&name)
         || tables.contains(&name)
         || SegmentId::from_name(name).is_some()
 }

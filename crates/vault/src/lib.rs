@@ -3,7 +3,7 @@
 //! A change takes effect in memory at once, under [`Vault::lock`], and reaches the disk in three steps,
 //! each made by a background task:
 //!
-//! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting. It is now
+//! 1. `commit` appends it to the log, in a `batch` with every other change that is waiting, and notes that in the `receipts`. It is now
 //!    durable, and blobs never move again. Small batches land on a `runway` of zeros.
 //! 2. `checkpoint` moves table changes from the `overlay` in memory to the `row_log` and the `index` on disk.
 //!    `shrink` copies the index afresh once it is mostly empty.
@@ -34,6 +34,7 @@ mod overlay;
 mod pages;
 mod parity;
 mod raw;
+mod receipts;
 mod recover;
 mod replay;
 mod row_log;

@@ -1,23 +1,14 @@
 //! One block of parity over a batch's blobs, which repairs a bad sector in the last batch of the log.
 //!
-//! A power cut can tear the batch that is being written, and it can also spoil a sector of a batch that was synced
-//! and acknowledged a moment before. Both leave a last batch whose blobs fail their checksum. A torn batch must be
-//! dropped and an acknowledged one must not. With parity there is no need to tell them apart: if only one block is
-//! wrong, the batch is made whole.
+//! A power cut can spoil a sector of a batch that was synced and acknowledged a moment before, and can do so on every
+//! server that has the write. If only one block is wrong, the batch is made whole.
 //!
-//! The parity is written with its batch, just past it. The next batch overwrites it, so it takes no space. If a tear
-//! leaves nothing of that next batch but a sector of this block, the sector's checksum shows that it was begun.
+//! The parity is written with its batch, just past it. The next batch overwrites it, so it takes no space.
 
 use crc_fast::{CrcAlgorithm, checksum_combine};
 use host::BLOCK;
 
 use crate::batch::checksum;
-
-/// The least that a disk writes all or none of.
-pub(crate) const SECTOR: usize = 512;
-
-/// The checksum of each sector of a parity block.
-pub(crate) type SectorSums = [u32; BLOCK / SECTOR];
 
 /// Byte `i` is the XOR of all the bytes whose offset within their block is `i`.
 pub(crate) struct Parity(pub Box<[u8; BLOCK]>);
@@ -32,16 +23,6 @@ impl Parity {
     /// Adds bytes that lie at this offset of a segment.
     pub(crate) fn add(&mut self, offset: u64, bytes: &[u8]) {
         by_block(offset, bytes).for_each(|(within, part)| xor(&mut self.0[within..], part));
-    }
-
-    pub(crate) fn sector_sums(&self) -> SectorSums {
-        std::array::from_fn(|nth| checksum(&self.0[nth * SECTOR..][..SECTOR]))
-    }
-
-    /// Whether some sector is neither the parity that has these checksums nor still unwritten.
-    pub(crate) fn is_overwritten(&self, sums: &SectorSums) -> bool {
-        let is_other = |(sector, &sum): (&[u8], _)| checksum(sector) != sum && sector != [0; SECTOR];
-        self.0.chunks(SECTOR).zip(sums).any(is_other)
     }
 
     /// Finds the one block whose repair gives `blobs`, which lie at `offset`, the checksum `sum`. Returns the offset
@@ -65,16 +46,6 @@ impl Parity {
         }
         None
     }
-}
-
-/// The checksum of the sector of a parity block that lies at this offset of a segment.
-pub(crate) fn sum_at(sums: &SectorSums, offset: u64) -> u32 {
-    sums[offset as usize % BLOCK / SECTOR]
-}
-
-/// Whether a sector is that part of the parity with these checksums, and not merely zeros.
-pub(crate) fn is_parity_sector(sums: &SectorSums, offset: u64, sector: &[u8]) -> bool {
-    sector != [0; SECTOR] && checksum(sector) == sum_at(sums, offset)
 }
 
 /// Cuts bytes that lie at `offset` at the boundaries of blocks. Each part comes with its offset within its block.

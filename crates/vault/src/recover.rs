@@ -17,6 +17,7 @@ use crate::directory::{Directory, INDEX_SUSPECT};
 use crate::error::{Error, Result};
 use crate::index::{self, Index, Snapshot};
 use crate::options::Options;
+use crate::receipts::Receipts;
 use crate::replay::{self, Repair, Replayed};
 use crate::row_log::{self, Found, RowLog};
 use crate::scan::Span;
@@ -84,7 +85,7 @@ fn load(
     let rows = rows.filter(|rows| rows.last.end == index.summary.boundary);
 
     let Replayed { changes, end, is_next_lost, is_next_rotten, repair } =
-        replay::replay(&segments, identity, index.summary.boundary)?;
+        replay::replay(&segments, identity, index.summary.boundary, Receipts::last(directory, identity)?)?;
     // Without the row log's word for it, the index may be an old copy, and the gap in the log may have been swept.
     if is_next_lost && (on_loss == OnLoss::Refuse || rows.is_none()) {
         return Err(end.next.segment.corrupt(&format!("has lost the batch at offset {}", end.next.offset)));
@@ -296,8 +297,10 @@ fn resume(shared: &Shared, rows: Option<Found>, end: Boundary) -> Result<()> {
     if file.length()? > kept {
         file.set_length(kept)?;
     }
-    Writer::new(shared)?.mark_end(shared)?;
+    let mut writer = Writer::new(shared)?;
+    writer.mark_end(shared)?;
     file.sync().map_err(Error::failed_sync)?;
+    writer.receipts.reset(&shared.directory, end.lsn)?;
     match format::mend(&shared.directory, shared.identity) {
         Err(Error::Full) if is_starved => tracing::warn!("no room to mend a copy of the file `format`"),
         mended => mended?,

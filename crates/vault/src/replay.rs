@@ -1,19 +1,14 @@
 //! Reading the log from the last checkpoint on, and deciding why it ends where it does. Nothing here writes.
 //!
 //! Nothing but its parity and zeros is written after a batch until that batch is durable. So a later header, or an end marker, shows that
-//! a batch was once whole and may have been acknowledged:
+//! a batch was once whole. For the last batch, only the `receipts` can show that:
 //!
-//! | the batch | something follows it | nothing does, but no tear explains it | a tear does |
+//! | the batch | something follows it | nothing does, but it may have had a receipt | it had none |
 //! |---|---|---|---|
 //! | either copy of its header and changes is sound, and so are its blobs | replayed | replayed | replayed |
 //! | either copy is sound, but one block of its blobs is not | replayed: the blob's owner finds the damage | repaired from parity | repaired from parity |
 //! | either copy is sound, but several such blocks are not | the same | replayed, with the damage | torn |
 //! | neither copy is sound | lost | rotten: lost, if the owner can go on from a loss | torn |
-//!
-//! A tear leaves some sector as it was before, which beyond the end of the log is zeros. So a header counts its batch's
-//! sectors of zeros. If no more are found, every sector was written, and the batch may have been acknowledged before it rotted.
-//! The same power cut may also spoil a block, which must not hide the tear. So wherever it is known what a sector held
-//! before, or should hold now, that sector is judged alone.
 //!
 //! Only the last batch's blobs are checked, or even read.
 
@@ -24,11 +19,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use host::BLOCK;
 
-use crate::batch::{Boundary, HEADER_BYTES, Header, Identity, checksum};
-use crate::blocks::{BLOCK_BYTES, block_ceiling, block_floor, read_or_zeros};
+use crate::batch::{Boundary, HEADER_BYTES, Header, Identity, Lsn, checksum};
+use crate::blocks::{block_ceiling, block_floor, read_or_zeros};
 use crate::error::{Error, Result};
 use crate::overlay::Overlay;
-use crate::parity::{Parity, SECTOR, SectorSums, is_parity_sector};
+use crate::parity::Parity;
 use crate::segments::{Position, SegmentId, Segments};
 
 /// How much is read at once when looking for a header.
@@ -40,7 +35,7 @@ pub(crate) struct Replayed {
     pub end: Boundary,
     /// Whether the batch after that was once whole.
     pub is_next_lost: bool,
-    /// Whether it may have been, because it is damaged in a way that no tear explains.
+    /// Whether it may have been, because it may have had a receipt.
     pub is_next_rotten: bool,
     /// Blob bytes of the last batch that are wrong on disk, and must be written there before anything relies on them.
     pub repair: Option<Repair>,
@@ -52,18 +47,20 @@ pub(crate) struct Repair {
     pub bytes: Vec<u8>,
 }
 
-pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -> Result<Replayed> {
-    let mut log = Log { segments, identity, last_begun: start.next, unreadable: RefCell::default() };
+/// `receipt` is from [`crate::receipts::Receipts::last`].
+pub(crate) fn replay(
+    segments: &Segments,
+    identity: Identity,
+    start: Boundary,
+    receipt: Option<Lsn>,
+) -> Result<Replayed> {
+    let mut log = Log { segments, identity, receipt, last_begun: start.next, unreadable: RefCell::default() };
     if log.length(start.next.segment)? < block_floor(start.next.offset) {
         return Err(start.next.segment.corrupt("is cut short"));
     }
     let last_header = log.find_last(start.next)?;
     let (mut changes, mut end, mut repair) = (Overlay::default(), start, None);
-    let (mut earlier_parity, mut last_parity) = (None, log.parity_before(start.next)?);
-    while let Some((Header { outline, parity_sums, .. }, bytes, repaired)) =
-        log.batch_after(end, last_parity)?
-    {
-        earlier_parity = last_parity.replace(parity_sums);
+    while let Some((Header { outline, .. }, bytes, repaired)) = log.batch_after(end)? {
         if !changes.apply_all(&bytes) {
             return Err(outline.segment().corrupt("has a malformed batch"));
         }
@@ -71,22 +68,24 @@ pub(crate) fn replay(segments: &Segments, identity: Identity, start: Boundary) -
     }
     log.check_readable_from(end.next)?;
     let is_next_lost = log.last_begun > end.next;
-    if is_next_lost && last_header.is_some_and(|header| header.indexed > end.lsn) {
+    if is_next_lost && last_header.as_ref().is_some_and(|header| header.indexed > end.lsn) {
         let problem = "the files `index` and `rows` are older than the log, and the changes between are gone";
         return Err(Error::Corrupt(problem.into()));
     }
     if is_next_lost && log.length(end.next.segment)? <= block_ceiling(end.next.offset) {
         return Err(end.next.segment.corrupt("is cut short"));
     }
-    // If the last batch's second copy was torn, what lies where it ends is the parity of the batch before.
-    let is_next_rotten =
-        !is_next_lost && !log.holds_parity(end.next, earlier_parity)? && log.is_rotten(end, last_parity)?;
+    // A batch overwrites the end marker before it, and reaches into the next block. No damage undoes the first.
+    let has_marker = last_header.is_some_and(|it| it.is_end_marker() && it.outline.start.next == end.next);
+    let has_tail = log.length(end.next.segment)? > block_ceiling(end.next.offset + HEADER_BYTES);
+    let is_next_rotten = !is_next_lost && !has_marker && receipt.map_or(has_tail, |last| last > end.lsn);
     Ok(Replayed { changes, end, is_next_lost, is_next_rotten, repair })
 }
 
 struct Log<'a> {
     segments: &'a Segments,
     identity: Identity,
+    receipt: Option<Lsn>,
     /// The latest place at which a batch or an end marker is known to have been begun.
     last_begun: Position,
     /// The blocks that have been read as zeros.
@@ -142,35 +141,29 @@ impl Log<'_> {
     }
 
     /// The next batch and its changes, unless it is torn or lost or was never written.
-    fn batch_after(
-        &self,
-        start: Boundary,
-        last_parity: Option<SectorSums>,
-    ) -> Result<Option<(Header, Bytes, Option<Repair>)>> {
+    fn batch_after(&self, start: Boundary) -> Result<Option<(Header, Bytes, Option<Repair>)>> {
         let segment = start.next.segment;
         let length = self.length(segment)?;
         let Some(header) = self.header_after(start, length)? else { return Ok(None) };
-        let Header { outline, blob_sum, change_sum, parity_sums, .. } = header;
+        let Header { outline, blob_sum, change_sum, .. } = header;
         if outline.changes().end > length {
             return Ok(None);
         }
         let read =
             |range, sum| self.read(segment, range).map(|bytes| (checksum(&bytes) == sum).then_some(bytes));
         let mut repair = None;
-        // A next batch that has lost both headers to a tear may still have left bytes.
-        if self.last_begun <= start.next && self.has_only_zeros(segment, outline.parity().end..length)? {
+        if self.last_begun <= start.next {
             let (offset, blobs) = (outline.blobs().start, self.read(segment, outline.blobs())?);
             if checksum(&blobs) != blob_sum {
                 let mut parity = Parity::default();
                 parity.add(0, &self.read(segment, outline.parity())?);
-                if !parity.is_overwritten(&parity_sums) {
-                    match parity.repair(offset, &blobs, blob_sum) {
-                        Some((at, bytes)) => repair = Some(Repair { at: segment.at(at), bytes }),
-                        None if self.may_be_torn(&header, last_parity)? => return Ok(None),
-                        None => {
-                            tracing::warn!("the last batch of `{}` has rotted, and is kept", segment.name())
-                        }
+                match parity.repair(offset, &blobs, blob_sum) {
+                    Some((at, bytes)) => repair = Some(Repair { at: segment.at(at), bytes }),
+                    None if self.receipt.is_some_and(|last| last <= start.lsn) => {
+                        tracing::warn!("dropping the last batch of `{}`, which is torn", segment.name());
+                        return Ok(None);
                     }
+                    None => tracing::warn!("the last batch of `{}` has rotted, and is kept", segment.name()),
                 }
             }
         }
@@ -181,91 +174,6 @@ impl Log<'_> {
             sound => sound,
         };
         Ok(changes.map(|changes| (header, changes, repair)))
-    }
-
-    /// Describes the parity of the batch that ends here, if its second header is in the same block and is sound.
-    fn parity_before(&self, end: Position) -> Result<Option<SectorSums>> {
-        let at = end.segment.at(block_floor(end.offset));
-        let bytes = self.read(at.segment, at.offset..at.offset + HEADER_BYTES)?;
-        let header = Header::decode(&bytes, self.identity, at).filter(|it| it.outline.end().next == end);
-        Ok(header.map(|header| header.parity_sums))
-    }
-
-    /// Whether the sector around a position is that part of the parity with these checksums.
-    fn holds_parity(&self, Position { segment, offset }: Position, sums: Option<SectorSums>) -> Result<bool> {
-        let start = offset - offset % SECTOR as u64;
-        let sector = self.read(segment, start..start + SECTOR as u64)?;
-        Ok(sums.is_some_and(|sums| is_parity_sector(&sums, start, &sector)))
-    }
-
-    /// Whether some sector of a batch may still be as it was before the batch was written.
-    fn may_be_torn(&self, header: &Header, last_parity: Option<SectorSums>) -> Result<bool> {
-        let (outline, start) = (header.outline, header.outline.start.next);
-        let [before, after] = outline.fresh_sectors();
-        let reused = before.end..after.start;
-        let (mut padding, mut zeros, mut has_reused_zeros) = (0, 0, false);
-        for piece in pieces(before.start..after.end) {
-            let bytes = self.read(start.segment, piece.clone())?;
-            for (sector, at) in bytes.chunks(SECTOR).zip(piece.step_by(SECTOR)) {
-                let (is_zeros, is_reused) = (sector == [0; SECTOR], reused.contains(&at));
-                if is_reused && last_parity.is_some_and(|sums| is_parity_sector(&sums, at, sector)) {
-                    return Ok(true);
-                } else if header.is_padding(at) {
-                    padding += u32::from(!is_reused);
-                } else if is_zeros && at + SECTOR as u64 > outline.changes().start {
-                    return Ok(true);
-                } else if is_reused {
-                    has_reused_zeros |= is_zeros;
-                } else {
-                    zeros += u32::from(is_zeros);
-                }
-            }
-        }
-        let first = self.read(start.segment, start.offset..start.offset + HEADER_BYTES)?;
-        let has_first = Header::decode(&first, self.identity, start).is_some_and(|it| !it.is_end_marker());
-        // The reused block's zeros were not counted, but blobs that have none elsewhere seldom have any there.
-        Ok(padding + zeros > header.zero_sectors
-            || has_reused_zeros && padding == header.zero_sectors
-            || !has_first && !self.is_garbage(start)?)
-    }
-
-    /// Whether the place of a header begins with what was never written there: neither zeros, nor any header.
-    fn is_garbage(&self, Position { segment, offset }: Position) -> Result<bool> {
-        let identity = self.identity.0.to_be_bytes();
-        let sector_end = (offset + 1).next_multiple_of(SECTOR as u64);
-        let bytes = self.read(segment, offset..sector_end.min(offset + identity.len() as u64))?;
-        Ok(!identity.starts_with(&bytes) && bytes.iter().any(|&byte| byte != 0))
-    }
-
-    /// Whether a batch that cannot be replayed follows `end`, and no tear explains its state. `last_parity` describes
-    /// the parity of the batch before it, if that is known.
-    fn is_rotten(&self, end: Boundary, last_parity: Option<SectorSums>) -> Result<bool> {
-        let (Position { segment, offset }, length) = (end.next, self.length(end.next.segment)?);
-        if let Some(header) = self.header_after(end, length)? {
-            let is_torn = self.may_be_torn(&header, last_parity)?;
-            if is_torn {
-                tracing::warn!(
-                    "dropping the last batch of `{}`, at offset {offset}, which is torn",
-                    segment.name()
-                );
-            }
-            return Ok(!is_torn);
-        }
-        if !self.is_garbage(end.next)? {
-            return Ok(false);
-        }
-        // One bad sector where the log ends is no sign of a batch. Nor is the parity that follows it.
-        let (after, mut parity) = (block_ceiling(offset + HEADER_BYTES), Parity::default());
-        parity.add(0, &self.read(segment, after..after + BLOCK_BYTES)?);
-        // Every batch covers that block, and a small one has its second header at the start of it.
-        let mut sectors = parity.0.chunks(SECTOR).zip((after..).step_by(SECTOR));
-        if parity.0[..SECTOR] == [0; SECTOR]
-            || last_parity.is_some_and(|sums| sectors.any(|(sector, at)| is_parity_sector(&sums, at, sector)))
-        {
-            return Ok(false);
-        }
-        Ok(last_parity.is_some_and(|sums| parity.is_overwritten(&sums))
-            || !self.has_only_zeros(segment, after + BLOCK_BYTES..length)?)
     }
 
     /// Either copy of the next batch's header. The second begins a block, but only a header says which.
@@ -285,15 +193,6 @@ impl Log<'_> {
             }
         }
         Ok(None)
-    }
-
-    fn has_only_zeros(&self, segment: SegmentId, range: Range<u64>) -> Result<bool> {
-        for piece in pieces(range) {
-            if self.read(segment, piece)?.iter().any(|&byte| byte != 0) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 }
 

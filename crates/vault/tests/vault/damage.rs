@@ -400,14 +400,14 @@ fn count_files(vault: &Vault) -> usize {
 }
 
 #[test]
-fn two_bad_blocks_make_a_batch_torn_only_if_nothing_shows_that_it_was_synced() {
+fn two_bad_blocks_do_not_make_a_synced_batch_torn() {
     simulate(0, async |node| {
-        for (batch, pause, kept) in [(2, Duration::ZERO, 2), (2, MOMENT, 3), (1, Duration::ZERO, 3)] {
+        for (batch, pause) in [(2, Duration::ZERO), (2, MOMENT), (1, Duration::ZERO)] {
             let headers = three_batches(&node, pause).await;
             for block in [0, BLOCK as u64] {
                 node.spoil(&path(FIRST_SEGMENT), headers[batch] + BLOCK as u64 + block, Spoil::Zeros);
             }
-            assert_eq!(count_files(&open(&node).await.unwrap()), kept);
+            assert_eq!(count_files(&open(&node).await.unwrap()), 3);
         }
     });
 }

@@ -1,4 +1,4 @@
-//! A last batch that nothing follows: it is dropped in silence only if a tear explains its damage.
+//! A last batch that nothing follows: it is dropped in silence only if nobody was told that it was durable.
 
 use std::path::Path;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use crate::machine::{DIRECTORY, commit, open, simulate, while_running};
 use crate::model::FILES;
 
 const LOG: &str = "vault/0000000000.log";
+const RECEIPTS: &str = "vault/receipts";
 
 async fn add(vault: &Vault, key: u16, bytes: Vec<u8>) -> Result<(), Error> {
     let blob = vault.lock().append_blob(Bytes::from(bytes))?;
@@ -27,15 +28,22 @@ fn sparse(length: usize) -> Vec<u8> {
     (0..length).map(|at| u8::from(at / 2000 % 3 > 0) * 9).collect()
 }
 
-/// Spoils some blocks of a synced batch, counting from its first, which has no end marker. Returns whether the batch is
-/// still there, and whether the vault says that it has lost something.
-async fn after_damage(node: &Node, length: usize, blocks: &[u64], how: Spoil) -> (bool, bool) {
+/// Spoils some blocks of a synced batch, counting from its first, which has no end marker, and some of the
+/// receipts. Returns whether the batch is still there, and whether the vault says that it has lost something.
+async fn after_damage(
+    node: &Node,
+    length: usize,
+    blocks: &[u64],
+    receipts: &[u64],
+    how: Spoil,
+) -> (bool, bool) {
     node.wipe();
     let vault = open(node).await.unwrap();
     add(&vault, 0, vec![1; 100]).await.unwrap();
     add(&vault, 1, sparse(length)).await.unwrap();
     node.kill();
     blocks.iter().for_each(|block| node.spoil(LOG, (1 + block) * BLOCK as u64, how));
+    receipts.iter().for_each(|block| node.spoil(RECEIPTS, block * BLOCK as u64, how));
     let vault = Vault::salvage(&node.boot(), Path::new(DIRECTORY), Options::tiny()).await.unwrap();
     let is_there = vault.lock().get(FILES, &1).unwrap().is_some();
     (is_there, vault.is_incomplete().await.unwrap())
@@ -47,18 +55,14 @@ fn a_last_batch_that_has_rotted_is_kept_or_reported_lost_whichever_blocks_are_st
         // The batch fills blocks 0 to 6. Its second copy is in block 7, and its parity in 8.
         for set in 0..1 << 9 {
             let blocks = Vec::from_iter((0..9).filter(|block| set >> block & 1 == 1));
-            let (is_there, is_lost) = after_damage(&node, 6 * BLOCK, &blocks, Spoil::Garbage).await;
-            let has_lost_both_copies = blocks.contains(&7) && (blocks.contains(&0) || blocks.contains(&6));
-            // A small batch may have lain in these two.
-            let may_have_lost_another = blocks.ends_with(&[7, 8]);
-            assert_eq!(
-                (is_there, is_lost),
-                (!has_lost_both_copies, has_lost_both_copies || may_have_lost_another),
-                "{blocks:?}"
-            );
+            let is_lost = blocks.contains(&7) && (blocks.contains(&0) || blocks.contains(&6));
+            for how in [Spoil::Garbage, Spoil::Zeros] {
+                let outcome = after_damage(&node, 6 * BLOCK, &blocks, &[], how).await;
+                assert_eq!(outcome, (!is_lost, is_lost), "{how:?} in {blocks:?}");
+            }
         }
-        for length in [0, 100] {
-            assert_eq!(after_damage(&node, length, &[0, 1], Spoil::Garbage).await, (false, true));
+        for (length, how) in [0, 100].into_iter().flat_map(|it| [(it, Spoil::Garbage), (it, Spoil::Zeros)]) {
+            assert_eq!(after_damage(&node, length, &[0, 1], &[], how).await, (false, true));
         }
     });
 }
@@ -87,9 +91,9 @@ fn no_tear_is_taken_for_rot() {
     }
 }
 
-/// Cuts the power in the middle of a batch, and fills one of the log's blocks that are in use with garbage. Returns
+/// Cuts the power in the middle of a batch, and fills one of a file's blocks that are in use with garbage. Returns
 /// whether the vault then says that it has lost something, and whether it has kept the batch with wrong bytes.
-fn after_tear_and_garbage(seed: u64, choose: impl Fn(&[u64]) -> u64) -> (bool, bool) {
+fn after_tear_and_garbage(seed: u64, file: &str, choose: impl Fn(&[u64]) -> u64) -> (bool, bool) {
     simulate(seed, async |node| {
         let mut random = StdRng::seed_from_u64(seed);
         let [first, second] = [(); 2].map(|()| {
@@ -103,7 +107,7 @@ fn after_tear_and_garbage(seed: u64, choose: impl Fn(&[u64]) -> u64) -> (bool, b
         node.stop_after_disk_changes(1, Stop::PowerOff);
         while_running(&node, add(&vault, 1, second.clone())).await;
         node.power_off();
-        node.spoil(LOG, choose(&node.used_blocks(LOG)), Spoil::Garbage);
+        node.spoil(file, choose(&node.used_blocks(file)), Spoil::Garbage);
         let vault = Vault::salvage(&node.boot(), Path::new(DIRECTORY), Options::tiny()).await.unwrap();
         let blob = vault.lock().get(FILES, &1).unwrap();
         let is_wrong = match blob {
@@ -118,7 +122,7 @@ fn after_tear_and_garbage(seed: u64, choose: impl Fn(&[u64]) -> u64) -> (bool, b
 #[test]
 fn no_tear_is_taken_for_a_loss_though_the_last_block_that_was_written_is_spoilt_too() {
     for seed in 0..3000 {
-        let (is_lost, _) = after_tear_and_garbage(seed, |blocks| blocks[blocks.len() - 1]);
+        let (is_lost, _) = after_tear_and_garbage(seed, LOG, |blocks| blocks[blocks.len() - 1]);
         assert!(!is_lost, "seed {seed}");
     }
 }
@@ -127,15 +131,32 @@ fn no_tear_is_taken_for_a_loss_though_the_last_block_that_was_written_is_spoilt_
 #[test]
 fn garbage_where_zeros_were_written_hides_no_tear() {
     for seed in 0..1500 {
-        let (_, is_wrong) = after_tear_and_garbage(seed, |blocks| blocks[blocks.len().saturating_sub(3)]);
+        let (_, is_wrong) =
+            after_tear_and_garbage(seed, LOG, |blocks| blocks[blocks.len().saturating_sub(3)]);
         assert!(!is_wrong, "seed {seed}");
     }
 }
 
-/// Byte for byte, this is what a tear leaves. See `journal/bugs/E6-rot-in-the-last-batch.md`.
 #[test]
-#[should_panic(expected = "E6: a synced batch is dropped in silence")]
-fn known_bug_e6_two_blocks_that_rot_to_zeros_before_the_end_marker_is_on_disk_pass_for_a_tear() {
-    let outcome = simulate(0, async |node| after_damage(&node, 6 * BLOCK, &[2, 3], Spoil::Zeros).await);
-    assert!(outcome != (false, false), "E6: a synced batch is dropped in silence");
+fn no_tear_is_taken_for_a_loss_whichever_block_is_spoilt_too() {
+    for seed in 0..3000 {
+        let file = [LOG, RECEIPTS][seed as usize % 2];
+        let choose = |blocks: &[u64]| blocks[seed as usize / 6 % blocks.len()];
+        let (is_lost, is_wrong) = after_tear_and_garbage(seed, file, choose);
+        assert!(!is_lost && !is_wrong, "seed {seed}");
+    }
+}
+
+/// In the log, this is byte for byte what a tear leaves.
+#[test]
+fn a_last_batch_that_rots_to_zeros_is_not_dropped_in_silence_whichever_receipts_rot_with_it() {
+    simulate(0, async |node| {
+        for (set, how) in (0..1 << 4).flat_map(|set| [(set, Spoil::Zeros), (set, Spoil::Garbage)]) {
+            let receipts = Vec::from_iter((0..4).filter(|block| set >> block & 1 == 1));
+            let (is_there, _) = after_damage(&node, 6 * BLOCK, &[2, 3], &receipts, how).await;
+            assert!(is_there, "{how:?} in {receipts:?}");
+            let all = Vec::from_iter(0..9);
+            assert_eq!(after_damage(&node, 6 * BLOCK, &all, &receipts, how).await, (false, true));
+        }
+    });
 }

@@ -16,7 +16,7 @@ async fn open(node: &Node) -> Result<Vault, Error> {
     open_with(node, Options { runway_bytes: 8 * BLOCK as u64, ..Options::default() }).await
 }
 
-/// Commits a batch with one blob, which begins at its byte 109.
+/// Commits a batch with one blob, which begins at its byte 73.
 async fn add(vault: &Vault, key: u16, length: usize) -> Result<(), Error> {
     let blob = vault.lock().append_blob(Bytes::from(vec![9; length]))?;
     vault.lock().put(FILES, &key, &blob);
@@ -47,6 +47,18 @@ fn only_a_run_of_small_batches_gets_zeros_ahead_of_it() {
 /// copy of batch n - 1 in its first hundred bytes or so, and then batch n. Block 21 holds the parity of the last.
 async fn left_after(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usize, Error> {
     blocks_after(node, 20, 1000).await;
+    spoil_and_count(node, damage).await
+}
+
+/// The same, if the power failed before the last batch had its receipt.
+async fn left_after_tear(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usize, Error> {
+    blocks_after(node, 20, 1000).await;
+    let (receipts, mut odd) = (file(node, "receipts"), [0; 2 * BLOCK]);
+    receipts.read_at(2 * BLOCK as u64, &mut odd).and_then(|_| receipts.write_at(0, &odd)).unwrap();
+    spoil_and_count(node, damage).await
+}
+
+async fn spoil_and_count(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usize, Error> {
     for (block, bytes) in damage {
         let fill = if bytes.len() > 3 { 0 } else { b'x' };
         file(node, SEGMENT).write_at((block * BLOCK + bytes.start) as u64, &vec![fill; bytes.len()]).unwrap();
@@ -58,10 +70,12 @@ async fn left_after(node: &Node, damage: &[(usize, Range<usize>)]) -> Result<usi
 fn zeros_after_it_make_no_torn_batch_corrupt_and_excuse_no_earlier_one() {
     simulate(0, async |node| {
         assert!(matches!(left_after(&node, &[(19, 500..503)]).await, Ok(20)), "its parity repairs it");
-        assert!(matches!(left_after(&node, &[(19, 500..503), (21, 0..BLOCK)]).await, Ok(19)));
-        let overwritten = left_after(&node, &[(19, 500..503), (21, 600..603)]).await;
-        assert!(matches!(overwritten, Ok(20)), "other bytes on its parity are from a next batch");
-        assert!(matches!(left_after(&node, &[(19, 100..BLOCK), (20, 0..BLOCK)]).await, Ok(19)));
+        for on_parity in [0..BLOCK, 600..603] {
+            let damage = [(19, 500..503), (21, on_parity)];
+            assert!(matches!(left_after_tear(&node, &damage).await, Ok(19)));
+            assert!(matches!(left_after(&node, &damage).await, Ok(20)), "it has a receipt");
+        }
+        assert!(matches!(left_after_tear(&node, &[(19, 100..BLOCK), (20, 0..BLOCK)]).await, Ok(19)));
         assert!(matches!(left_after(&node, &[(18, 100..BLOCK), (19, 0..100)]).await, Err(Error::Corrupt(_))));
     });
 }

@@ -77,8 +77,8 @@ fn freed_blobs_give_their_space_back() {
             assert_eq!(vault.space().used, 0);
             assert_eq!(
                 node.files().len(),
-                6,
-                "only two formats, the index, rows, ballast and one segment remain"
+                7,
+                "only two formats, the index, rows, receipts, ballast and one segment remain"
             );
             assert!(!keeps_a_block_of_a_blob(&node), "what is left could hide a whole blob");
         });

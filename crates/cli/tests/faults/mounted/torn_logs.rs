@@ -18,6 +18,7 @@ const BLOCK: u64 = 4096;
 /// The last segment of a server's log that has anything in it.
 struct Tail {
     file: File,
+    receipts: PathBuf,
     /// Where the first copy of the last batch ends. Its second copy, its parity and an end marker may follow.
     batch_end: u64,
     /// Only zeros follow this.
@@ -40,7 +41,12 @@ impl Tail {
         };
         let copy = (0..log.len()).step_by(BLOCK as usize).rfind(is_second_copy).context("no batch")?;
         let file = File::options().write(true).open(path)?;
-        Ok(Tail { file, batch_end: end_before(copy), end: end_before(log.len()) })
+        Ok(Tail {
+            file,
+            receipts: dir.join("receipts"),
+            batch_end: end_before(copy),
+            end: end_before(log.len()),
+        })
     }
 
     fn has_zeros_ahead(&self) -> bool {
@@ -52,8 +58,12 @@ impl Tail {
         Ok(self.file.write_all_at(&[0xA5; SECTOR as usize], self.end.next_multiple_of(BLOCK) + BLOCK)?)
     }
 
-    /// As if the end of the last batch had not, nor anything after it that could repair it.
+    /// As if the end of the last batch had not, nor anything after it that could repair it, nor its receipt.
     fn tear(&self) -> Result<()> {
+        // Each half has the vault's identity, and then the number of a batch.
+        let receipts = fs::read(&self.receipts)?;
+        let older = receipts.chunks(2 * BLOCK as usize).min().context("no receipt")?;
+        fs::write(&self.receipts, older.repeat(2))?;
         let start = self.batch_end - 16;
         Ok(self.file.write_all_at(&vec![0; (self.end - start) as usize], start)?)
     }
