@@ -56,7 +56,7 @@ We had assumed that attributes which expire at once cannot be stale. But `lseek`
 kernel drops our reply if another has landed meanwhile, though that one was measured earlier. With four processes
 calling `fstat` on the same mount, **343 of 2,000** seeks missed a write that had returned on another. A store to the page
 cache is never dropped, so the mount now stores the file's true last byte before it replies: 0 of 2,000. A store cannot
-lower a size, so the same race with a truncate needed [another cure](#a-seek-against-a-truncate).
+lower a size, so the same race with a truncate needed [another cure](#a-seek-against-a-truncate). The store has since [lost its byte](bugs/A2-copies-need-the-last-byte.md).
 
 ## The kernel truncates after a failed asynchronous write
 

@@ -14,7 +14,7 @@ That was always so. Since [L6](L6-failed-write-leaves-zeros.md) the read would a
 ## Fix
 
 If that byte is unwritten, or has not come within a second, the mount sets the kernel's size by a `stat` of the caller's descriptor. Either way gives a right size, so the timer only chooses.
-Where the mount may not trace the caller, the seek still needs the byte: see [A2](A2-copies-need-the-last-byte.md).
+The fix of [A2](A2-copies-need-the-last-byte.md) has since replaced this: no byte is needed.
 
 ## Test
 
@@ -22,4 +22,4 @@ Where the mount may not trace the caller, the seek still needs the byte: see [A2
 
 ## Cost
 
-Each seek to the end of a file whose last byte is in doubt takes a second.
+None is left.

@@ -1,6 +1,6 @@
 # A2. Copies, polls and `io_uring` fail or wait if the file's last byte cannot be read
 
-Status: open, not reached
+Status: fixed
 
 ## How it showed
 
@@ -9,16 +9,20 @@ By reading the code, beside [A1](A1-seek-needs-the-last-byte.md). If a file ends
 
 ## Cause
 
-`catch_up_size` raises the kernel's size by storing the file's last byte. A1's `stat` needs the caller's descriptor, which `io_uring` does not show.
+The mount raised the kernel's size by storing the file's last byte in the page cache, and so had to read that byte.
 
 ## Fix
 
-None yet. For a dropped write it would be enough to store the last byte that can be read, because the size need only cover the writes that have returned.
+`fuse_notify_store` raises the size before it copies the bytes. So the mount now sends a store whose one byte is at an address that is not mapped (`grow` in `fuse/src/sizes.rs`). It fails with `EFAULT`, and leaves
+the size raised and the page cache as it was. No byte of the file is needed, so A1's timer is gone too. A cached last page that is padded with zeros is evicted first, where it used to be filled in.
+A poll for `io_uring` that fails now pauses before it tries again.
+
+This rests on the order of two steps in the kernel. The tests in `mounted/growth.rs` would fail on a kernel that changed it.
 
 ## Test
 
-`known_bug_a2_saved_bytes_can_be_copied_from_a_file_whose_last_byte_is_in_doubt`.
+`saved_bytes_can_be_copied_and_polled_in_a_file_whose_last_byte_is_in_doubt`, which gives `EIO` without the fix. A last byte that is unwritten has no test of its own.
 
 ## Cost
 
-None.
+None. A seek, poll or copy reads one byte less. A guest's `Question::Grown` has lost its byte.

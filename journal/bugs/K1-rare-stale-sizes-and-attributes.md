@@ -10,26 +10,30 @@ SEMANTICS.md listed four. Three were staged:
 2. A `stat` during a truncate by a caller that the mount may not trace gave the old size.
 3. With `--shared-maps`, about one seek to the end in ten gave the old size beside starved threads in `stat`.
 
-The fourth, a first splice that gives zeros, was not.
+The fourth, a first splice that gives zeros, was staged later: one node cuts a file and grows it again, while threads on another seek to its end and send it.
 
 ## Cause
 
 1. The mount took the second call for the first, and answered from what it had fetched for that.
 2. During a resize the kernel takes no size from the mount.
 3. The kernel drops a reply if it has meanwhile taken another, though that is older. With shared mappings the mount may not store a byte to raise the size, and for an unseen caller it has no path by which to lower it.
+4. A short read for the page cache leaves zeros, and lowers the kernel's size to hide them. The kernel skips the lowering if its size has changed since it asked.
 
 ## Fix
 
 1. Fixed. Fetched attributes are reused only if the path starts with the mount point or at a directory of the mount.
-2. Narrowed to an instant before and after the request: see [D18](D18-paused-seek-gives-old-size.md).
-3. Open, and no fix was tried. Root could reach any kernel inode by `open_by_handle_at`, and `stat` it until the size is right in both directions.
+2. Fixed for root's mounts. If it cannot see the call behind the kernel's probe, the mount reaches the kernel inode by `open_by_handle_at`, and treats it as being resized until the kernel forgets it.
+3. Fixed for root's mounts, and for callers that the mount may trace. The size is raised by [a store of no bytes](A2-copies-need-the-last-byte.md), which is safe beside shared mappings. Root lowers it through the same handle.
+4. Open.
 
-The splice is open too, and was not reached.
+A user's own mount may open no handle, so there 2 and 3 remain if it may not trace the caller either.
 
 ## Test
 
-`cli/tests/cluster/mounted/unasked.rs`: `as_root_a_repeated_call_…`, which fails without the fix, and `known_bug_k1_…`.
+`mounted/unasked.rs`: `as_root_a_repeated_call_…` and `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`. Without the fixes
+these missed 6 sizes of 150, 11 of 100 and 1 of 200.
 
 ## Cost
 
 A path that enters the mount through a symbolic link, a bind mount or from a directory outside takes two metadata requests for each step, where it took one in all.
+Each use of a handle opens the mount point, which takes two more. An unseen caller's seek to the end uses two handles. Once such a caller has resized a file or changed its owner, each `stat` of it uses at least one.

@@ -189,8 +189,8 @@ impl<'a> Descriptor<'a> {
     }
 
     /// Mappings, `copy_file_range` and asynchronous reads stop at the size that the kernel believes in.
-    pub(crate) fn note_growth(&self, last: u64, byte: u8) {
-        self.ask(&Question::Grown { last, byte });
+    pub(crate) fn note_growth(&self, last: u64) {
+        self.ask(&Question::Grown { last });
     }
 
     fn ask(&self, question: &Question) -> Option<Told<Credential>> {

@@ -110,8 +110,7 @@ impl<'a> Shortcut<'a> {
         if *right == Right::Write {
             let furthest = extents.iter().filter(|extent| extent.len > 0).max_by_key(|extent| extent.end());
             if let Some(extent) = furthest.filter(|extent| extent.end() > descriptor.cached_size()) {
-                // SAFETY: it is the last byte of an extent.
-                descriptor.note_growth(extent.end() - 1, unsafe { *extent.base.add(extent.len - 1) });
+                descriptor.note_growth(extent.end() - 1);
             }
         }
         Ok(end)

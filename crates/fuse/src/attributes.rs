@@ -22,7 +22,7 @@ impl Volume {
         self.observe(&attributes);
         if let Some(handle) = handle {
             self.files.get(handle)?.handle.check_size(attributes.size)?;
-            attributes.size = self.settle_size(caller, &*self.files.get(handle)?, attributes.size).await?;
+            self.settle_size(caller, node, attributes.size).await?;
         } else {
             self.outlast_resizes(caller, node, &mut attributes).await?;
         }

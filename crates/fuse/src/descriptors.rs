@@ -5,13 +5,13 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
 use protocol::FileId;
 use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
@@ -36,13 +36,23 @@ pub(crate) struct Descriptor {
     pub kept: Kept,
 }
 
-/// A path by which the mount can reach a caller's file. Its acts block.
+/// A way in which the mount can reach a caller's file. Its acts block.
 pub(crate) struct Lead {
-    path: PathBuf,
-    /// The user who controls the path.
+    way: Way,
+    /// The user who controls the way.
     pub uid: u32,
     /// What it led to when it was found.
     pub kept: Kept,
+}
+
+enum Way {
+    Path(PathBuf),
+    /// A file handle, which names a kernel inode by its node id. Only root may open one.
+    Handle {
+        mount_point: PathBuf,
+        device: Dev,
+        node: INodeNo,
+    },
 }
 
 /// What the kernel says of a file without asking its file system.
@@ -80,9 +90,26 @@ impl Volume {
     /// Like [`Self::descriptor`] for a path, whose walk asks this mount.
     pub(crate) async fn lead(&self, caller: &Caller, path: PathBuf, node: INodeNo) -> Option<Lead> {
         let uid = caller.uid;
-        let walk = move || finish(apart(move || Ok(Lead { kept: Kept::at(&path)?, path, uid }))?);
+        let walk =
+            move || finish(apart(move || Ok(Lead { kept: Kept::at(&path)?, way: Way::Path(path), uid }))?);
         let lead = isolation::run(uid, JOB_TIMEOUT, walk).await?.ok()?;
         self.is_file_of(node, lead.kept).then_some(lead)
+    }
+
+    /// Reaches a node with no help from its caller. None if the mount is not root's, or has been detached or covered.
+    pub(crate) async fn lead_by_handle(&self, uid: u32, node: INodeNo) -> Result<Option<Lead>> {
+        let Some(&device) = self.device.get().filter(|_| rustix::process::geteuid().is_root()) else {
+            return Ok(None);
+        };
+        let way = Way::Handle { mount_point: self.routes.mount_point.clone(), device, node };
+        let look = move || run_apart(move || Ok(Lead { kept: Kept::at(&path_of(&way.pin()?))?, way, uid }));
+        // Opening the mount point waits for the cluster.
+        match isolation::require(uid, self.client.servers().options().deadline, look).await? {
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => Err(Errno::EIO.into()),
+            lead => Ok(lead
+                .inspect_err(|error| tracing::debug!("cannot open a file by its handle: {error}"))
+                .ok()),
+        }
     }
 
     fn is_file_of(&self, node: INodeNo, kept: Kept) -> bool {
@@ -92,7 +119,7 @@ impl Volume {
 
 impl Descriptor {
     pub(crate) fn lead(self) -> Lead {
-        Lead { path: link(self.thread, self.number), uid: self.uid, kept: self.kept }
+        Lead { way: Way::Path(link(self.thread, self.number)), uid: self.uid, kept: self.kept }
     }
 
     pub(crate) fn set_direct(self) -> io::Result<()> {
@@ -121,18 +148,18 @@ impl Descriptor {
         }
         Ok(())
     }
+}
 
+impl Lead {
     /// Calls `stat` until the size that the kernel keeps is no more than the file's.
     pub(crate) fn lower_size(self) -> io::Result<()> {
         let lower = |path: &Path| {
             while path.metadata()?.len() < Kept::at(path)?.size {}
             Ok(())
         };
-        finish(apart(move || self.lead().pinned(lower))?)
+        finish(apart(move || self.pinned(lower))?)
     }
-}
 
-impl Lead {
     /// Has the kernel keep a size that was measured after this began. If it drops the first answer, it has just taken
     /// another, and from then on drops all that are older than that.
     pub(crate) fn refresh_size(self) -> io::Result<()> {
@@ -145,13 +172,25 @@ impl Lead {
 
     /// Lends a path to the file. The caller could swap it for a device, which root must not open.
     fn pinned(self, act: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
-        let pin = rustix::fs::open(&self.path, OFlags::PATH, Mode::empty())?;
-        let path = PathBuf::from(format!("/proc/thread-self/fd/{}", pin.as_raw_fd()));
+        let pin = self.way.pin()?;
+        let path = path_of(&pin);
         let kept = Kept::at(&path)?;
         if (kept.device, kept.file) != (self.kept.device, self.kept.file) {
             return Err(io::Error::other("the caller's path or descriptor now leads to another file"));
         }
         act(&path)
+    }
+}
+
+impl Way {
+    /// Opens the file with `O_PATH`.
+    fn pin(&self) -> io::Result<OwnedFd> {
+        match self {
+            Self::Path(path) => Ok(rustix::fs::open(path, OFlags::PATH, Mode::empty())?),
+            Self::Handle { mount_point, device, node } => {
+                open_by_handle(&File::open(path_of(&open_top(mount_point, Some(*device))?))?, *node)
+            }
+        }
     }
 }
 
@@ -171,15 +210,40 @@ impl Kept {
 /// Has the kernel look up each name of a path below the mount point. It follows no link, and enters no other mount.
 pub(crate) fn walk_below(mount_point: PathBuf, device: Option<Dev>, path: PathBuf) -> io::Result<()> {
     finish(apart(move || {
-        let top = rustix::fs::open(mount_point, OFlags::PATH, Mode::empty())?;
-        if Some(rustix::fs::fstat(&top)?.st_dev) != device {
-            return Err(io::Error::other("the mount has been detached or covered"));
-        }
+        let top = open_top(&mount_point, device)?;
         let only_here = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
         let step =
             |directory, name| rustix::fs::openat2(directory, name, OFlags::PATH, Mode::empty(), only_here);
         Ok(path.iter().try_fold(top, step).map(drop)?)
     })?)
+}
+
+/// Opens the mount point with `O_PATH`.
+fn open_top(mount_point: &Path, device: Option<Dev>) -> io::Result<OwnedFd> {
+    let top = rustix::fs::open(mount_point, OFlags::PATH, Mode::empty())?;
+    if Some(Kept::at(&path_of(&top))?.device) != device {
+        return Err(io::Error::other("the mount has been detached or covered"));
+    }
+    Ok(top)
+}
+
+/// The kernel finds an inode that it has in memory without asking the mount.
+#[allow(unsafe_code, reason = "no library of ours wraps this call")]
+fn open_by_handle(top: &File, node: INodeNo) -> io::Result<OwnedFd> {
+    const FILEID_INO64_GEN: u32 = 0x81;
+    // A `file_handle`: its length and type, the two halves of the node id, and the generation.
+    let handle: [u32; 5] = [12, FILEID_INO64_GEN, (node.0 >> 32) as u32, node.0 as u32, 0];
+    // SAFETY: the handle is as long as it says, and a descriptor that is returned is nobody else's.
+    unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, top.as_raw_fd(), handle.as_ptr(), libc::O_PATH) {
+            -1 => Err(io::Error::last_os_error()),
+            number => Ok(OwnedFd::from_raw_fd(number as RawFd)),
+        }
+    }
+}
+
+fn path_of(file: &OwnedFd) -> PathBuf {
+    format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into()
 }
 
 /// Runs work that may wait for this very mount. It must use no descriptor but those that it opens, and wake no task.

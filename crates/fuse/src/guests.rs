@@ -80,9 +80,9 @@ impl Volume {
                 self.client.servers().consult_directory(group);
                 Told::Groups(self.groups_that_fit(vec![group]))
             }
-            Question::Grown { last, byte } => {
+            Question::Grown { last } => {
                 self.check_right(caller, &file, Right::Write)?;
-                self.raise_size(caller, &file, last.min(MAX_FILE_SIZE - 1), vec![byte].into()).await?;
+                self.raise_size(caller, file.node(), last.min(MAX_FILE_SIZE - 1) + 1).await?;
                 Told::Noted
             }
             Question::Spill => {

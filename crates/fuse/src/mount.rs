@@ -74,7 +74,8 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let mut session = session.map_err(failed)?;
     drop(raised);
     volume.kernel.get_or_init(|| session.notifier());
-    let connection = session.as_fd().try_clone_to_owned().map_err(failed)?;
+    let connection = Arc::new(session.as_fd().try_clone_to_owned().map_err(failed)?);
+    volume.connection.get_or_init(|| connection.clone());
     volume.client.watch_callers(move || is_connected(&connection));
 
     let unmounter = (!is_on_device).then(|| session.unmount_callable());

@@ -87,6 +87,9 @@ impl Filesystem for Door {
 
     fn forget(&self, _: &Request, node: INodeNo, lookups: u64) {
         self.volume.directories.forget(file_of(node), lookups);
+        if !self.volume.lanes.is_open(node) {
+            self.volume.resizes.forget_unseen(node);
+        }
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -2,11 +2,11 @@
 //!
 //! During such a call the kernel gives every `stat` of that node the size that it keeps, and takes none from us.
 //! So that size is refreshed before each resize, for a `stat` that is already under way. One that comes later
-//! is answered only when the kept size is true, or the resize is over. If the mount cannot reach the resizer's file, as
-//! when it may not trace that thread, the `stat` waits until the mount has answered the resize.
+//! is answered only when the kept size is true, or the resize is over. Root reaches the file of a resizer
+//! that it may not trace by a file handle. Failing that too, the `stat` waits until the mount has answered the resize.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::time::Instant;
@@ -30,6 +30,9 @@ const ROUNDING_TICKS: u64 = 2;
 #[derive(Default)]
 pub(crate) struct Resizes {
     threads: Mutex<HashMap<Thread, Resize>>,
+    /// The nodes that an unseen caller has prepared to resize. Nothing shows when it has finished, so they stay until
+    /// the kernel forgets them.
+    unseen: Mutex<HashSet<INodeNo>>,
     /// The nodes with a request to resize that has not been answered. The kernel sends one at a time for each.
     served: Mutex<HashMap<INodeNo, watch::Receiver<()>>>,
 }
@@ -93,6 +96,13 @@ impl Volume {
         refresh(resized).await;
     }
 
+    /// The same if the mount cannot tell which call the probe belongs to.
+    pub(crate) async fn prepare_unseen_resize(&self, caller: &Caller, node: INodeNo) {
+        let Ok(Some(resized)) = self.lead_by_handle(caller.uid, node).await else { return };
+        self.resizes.unseen.lock().insert(node);
+        refresh(resized).await;
+    }
+
     /// Holds up a `stat` that has found `attributes`, for as long as the kernel might give it an older size.
     pub(crate) async fn outlast_resizes(
         &self,
@@ -101,6 +111,7 @@ impl Volume {
         attributes: &mut Attributes,
     ) -> Result<()> {
         let is_quiet = self.resizes.known(|resize| resize.node == node).is_empty()
+            && !self.resizes.unseen.lock().contains(&node)
             && self.resizes.end_of_served(node).is_none();
         if is_quiet || !may_be_programs_stat(caller).await? {
             return Ok(());
@@ -120,13 +131,13 @@ impl Volume {
 
     /// False if there is no resizer through whom the kernel's size can be made true.
     async fn await_true_size(&self, caller: &Caller, node: INodeNo, mut size: u64) -> client::Result<bool> {
-        let Some(mut resized) = self.resized(node).await else { return Ok(false) };
+        let Some(mut resized) = self.resized(caller, node).await else { return Ok(false) };
         let mut kept = resized.kept.size;
         while kept != size {
             if !refresh(resized).await {
                 return Ok(false);
             }
-            let Some(now) = self.resized(node).await else { return Ok(false) };
+            let Some(now) = self.resized(caller, node).await else { return Ok(false) };
             // A file that keeps growing may never be measured twice at one size.
             if now.kept.size > kept.max(size) {
                 break;
@@ -140,13 +151,14 @@ impl Volume {
     }
 
     /// A way to this node, if it may be being resized.
-    async fn resized(&self, node: INodeNo) -> Option<Lead> {
+    async fn resized(&self, caller: &Caller, node: INodeNo) -> Option<Lead> {
         for (thread, resize) in self.resizes.still_possible(|resize| resize.node == node).await {
             if let Some(lead) = self.reach(thread, resize).await {
                 return Some(lead);
             }
         }
-        None
+        let is_unseen = self.resizes.unseen.lock().contains(&node);
+        if is_unseen { self.lead_by_handle(caller.uid, node).await.ok()? } else { None }
     }
 
     /// While names lead to fresh lanes, a truncate by name has one to itself, and no `stat` can meet it.
@@ -156,7 +168,12 @@ impl Volume {
             Through::Descriptor(number) => {
                 self.descriptor(resizer, number, node).await.ok()?.map(Descriptor::lead)
             }
-            Through::Name(path) if self.lanes.is_found_by_name(node) => self.lead(resizer, path, node).await,
+            Through::Name(path) if self.lanes.is_found_by_name(node) => {
+                match self.lead(resizer, path, node).await {
+                    None => self.lead_by_handle(uid, node).await.ok()?,
+                    lead => lead,
+                }
+            }
             Through::Name(_) => None,
         }
     }
@@ -183,6 +200,10 @@ impl Resizes {
     /// Closed when the request that is now resizing this node is answered.
     fn end_of_served(&self, node: INodeNo) -> Option<watch::Receiver<()>> {
         self.served.lock().get(&node).cloned()
+    }
+
+    pub(crate) fn forget_unseen(&self, node: INodeNo) {
+        self.unseen.lock().remove(&node);
     }
 
     /// Forgets those that need a descriptor, if the node has none left.

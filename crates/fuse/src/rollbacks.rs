@@ -71,7 +71,11 @@ impl Volume {
             return Err(Errno::EOPNOTSUPP.into());
         }
         // The kernel ignores an error here, so a look that fails counts as one that is not allowed.
-        match Call::of(caller).await.ok().flatten() {
+        let call = Call::of(caller).await.ok().flatten();
+        if room == 0 && call.is_none_or(|call| call.number == libc::SYS_io_uring_enter) {
+            self.prepare_unseen_resize(caller, node).await;
+        }
+        match call {
             Some(call) if call.needs_no_announcement() => self.prepare_resize(caller, call, node).await,
             _ if !self.lanes.is_open(node) => {}
             _ if room == 0 => return Ok(vec![0]),

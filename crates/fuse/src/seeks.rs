@@ -26,7 +26,8 @@ impl Volume {
             return shifted(caller).await.ok_or(Errno::ENXIO.into());
         }
         let file = self.files.get(file)?;
-        let size = self.settle_size(caller, &file, file.handle.measure().await?.size).await?;
+        let size = file.handle.measure().await?.size;
+        self.settle_size(caller, file.node(), size).await?;
         match whence {
             _ if offset >= size => Err(Errno::ENXIO.into()),
             Whence::Data => Ok(offset),

@@ -1,28 +1,26 @@
 //! Brings the kernel's own idea of a file's size up to date.
 //!
 //! Seeks to the end, copies and asynchronous reads go by that size. A store to the page cache raises it and,
-//! unlike a reply with attributes, is never dropped. Only a file's true bytes are ever stored.
+//! unlike a reply with attributes, is never dropped. The mount's stores carry no bytes: see [`grow`].
 
 use std::collections::HashMap;
 use std::io;
-use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
-use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo, PollEvents};
 use parking_lot::Mutex;
 use protocol::guest::Right;
-use tokio::time::timeout;
 
 use crate::calls::Call;
-use crate::descriptors::Descriptor;
+use crate::descriptors::Lead;
 use crate::files::OpenFile;
 use crate::isolation;
 use crate::trails::Caller;
 use crate::volume::{Failure, Result, Volume};
 
-/// How long a seek waits for the file's last byte, which may be in doubt, before it does without.
-const LAST_BYTE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a poll waits before it tries again to tell the kernel a size.
+const REMEASURE_DELAY: Duration = Duration::from_millis(100);
 
 impl Volume {
     /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
@@ -46,128 +44,110 @@ impl Volume {
                 {
                     return Err(failure);
                 }
+                tokio::time::sleep(REMEASURE_DELAY).await;
             }
         }
         Ok(PollEvents::POLLIN | PollEvents::POLLRDNORM | PollEvents::POLLOUT | PollEvents::POLLWRNORM)
     }
 
-    /// Makes the kernel's size cover every write that has returned, on any node.
-    pub(crate) async fn catch_up_size(&self, caller: &Caller, file: &OpenFile) -> Result<()> {
-        loop {
-            let size = file.handle.measure().await?.size;
-            if self.insist_on_size(caller, file, size, self.last_byte(file, size).await?).await? {
-                return Ok(());
-            }
-        }
+    /// Makes the kernel's size cover every write that has returned, on any node. Returns the file's size.
+    pub(crate) async fn catch_up_size(&self, caller: &Caller, file: &OpenFile) -> Result<u64> {
+        let size = file.handle.measure().await?.size;
+        self.raise_size(caller, file.node(), size).await.map(|()| size)
     }
 
-    /// Prepares for a seek to the end, and returns the size. The kernel drops our reply if it has meanwhile taken
-    /// another, perhaps measured earlier, or a store. So its own size must be right already.
-    pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, mut size: u64) -> Result<u64> {
-        loop {
-            let byte = match self.lower_size(caller, file.node(), size).await? {
-                None => self.last_byte(file, size).await?,
-                Some(sought) => match timeout(LAST_BYTE_PATIENCE, self.last_byte(file, size)).await {
-                    Ok(Err(client::Error::Unwritten(_))) | Err(_) => {
-                        return self.refresh_size(caller, sought).await.map(|()| size);
-                    }
-                    Ok(byte) => byte?,
-                },
-            };
-            if self.insist_on_size(caller, file, size, byte).await? {
-                return Ok(size);
-            }
-            size = file.handle.measure().await?.size;
-        }
-    }
-
-    /// Sets the kernel's size by a `stat`, which is slower than a store but needs none of the file's bytes.
-    async fn refresh_size(&self, caller: &Caller, sought: Descriptor) -> Result<()> {
-        let deadline = self.client.servers().options().deadline;
-        let refreshed =
-            isolation::require(caller.uid, deadline, move || sought.lead().refresh_size()).await?;
-        refreshed.map_err(untold("a file's size"))
+    /// Prepares for a seek to the end. The kernel drops our reply if it has meanwhile taken another, perhaps measured
+    /// earlier, or a store. So its own size must be right already.
+    pub(crate) async fn settle_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+        self.lower_size(caller, node, size).await?;
+        self.raise_size(caller, node, size).await
     }
 
     /// No message lowers the kernel's size for certain, but a `stat` can be repeated.
-    /// Returns the seek's descriptor, if the mount can reach it.
-    async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<Option<Descriptor>> {
-        let Some(seek) = Call::of(caller).await?.filter(|call| call.number == libc::SYS_lseek) else {
-            return Ok(None);
-        };
-        let look = || self.descriptor(caller, seek.descriptor(0), node);
-        if look().await?.is_none() {
-            return Ok(None);
+    async fn lower_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+        if self.sought(caller, node).await?.is_none() {
+            return Ok(());
         }
         self.void_replies(node)?;
-        let sought = look().await?.ok_or(Errno::EBADF)?;
+        let sought = self.sought(caller, node).await?.ok_or(Errno::EBADF)?;
         if sought.kept.size > size {
             // The `stat` waits for the cluster, as the seek does.
             let deadline = self.client.servers().options().deadline;
             let lowered = isolation::require(caller.uid, deadline, move || sought.lower_size()).await?;
             lowered.map_err(untold("of a truncate"))?;
         }
-        Ok(Some(sought))
+        Ok(())
+    }
+
+    /// A way to the kernel inode that a seek is about, if the mount has one.
+    async fn sought(&self, caller: &Caller, node: INodeNo) -> Result<Option<Lead>> {
+        if let Some(seek) = Call::of(caller).await?.filter(|call| call.number == libc::SYS_lseek)
+            && let Some(descriptor) = self.descriptor(caller, seek.descriptor(0), node).await?
+        {
+            return Ok(Some(descriptor.lead()));
+        }
+        self.lead_by_handle(caller.uid, node).await
     }
 
     /// Has the kernel drop the attributes of every request that it has already made, the seek's own included.
     /// So it is done only if the size can be both lowered and raised without them.
     fn void_replies(&self, node: INodeNo) -> Result<()> {
         const NO_PAGES: i64 = -1;
-        let Some(kernel) = self.kernel.get().filter(|_| !self.options.shared_maps) else { return Ok(()) };
+        let Some(kernel) = self.kernel.get() else { return Ok(()) };
         kernel.inval_inode(node, NO_PAGES, 0).map_err(untold("to drop old attributes"))
     }
 
-    /// The byte whose store would raise the kernel's size to `size`. None if the file is empty, or if shared mappings
-    /// are allowed, for the store could overwrite a byte of one.
-    async fn last_byte(&self, file: &OpenFile, size: u64) -> client::Result<Option<Bytes>> {
-        let Some(last) = size.checked_sub(1).filter(|_| !self.options.shared_maps) else { return Ok(None) };
-        file.handle.read(last, 1).await.map(Some)
+    /// Makes the kernel's size at least `size`.
+    pub(crate) async fn raise_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+        const TO_THE_END: i64 = 0;
+        let (Some(kernel), Some(connection)) = (self.kernel.get().cloned(), self.connection.get().cloned())
+        else {
+            return Ok(());
+        };
+        let exposed = self.padding.of(node).filter(|zeros| zeros.start < size);
+        let raise = move || {
+            exposed.map_or(Ok(()), |zeros| kernel.inval_inode(node, zeros.start as i64, TO_THE_END))?;
+            grow(&connection, node, size)
+        };
+        // Both steps wait for pages, which may be waiting for a read of ours.
+        isolation::notify(caller.uid, raise).await.ok_or(Errno::EIO)?.map_err(untold("a file's size"))?;
+        self.padding.note_evicted(node, exposed);
+        Ok(())
+    }
+}
+
+/// Raises the kernel's size by a store of the file's last byte that fails.
+///
+/// `fuse_notify_store` raises the size first, and only then copies the bytes. This store's byte is at an address that is
+/// not mapped, so the page cache stays as it was. The true byte could be in doubt, or be changed in a shared mapping.
+#[allow(unsafe_code, reason = "no slice can name memory that is not there")]
+fn grow(connection: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> {
+    const FUSE_NOTIFY_STORE: u32 = 4;
+    /// A `fuse_out_header`, and a `fuse_notify_store_out`.
+    #[repr(C)]
+    struct Store {
+        length: u32,
+        code: u32,
+        request: u64,
+        node: u64,
+        offset: u64,
+        bytes: u32,
+        padding: u32,
     }
 
-    /// False if a truncate has taken the last byte since the size was measured, so that there is none to store.
-    async fn insist_on_size(
-        &self,
-        caller: &Caller,
-        file: &OpenFile,
-        size: u64,
-        byte: Option<Bytes>,
-    ) -> Result<bool> {
-        let Some(byte) = byte else { return Ok(true) };
-        if byte.is_empty() {
-            return Ok(false);
-        }
-        self.raise_size(caller, file, size - 1, byte).await.map(|()| true)
-    }
-
-    /// Makes the kernel's size cover the byte at `last`.
-    pub(crate) async fn raise_size(
-        &self,
-        caller: &Caller,
-        file: &OpenFile,
-        last: u64,
-        byte: Bytes,
-    ) -> Result<()> {
-        let exposed = self.padding.of(file.node()).filter(|zeros| zeros.start < last);
-        if let Some(zeros) = exposed.filter(|_| !self.options.shared_maps) {
-            let bytes = file.handle.read(zeros.start, (zeros.end.min(last) - zeros.start) as usize).await?;
-            let left = zeros.start + bytes.len() as u64..zeros.end;
-            self.store(caller, file.node(), zeros.start, bytes).await?;
-            self.padding.shrink(file.node(), &zeros, left);
-        }
-        let page = rustix::param::page_size() as u64;
-        if last.is_multiple_of(page) {
-            // The kernel takes a store of all that the last page holds for the whole page, and pads it.
-            self.padding.note(file.node(), last + 1..last + page);
-        }
-        self.store(caller, file.node(), last, byte).await
-    }
-
-    async fn store(&self, caller: &Caller, node: INodeNo, offset: u64, bytes: Bytes) -> Result<()> {
-        let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
-        // The store waits for the page, which may be waiting for a read of ours.
-        let stored = isolation::notify(caller.uid, move || kernel.store(node, offset, &bytes)).await;
-        stored.ok_or(Errno::EIO)?.map_err(untold("a file's size"))
+    let Some(offset) = size.checked_sub(1) else { return Ok(()) };
+    let (length, code) = (size_of::<Store>() as u32 + 1, FUSE_NOTIFY_STORE);
+    let mut store = Store { length, code, request: 0, node: node.0, offset, bytes: 1, padding: 0 };
+    let parts = [
+        libc::iovec { iov_base: (&raw mut store).cast(), iov_len: size_of::<Store>() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: only the kernel follows the pointers, and it only reads.
+    let written = unsafe { libc::writev(connection.as_raw_fd(), parts.as_ptr(), 2) };
+    match (written < 0).then(io::Error::last_os_error) {
+        // The kernel may have forgotten the node, and its size with it.
+        Some(error) if !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) => Err(error),
+        _ => Ok(()),
     }
 }
 
@@ -180,17 +160,26 @@ pub(crate) fn untold(what: &str) -> impl FnOnce(io::Error) -> Failure {
 }
 
 /// Where the page cache of each open node holds zeros, because the file ended there when it was read. They
-/// must be replaced before the size rises past them, or `sendfile` and mappings would take them for data.
+/// must be evicted before the size rises past them, or `sendfile` and mappings would take them for data.
 /// Every node that has been read into the page cache has an entry, if only an empty one.
 #[derive(Default)]
-pub(crate) struct Padding(Mutex<HashMap<INodeNo, Range<u64>>>);
+pub(crate) struct Padding(Mutex<HashMap<INodeNo, Option<Zeros>>>);
+
+#[derive(Clone, Copy, PartialEq)]
+struct Zeros {
+    start: u64,
+    /// How many short reads have left some. An eviction covers only those that came before it.
+    reads: u64,
+}
 
 impl Padding {
-    pub(crate) fn note(&self, node: INodeNo, zeros: Range<u64>) {
+    /// Takes note of a read for the page cache, and of where it ended if it was short.
+    pub(crate) fn note(&self, node: INodeNo, end: Option<u64>) {
         let mut nodes = self.0.lock();
         let known = nodes.entry(node).or_default();
-        if !zeros.is_empty() {
-            *known = zeros;
+        if let Some(end) = end {
+            let Zeros { start, reads } = known.unwrap_or(Zeros { start: end, reads: 0 });
+            *known = Some(Zeros { start: start.min(end), reads: reads + 1 });
         }
     }
 
@@ -206,14 +195,14 @@ impl Padding {
         }
     }
 
-    fn of(&self, node: INodeNo) -> Option<Range<u64>> {
-        self.0.lock().get(&node).filter(|zeros| !zeros.is_empty()).cloned()
+    fn of(&self, node: INodeNo) -> Option<Zeros> {
+        *self.0.lock().get(&node)?
     }
 
     /// Does nothing if other padding has been noted meanwhile.
-    fn shrink(&self, node: INodeNo, from: &Range<u64>, to: Range<u64>) {
-        if let Some(zeros) = self.0.lock().get_mut(&node).filter(|zeros| *zeros == from) {
-            *zeros = to;
+    fn note_evicted(&self, node: INodeNo, evicted: Option<Zeros>) {
+        if let Some(zeros) = self.0.lock().get_mut(&node).filter(|zeros| **zeros == evicted) {
+            *zeros = None;
         }
     }
 }

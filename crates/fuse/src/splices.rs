@@ -37,7 +37,7 @@ impl Volume {
             }
         }
         let read = self.read(file, wanted.start, (wanted.end - wanted.start) as usize).await?;
-        self.padding.note(node, wanted.start + read.len() as u64..wanted.end);
+        self.padding.note(node, Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end));
         Ok(read)
     }
 

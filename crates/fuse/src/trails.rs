@@ -6,7 +6,6 @@
 use std::collections::HashMap;
 use std::fs;
 use std::io;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use fuser::{INodeNo, Request};
@@ -25,8 +24,10 @@ pub(crate) struct Thread(pub u32);
 
 impl Thread {
     /// Whether it belongs to the mount's own process.
+    #[allow(unsafe_code, reason = "no library of ours wraps this call")]
     pub(crate) fn is_ours(self) -> bool {
-        Path::new(&format!("/proc/self/task/{}", self.0)).exists()
+        // SAFETY: no signal is sent. `/proc` would not do, because it may be another process namespace's.
+        unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), self.0, 0) == 0 }
     }
 
     /// Its `status` file. The name in it is any 15 bytes, which need not be UTF-8.

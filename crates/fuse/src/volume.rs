@@ -1,7 +1,8 @@
 //! What one mount knows. Its methods are in the modules that are named for their duties.
 
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use client::Client;
 use fuser::{Errno, Notifier};
@@ -41,6 +42,8 @@ pub(crate) struct Volume {
     pub options: Options,
     /// Set before the first request.
     pub kernel: OnceLock<Notifier>,
+    /// Likewise. It is for a message that the notifier cannot send.
+    pub connection: OnceLock<Arc<OwnedFd>>,
     /// Set before the mount is reported as made.
     pub device: OnceLock<Dev>,
     pub files: OpenFiles,
@@ -68,6 +71,7 @@ impl Volume {
             client,
             options,
             kernel: OnceLock::new(),
+            connection: OnceLock::new(),
             device: OnceLock::new(),
             files: OpenFiles::default(),
             lanes: Lanes::default(),

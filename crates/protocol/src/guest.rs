@@ -179,8 +179,6 @@ pub enum Question {
     Grown {
         /// The offset of its last byte.
         last: u64,
-        /// That byte.
-        byte: u8,
     },
     /// As [`Question::Pass`], for a call at the file position. There is none if the mount could not make a [`Shift`].
     PassAtPosition(Right),

@@ -3,13 +3,15 @@
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::PathBuf;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use super::{HEALTHY, directories, errno, files, noise, on_both, open, syscalls};
+use super::odd_mounts::OddMount;
+use super::{HEALTHY, directories, errno, files, launch, noise, on_both, open, syscalls};
 
 #[test]
 fn a_write_is_seen_by_the_next_read_stat_and_seek_on_another_mount() {
@@ -55,11 +57,10 @@ fn a_seek_finds_the_end_while_others_on_its_mount_stat_the_file() {
 /// Seeks to the end after each `resize` on another mount, and returns the sizes that were missed.
 /// A reply takes effect when its caller next runs, so a starved caller brings the kernel an old size.
 fn seek_amid_starved_stats(
-    name: &str,
+    [here, there]: [File; 2],
     sizes: impl Iterator<Item = u64>,
     resize: fn(&File, u64) -> std::io::Result<()>,
 ) -> Vec<u64> {
-    let [here, there] = files(name);
     let (done, core) = (AtomicBool::new(false), syscalls::this_core());
     thread::scope(|scope| {
         let (done, there) = (&done, &there);
@@ -84,14 +85,35 @@ fn seek_amid_starved_stats(
 
 #[test]
 fn a_seek_finds_a_truncated_end_while_starved_threads_stat_the_file() {
-    assert_eq!(seek_amid_starved_stats("seek-back", (1..=200).rev(), File::set_len), [0; 0]);
+    assert_eq!(seek_amid_starved_stats(files("seek-back"), (1..=200).rev(), File::set_len), [0; 0]);
 }
 
 /// The kernel's size is right when the seek begins, and an old answer is yet to arrive.
 #[test]
 fn a_seek_finds_the_end_of_a_file_that_grew_and_was_cut_while_starved_threads_stat_it() {
-    let grow_and_cut = |file: &File, size: u64| file.set_len(size + 1000).and_then(|()| file.set_len(size));
-    assert_eq!(seek_amid_starved_stats("seek-to-and-fro", 1..=400, grow_and_cut), [0; 0]);
+    assert_eq!(seek_amid_starved_stats(files("seek-to-and-fro"), 1..=400, grow_and_cut), [0; 0]);
+}
+
+fn grow_and_cut(file: &File, size: u64) -> std::io::Result<()> {
+    file.set_len(size + 1000).and_then(|()| file.set_len(size))
+}
+
+fn assert_seeks_find_the_end(paths: &[PathBuf; 2]) {
+    let files = || paths.each_ref().map(|path| open(path));
+    assert_eq!(seek_amid_starved_stats(files(), 1..=150, File::set_len), [0; 0], "as it grows");
+    assert_eq!(seek_amid_starved_stats(files(), (1..=100).rev(), File::set_len), [0; 0], "as it shrinks");
+    assert_eq!(seek_amid_starved_stats(files(), 1..=100, grow_and_cut), [0; 0], "as it does both");
+}
+
+#[test]
+fn with_shared_maps_a_seek_finds_the_end_while_starved_threads_stat_the_file() {
+    assert_seeks_find_the_end(&on_both(&launch(&["--shared-maps"]), "file"));
+}
+
+#[test]
+fn as_root_an_unseen_seek_finds_the_end_while_starved_threads_stat_the_file() {
+    let ([here, _], blind) = (on_both(&HEALTHY, "unseen-seek"), OddMount::blind(&HEALTHY));
+    assert_seeks_find_the_end(&[here, blind.join("unseen-seek")]);
 }
 
 #[test]
@@ -129,6 +151,19 @@ fn a_stat_sees_another_mounts_write_while_a_thread_resizes_the_file() {
 
 #[test]
 fn a_stat_sees_a_write_that_another_mount_made_after_a_thread_began_to_resize_the_file() {
+    assert_stats_see_writes_amid_resizes(files);
+}
+
+#[test]
+fn as_root_a_stat_sees_another_mounts_write_while_an_unseen_thread_resizes_the_file() {
+    let blind = OddMount::blind(&HEALTHY);
+    assert_stats_see_writes_amid_resizes(|name| {
+        let name = format!("unseen-{name}");
+        [open(&on_both(&HEALTHY, &name)[0]), open(&blind.join(&name))]
+    });
+}
+
+fn assert_stats_see_writes_amid_resizes(files: impl Fn(&str) -> [File; 2]) {
     let truncate = |file: &File, size| file.set_len(size).unwrap();
     let allocate = |file: &File, size| fallocate(file, FallocateFlags::empty(), 0, size).unwrap();
     for (name, resize) in [("late-truncate", truncate as fn(&File, u64)), ("late-allocate", allocate)] {

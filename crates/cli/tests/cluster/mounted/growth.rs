@@ -3,7 +3,7 @@
 use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 
-use super::{files, noise, syscalls};
+use super::{files, launch, noise, on_both, open, syscalls};
 
 #[test]
 fn a_read_through_io_uring_sees_what_another_mount_has_appended() {
@@ -75,6 +75,21 @@ fn sendfile_sees_overwritten_bytes_after_an_fstat() {
         there.metadata().unwrap();
         assert_eq!(syscalls::read_by_sendfile(&there).unwrap(), bytes);
     }
+}
+
+#[test]
+fn a_seek_keeps_what_a_shared_mapping_has_stored_in_the_last_byte() {
+    let cluster = launch(&["--shared-maps"]);
+    let [here, there] = on_both(&cluster, "file").map(|path| open(&path));
+    there.write_all_at(b"old", 0).unwrap();
+    let store = |mapped: &mut [u8]| {
+        mapped[2] = b'!';
+        assert_eq!((&there).seek(SeekFrom::End(0)).unwrap(), 3);
+        here.write_all_at(b" and new", 3).unwrap();
+        assert_eq!((&there).seek(SeekFrom::End(0)).unwrap(), 11);
+        assert_eq!(mapped, b"ol! and new");
+    };
+    syscalls::with_map(&there, 11, libc::MAP_SHARED, store).unwrap();
 }
 
 #[test]

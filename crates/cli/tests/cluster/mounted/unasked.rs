@@ -5,6 +5,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{Seek, SeekFrom, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -14,7 +15,7 @@ use harness::{Node, wait_until};
 use rustix::fs::{AtFlags, Mode, OFlags, openat, syncfs, unlinkat};
 
 use super::trouble::freeze;
-use super::{directories, files, launch, on_both, open, shell, succeed, syscalls};
+use super::{HEALTHY, directories, files, launch, on_both, open, shell, succeed, syscalls};
 use crate::fixture::{BINARY, Running};
 
 #[test]
@@ -140,35 +141,39 @@ fn known_bug_d13_libaio_reads_nothing_beyond_the_size_that_the_kernel_keeps() {
     assert_eq!(seen, b"new", "D13: a read missed a write that had returned");
 }
 
-/// The kernel drops the seek's reply for an older one, which a starved thread has only just taken.
-#[test]
-#[should_panic(expected = "K1: a seek gave an old size")]
-fn known_bug_k1_with_shared_maps_a_seek_can_give_an_old_size_beside_a_stat() {
-    let cluster = launch(&["--shared-maps"]);
-    let [here, there] = on_both(&cluster, "file").map(|path| open(&path));
-    let (done, core) = (AtomicBool::new(false), syscalls::this_core());
-    let is_old = |size: u64| {
-        here.set_len(size).unwrap();
-        (&there).seek(SeekFrom::End(0)).unwrap() != size
-    };
-    let was_old = thread::scope(|scope| {
-        let (done, there) = (&done, &there);
-        for policy in [libc::SCHED_OTHER, libc::SCHED_IDLE, libc::SCHED_IDLE, libc::SCHED_IDLE] {
-            scope.spawn(move || {
-                syscalls::confine_to(core, policy).unwrap();
+/// The splice's read is answered short, and the size rises before the kernel has taken that answer.
+fn a_first_splice_gives_zeros(paths: [PathBuf; 2], rounds: usize) -> bool {
+    let (writer, done) = (open(&paths[0]), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                writer.set_len(0).unwrap();
+                (0..30).for_each(|nth| writer.write_all_at(&[1; 100], nth * 100).unwrap());
+            }
+        });
+        for _ in 0..3 {
+            scope.spawn(|| {
+                let mut file = File::open(&paths[1]).unwrap();
                 while !done.load(Relaxed) {
-                    if policy == libc::SCHED_IDLE {
-                        there.metadata().unwrap();
-                    }
+                    file.seek(SeekFrom::End(0)).unwrap();
                 }
             });
         }
-        // About one in ten is.
-        let was_old = (1..=5000).any(is_old);
+        let has_zeros = |_| {
+            let bytes = syscalls::read_by_sendfile(&File::open(&paths[1]).unwrap()).unwrap_or_default();
+            bytes.contains(&0)
+        };
+        let has_zeros = (0..rounds).any(has_zeros);
         done.store(true, Relaxed);
-        was_old
-    });
-    assert!(!was_old, "K1: a seek gave an old size");
+        has_zeros
+    })
+}
+
+#[test]
+#[should_panic(expected = "K1: a first splice gave zeros")]
+fn known_bug_k1_a_first_splice_can_give_zeros_beside_a_seek() {
+    let paths = on_both(&HEALTHY, "spliced-zeros");
+    assert!(!a_first_splice_gives_zeros(paths, 20_000), "K1: a first splice gave zeros");
 }
 
 #[test]

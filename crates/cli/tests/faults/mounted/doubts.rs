@@ -9,6 +9,7 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use checker::Outcome;
 use harness::{Node, Plan};
+use rustix::event::{PollFd, PollFlags, poll};
 use serde_json::Value;
 use soak::Trial;
 
@@ -198,11 +199,14 @@ fn a_seek_finds_the_end_of_a_file_whose_last_byte_is_in_doubt() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "A2: a copy of saved bytes fails")]
-fn known_bug_a2_saved_bytes_can_be_copied_from_a_file_whose_last_byte_is_in_doubt() {
-    let (trial, ..) = end_in_doubt().expect("the scene is set");
-    let from = File::open(trial.dir(0).join("interrupted")).expect("it opens");
-    let to = File::create(trial.dir(0).join("copy")).expect("it is created");
-    let copied = rustix::fs::copy_file_range(&from, None, &to, None, 1000);
-    assert!(copied == Ok(1000), "A2: a copy of saved bytes fails: {copied:?}");
+fn saved_bytes_can_be_copied_and_polled_in_a_file_whose_last_byte_is_in_doubt() -> Result<()> {
+    let (trial, _, absent) = end_in_doubt()?;
+    let (from, to) =
+        (File::open(trial.dir(0).join("interrupted"))?, File::create(trial.dir(0).join("copy"))?);
+    assert_eq!(rustix::fs::copy_file_range(&from, None, &to, None, 1000), Ok(1000));
+    let mut polled = [PollFd::new(&from, PollFlags::IN)];
+    poll(&mut polled, None)?;
+    assert_eq!(polled[0].revents(), PollFlags::IN);
+    drop((from, to));
+    bring_back(trial, absent)
 }

@@ -152,7 +152,7 @@ fn a_mount_gives_only_the_rights_with_which_the_descriptor_was_opened() {
     assert!(ask(&read_only, Question::Pass(Right::Read)).is_ok());
     assert_eq!(ask(&write_only, Question::Pass(Right::Read)).err(), Some(libc::EBADF));
     assert_eq!(ask(&read_only, Question::Pass(Right::Write)).err(), Some(libc::EBADF));
-    assert_eq!(ask(&read_only, Question::Grown { last: 9, byte: 1 }).err(), Some(libc::EBADF));
+    assert_eq!(ask(&read_only, Question::Grown { last: 9 }).err(), Some(libc::EBADF));
     // A directory's handle has the number of the first file that was opened.
     assert_eq!(
         ask(&File::open(site.mount(0)).unwrap(), Question::Pass(Right::Write)).err(),
