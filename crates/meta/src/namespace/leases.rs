@@ -3,14 +3,14 @@
 //! Time is counted in ticks, each at least a second long and each ending with proof that this node still leads.
 //! So a leader that was paused or cut off blames no client for it, and one proof serves all renewals.
 //!
-//! A silent lease lapses in three steps, in this order: every file that it may have locked or buffered is fenced and has its
-//! records settled, the lease's end is committed, and its locks go to others. A leader that dies between them has
-//! granted nothing, so its successor may take the client back, or start again.
+//! A silent lease lapses in four steps, in this order: it is revoked, so that it gets no more holds or permits; every file that
+//! it may have locked or buffered is fenced and has its records settled; the lease's end is committed; and its locks go to
+//! others. A leader that dies between them has granted nothing, so its successor starts again.
 //!
 //! An exclusive lock may be a lock file's, so its holder has every file that it holds open fenced.
 //!
-//! One file's fence can wait for a silent server. The other files then go through the same steps by themselves, and the
-//! first such commit ends the lease for its client. Only the exclusive locks wait for the last file.
+//! One file's fence can wait for a silent server. The other files then go through the same steps by themselves.
+//! Only the exclusive locks wait for the last file.
 //!
 //! A truncate under a lock is either committed before the lock passes on, or refused: it names a hold, which ends
 //! with the lease, and which a client that gives up on the truncate closes. A committed one cannot be stopped, so no
@@ -182,7 +182,7 @@ impl Leases {
                 biased;
                 Some(ended) = lapses.next() => ended?,
                 silent = &mut tick => {
-                    lapses.extend(silent?.into_iter().map(|(groups, leases)| self.lapse(groups, leases)));
+                    lapses.extend(Some(silent?).filter(|it| !it.is_empty()).map(|it| self.lapse_all(it)));
                     tick.set(self.tick());
                 }
             }
@@ -219,9 +219,8 @@ impl Leases {
         Ok(admitted)
     }
 
-    /// Waits one tick. Returns the leases that begin to lapse, by what must be fenced first. All their fences start
-    /// from the same epochs, so a whole job's death costs each group one.
-    async fn tick(&self) -> Result<BTreeMap<ToFence, Vec<LeaseId>>, Deposed> {
+    /// Waits one tick. Returns the leases that begin to lapse.
+    async fn tick(&self) -> Result<Vec<LeaseId>, Deposed> {
         tokio::time::sleep(TICK).await;
         self.leader.confirm().await?;
         self.ticks.send_modify(|tick| *tick += 1);
@@ -229,12 +228,29 @@ impl Leases {
         let mut memory = self.memory.lock();
         self.leader.peek(|tables| {
             memory.tick_files(tables)?;
-            let mut silent = BTreeMap::<_, Vec<_>>::new();
-            for lease in memory.newly_silent(holds::leases(tables)?, now) {
-                silent.entry(memory.begin_lapse(tables, lease)?).or_default().push(lease);
-            }
+            let silent = memory.newly_silent(holds::leases(tables)?, now);
+            silent.iter().for_each(|&lease| memory.stop_granting(lease));
             Ok(silent)
         })
+    }
+
+    /// The files to fence are chosen only once the revocations are committed, because an open may be on its way until
+    /// then. All the fences start from the same epochs, so a whole job's death costs each group one.
+    async fn lapse_all(&self, leases: Vec<LeaseId>) -> Result<(), Deposed> {
+        let revoke = |&lease| {
+            let change = Change::LapseInPart { lease, settled: BTreeSet::new(), kept: BTreeSet::new() };
+            self.leader.propose(None, Command::new(&self.leader, change))
+        };
+        try_join_all(leases.iter().map(revoke)).await?;
+        let mut by_fence = BTreeMap::<_, Vec<_>>::new();
+        for lease in leases {
+            let memory = self.memory.lock();
+            by_fence
+                .entry(self.leader.peek(|tables| memory.to_fence(tables, lease))?)
+                .or_default()
+                .push(lease);
+        }
+        try_join_all(by_fence.into_iter().map(|(groups, leases)| self.lapse(groups, leases))).await.map(drop)
     }
 
     async fn lapse(&self, groups: ToFence, leases: Vec<LeaseId>) -> Result<(), Deposed> {
@@ -327,13 +343,15 @@ impl Memory {
         silent.map(|(&lease, _)| lease).filter(|lease| !self.lapsing.contains(lease)).collect()
     }
 
-    /// Grants a lease nothing more. Returns the groups of the files that it may have locked or buffered, or that
-    /// one of its locks may guard.
-    fn begin_lapse(&mut self, tables: &Tables, lease: LeaseId) -> Result<ToFence, vault::Error> {
+    fn stop_granting(&mut self, lease: LeaseId) {
         self.lapsing.insert(lease);
+        self.files.values_mut().for_each(|locks| locks.stop_granting(lease));
+    }
+
+    /// The groups of the files that a lease may have locked or buffered, or that one of its locks may guard.
+    fn to_fence(&self, tables: &Tables, lease: LeaseId) -> Result<ToFence, vault::Error> {
         let mut files = BTreeSet::from_iter(permits::files_of(tables, lease)?);
-        for (&file, locks) in &mut self.files {
-            locks.stop_granting(lease);
+        for (&file, locks) in &self.files {
             files.extend(locks.may_be_held_by(lease).then_some(file));
         }
         if self.files.values().any(|locks| locks.may_guard_others_for(lease)) {

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::site::{Site, await_leader, scenario, seconds};
 
 const OWNER: LockOwner = LockOwner(1);
+const SLOW: simhost::Latency = simhost::Latency { usual: 100, slow_share: 0.0, slow: 0 };
 
 fn exclusive() -> Lock {
     let (family, mode) = (LockFamily::Whole, LockMode::Exclusive);
@@ -205,6 +206,50 @@ fn a_write_that_was_on_its_way_when_a_lock_file_was_lost_never_lands() {
         sleep(seconds(30)).await;
         assert_eq!(open(&b, "data").await.read(0, 100).await.unwrap(), "fresh");
     });
+}
+
+/// The open is held up in the network until the service has chosen the files to fence.
+#[test]
+fn a_file_that_is_opened_while_the_lease_lapses_gets_no_late_write() {
+    for buffered in [false, true] {
+        scenario(async |site| {
+            let (a, b) = clients(site, buffered).await;
+            let striping = client::namespace::Striping { count: Some(1), ..Default::default() };
+            a.set_default_striping(ROOT, striping).await.unwrap();
+            // Its lock, or else its permit, gives the lapse something to fence.
+            let lock = if buffered { open(&a, "lock").await } else { overwrite(&a, "lock").await };
+            let mut data = open(&a, "data").await;
+            while data.layout().groups == lock.layout().groups {
+                a.unlink(ROOT, b"data").await.unwrap();
+                data = open(&a, "data").await;
+            }
+            let id = data.id();
+            drop(data);
+            sleep(seconds(5)).await;
+
+            let (machine, leader) = (site.world.node("a"), site.world.node("m0"));
+            site.world.cut(&machine, &leader);
+            let mut late = pin!(async {
+                let data = a.open(id).await?;
+                data.write(0, b"stale").await?;
+                data.sync().await
+            });
+            assert!(timeout(seconds(1) / 100, &mut late).await.is_err());
+            let meanwhile = async {
+                site.world.next_rare("lease lapsed").await;
+                let servers = ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name));
+                servers.iter().for_each(|server| server.set_link_latency(Some(SLOW)));
+                site.world.mend(&machine, &leader);
+                sleep(seconds(10)).await;
+                servers.iter().for_each(|server| server.set_link_latency(None));
+                site.world.cut(&machine, &leader);
+                take_over(&b).await
+            };
+            let _next = machine.freeze(meanwhile).await;
+            let outcome = timeout(seconds(5), late).await;
+            assert_eq!(b.open(id).await.unwrap().read(0, 100).await.unwrap(), "fresh", "{outcome:?}");
+        });
+    }
 }
 
 /// Makes `data` and `lock`, which any user may write.
