@@ -35,6 +35,11 @@ impl Version {
         }
         highest
     }
+
+    /// One version that can stand for both in [`Self::highest_of`]: the higher, with the higher counter.
+    pub fn upper_bound(self, other: Self) -> Self {
+        Self { counter: self.counter.max(other.counter), ..self.max(other) }
+    }
 }
 
 /// Describes the part of one write that falls in one chunk.

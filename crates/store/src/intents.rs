@@ -28,7 +28,8 @@ impl Intent {
     /// Whether all who would hear of this intent hear of that record, or intent, and go at least as high.
     fn is_implied_by(&self, header: &Header) -> bool {
         let range = header.range();
-        self.version <= header.version && range.start <= self.range.start && self.range.end <= range.end
+        let is_as_high = self.version.upper_bound(header.version) == header.version;
+        is_as_high && range.start <= self.range.start && self.range.end <= range.end
     }
 }
 
@@ -58,7 +59,7 @@ impl Intents {
         match intents.get_mut(PER_CHUNK_MAX - 1) {
             Some(last) => {
                 last.range = last.range.start.min(range.start)..last.range.end.max(range.end);
-                last.version = last.version.max(version);
+                last.version = last.version.upper_bound(version);
             }
             None => {
                 intents.push(Intent { range, version, user: header.user });
@@ -137,6 +138,19 @@ mod tests {
         (0..1000).for_each(|at| intents.note(&header(1, 2000 - u64::from(at), at..at + 1), 99).unwrap());
         assert_eq!(intents.most_of_one_user(), PER_CHUNK_MAX);
         assert!((0..1000).all(|at| highest(&intents, at..at + 1) >= Some(2000 - u64::from(at))));
+    }
+
+    /// An append cannot rise to a later generation, so it must still hear of the counter.
+    #[test]
+    fn a_later_generation_hides_no_intents_counter() {
+        for crowd in [0, PER_CHUNK_MAX as u32] {
+            let (mut intents, mut later) = (Intents::default(), header(1, 1, 100..200));
+            later.version.generation = protocol::Generation(1);
+            (0..crowd).for_each(|at| intents.note(&header(1, 1, at..at + 1), 99).unwrap());
+            intents.note(&header(1, 9, 100..110), 99).unwrap();
+            intents.note(&later, 99).unwrap();
+            assert_eq!(highest(&intents, 100..101), Some(9), "beside {crowd} others");
+        }
     }
 
     #[test]

@@ -512,7 +512,7 @@ impl Book<'_, '_> {
         if let Some(exists) = exists {
             summary.classes |= 1 << key.class;
             summary.longest = summary.longest.max(header.range().len() as u32);
-            summary.highest = summary.highest.max(header.version);
+            summary.highest = summary.highest.upper_bound(header.version);
             if exists {
                 summary.widen(header.range());
             }

@@ -269,7 +269,7 @@ pub(super) struct Summary {
     /// How many of them are marked, and the sum of those records' lengths.
     pub(super) marked: u64,
     pub(super) marked_length: u64,
-    /// No record of the chunk is above this.
+    /// No record of the chunk is above this, or has a higher counter.
     pub(super) highest: Version,
     pub(super) floor: Option<(Version, Cursor)>,
     /// Known once it has a marked record.

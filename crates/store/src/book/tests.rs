@@ -365,3 +365,17 @@ fn one_users_backlog_of_missing_fragments_does_not_come_before_all_of_anothers()
         assert_eq!(Vec::from_iter(served), [(2, 1024), (1, 1024)].repeat(pages as usize));
     });
 }
+
+/// An append stays in its generation, so it must be told a counter that takes it above a dead writer's record there.
+#[test]
+fn a_crowded_chunk_names_a_later_generation_with_the_highest_counter_of_any() {
+    with_book(|book| {
+        (0..CROWD).for_each(|nth| write_and_mark(book, &header(1 + u64::from(nth), nth..nth + 1)));
+        let (dead, mut later) = (header(1_000_000, CROWD..CROWD + 1), header(1, 9000..9001));
+        later.version.generation = protocol::Generation(1);
+        book.write(&dead, FRAGMENT).unwrap();
+        book.write(&later, FRAGMENT).unwrap();
+        let (highest, _) = book.versions_around(&header(5000, 0..CROWD + 1)).unwrap();
+        assert!(highest.counter >= dead.version.counter, "{highest:?}");
+    });
+}
