@@ -195,7 +195,7 @@ impl Client {
         };
         let SetAttributes { id, open_for_writing, .. } = change;
         let outcome = match change.changes.size {
-            Some(size) => self.under_bar(Truncate { id: Some(id), size, open_for_writing }, send).await,
+            Some(size) => self.under_bar(Truncate { id, size, open_for_writing }, send).await,
             None => send(None).await.map(|inode| (inode, None)),
         };
         if matches!(outcome, Ok(_) | Err(Error::Refused(_))) {

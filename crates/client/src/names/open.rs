@@ -3,7 +3,7 @@
 
 use protocol::FileId;
 use protocol::namespace::{
-    Access, Attributes, Body, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
+    Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
     OpenOptions, Opened, Permissions, Place, Refusal,
 };
 
@@ -61,27 +61,33 @@ impl Client {
 
     /// Like [`Client::open_for`], but empties the file, which the caller must also be allowed to write.
     pub async fn open_truncated_for(&self, id: FileId, access: Access) -> Result<Handle> {
+        Ok(self.open_and_empty(id, access).await?.handle)
+    }
+
+    async fn open_and_empty(&self, id: FileId, access: Access) -> Result<Created> {
         if let Some(file) = self.session().file(id) {
             file.read_ahead().stop();
         }
         if self.session().is_locked(id) {
             // A truncate under a lock must be a request of its own, which the lock's release can cancel.
             let handle = self.open_for(id, access).await?;
-            return self.truncate(id, 0).await.map(|()| handle);
+            let attributes = self.set_attributes(id, Changes { size: Some(0), ..Changes::default() }).await?;
+            return Ok(Created { handle, attributes, existed: true });
         }
         let open = |bar| {
             let send = move |hold, intent| self.ask(Open { id, access, truncate: true, hold, intent, bar });
             self.with_hold(self.intent(access), send)
         };
         let truncate = async {
-            let emptying = Truncate { id: Some(id), size: 0, open_for_writing: false };
+            let emptying = Truncate { id, size: 0, open_for_writing: false };
             let (committed, _recall) = self.under_bar(emptying, open).await?;
             self.await_cut(&committed.reply.inode).await?;
             self.session().note_truncated(id, 0);
             Ok(committed)
         };
         let committed = self.session().around_buffer(id, truncate).await?;
-        self.adopt_or_open(committed, access).await
+        let attributes = committed.reply.inode.attributes;
+        Ok(Created { handle: self.adopt_or_open(committed, access).await?, attributes, existed: true })
     }
 
     /// Opens a regular file, making it if there is none. Any other kind of thing with the name is refused.
@@ -92,25 +98,26 @@ impl Client {
         permissions: Permissions,
         options: OpenOptions,
     ) -> Result<Created> {
-        if options.truncate {
-            self.drain_by_name(parent, name).await?;
-        }
-        let create = |bar| {
-            let send = move |hold, intent| {
-                self.ask(Create { place: Place::new(parent, name), permissions, options, hold, intent, bar })
-            };
-            self.with_hold(self.intent(options.access), send)
+        let create = |hold, intent| {
+            self.ask(Create { place: Place::new(parent, name), permissions, options, hold, intent })
         };
-        let emptying = Truncate { id: None, size: 0, open_for_writing: false };
-        let (committed, _recall) = self.under_bar(emptying, create).await?;
+        let mut vanished = None;
+        let committed = loop {
+            match self.with_hold(self.intent(options.access), create).await {
+                // The file exists, and must be emptied in the one way that orders a cut with its buffer and its locks.
+                Err(Error::Refused(Refusal::Unbarred(id) | Refusal::Buffered(id))) => {
+                    match Box::pin(self.open_and_empty(id, options.access)).await {
+                        // The name may lead to another file by now.
+                        Err(Error::Refused(Refusal::NotFound)) if vanished != Some(id) => vanished = Some(id),
+                        outcome => return outcome,
+                    }
+                }
+                outcome => break outcome?,
+            }
+        };
         let Opened { inode, existed, .. } = committed.reply.clone();
-        if existed && options.truncate {
-            self.await_cut(&inode).await?;
-            self.session().note_truncated(inode.attributes.id, 0);
-        }
         let handle = self.adopt_or_open(committed, options.access).await?;
-        let attributes =
-            if existed && !options.truncate { self.measured(inode).await? } else { inode.attributes };
+        let attributes = if existed { self.measured(inode).await? } else { inode.attributes };
         Ok(Created { handle, attributes, existed })
     }
 

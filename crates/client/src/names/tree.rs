@@ -139,19 +139,6 @@ impl Client {
         self.ask(Rename { from: Place::new(parent, name), to: Place::new(new_parent, new_name), mode }).await
     }
 
-    /// Waits for the buffered writes of the file with this name. It costs a request only while some file has any.
-    pub(super) async fn drain_by_name(&self, parent: FileId, name: &[u8]) -> Result<()> {
-        if self.session().has_buffered_writes() {
-            match self.find(parent, name).await {
-                Ok(found) => self.session().drain(found.id).await,
-                // The caller's own request will be refused for the same reason, or needs no such file.
-                Err(Error::Refused(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
-    }
-
     async fn make(
         &self,
         parent: FileId,

@@ -18,37 +18,34 @@ const MEASURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a request truncates.
 pub(super) struct Truncate {
-    /// `None` if only the service can tell, because the request goes by name.
-    pub id: Option<FileId>,
+    pub id: FileId,
     pub size: u64,
     pub open_for_writing: bool,
 }
 
 impl Client {
-    /// Sends a request that may truncate, under a bar, until it is applied or refused for good.
+    /// Sends a request that truncates, under a bar, until it is applied or refused for good.
     ///
     /// If other clients have permits to buffer the file, this takes a hold that ends them. The caller keeps that hold
     /// until the cut is complete.
     pub(super) async fn under_bar<T, F>(
         &self,
-        mut truncate: Truncate,
+        truncate: Truncate,
         request: impl Fn(Option<Bar>) -> F,
     ) -> Result<(T, Option<Committed<'_>>)>
     where
         F: Future<Output = Result<T>>,
     {
         let (mut recall, mut missed, mut first_miss) = (None, 0u8, None);
-        let is_by_name = truncate.id.is_none();
         loop {
             let attempt = async {
-                let Some(id) = truncate.id else { return request(None).await };
-                let bar = self.raise_bar(id, &truncate, missed).await?;
+                let bar = self.raise_bar(&truncate, missed).await?;
                 Liveness::check()?;
                 request(Some(bar)).await
             };
             match Box::pin(attempt).await {
                 Err(Error::Refused(Refusal::Buffered(id))) => recall = Some(self.recall_permits(id).await?),
-                Err(Error::Refused(Refusal::Unbarred(id))) if truncate.id == Some(id) => {
+                Err(Error::Refused(Refusal::Unbarred(id))) => {
                     tracing::debug!(rare = "truncate missed its bar", file = %id);
                     missed = missed.saturating_add(1);
                     if first_miss.get_or_insert_with(Instant::now).elapsed()
@@ -57,19 +54,14 @@ impl Client {
                         return Err(Error::Unavailable);
                     }
                 }
-                Err(Error::Refused(Refusal::Unbarred(id))) => truncate.id = Some(id),
-                // The name may lead to another file by now.
-                Err(Error::Refused(Refusal::NotFound)) if is_by_name && truncate.id.is_some() => {
-                    truncate.id = None;
-                }
                 outcome => return Ok((outcome?, recall)),
             }
         }
     }
 
     /// Like the wait for a cut, this waits for as long as one of the file's groups is down.
-    async fn raise_bar(&self, id: FileId, truncate: &Truncate, missed: u8) -> Result<Bar> {
-        let &Truncate { size, open_for_writing, .. } = truncate;
+    async fn raise_bar(&self, truncate: &Truncate, missed: u8) -> Result<Bar> {
+        let &Truncate { id, size, open_for_writing } = truncate;
         let meta = self.meta().with_deadline(Some(self.servers().options().deadline + BAR_REQUEST_HOLD));
         let mut shortens_by = None;
         loop {

@@ -43,7 +43,7 @@ pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
 /// A file that has just been made is not truncated, so the first of many ranks costs no cut. Its maker may open it
 /// whatever its mode.
 pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
-    let Create { place, permissions, options, hold, intent, bar } = call;
+    let Create { place, permissions, options, hold, intent } = call;
     holds::check(edit.tables, hold)?;
     match edit.search(&place)? {
         None => {
@@ -58,7 +58,14 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
         Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => {
             holds::open(
                 edit,
-                Open { id: child.id, access: options.access, truncate: options.truncate, hold, intent, bar },
+                Open {
+                    id: child.id,
+                    access: options.access,
+                    truncate: options.truncate,
+                    hold,
+                    intent,
+                    bar: None,
+                },
             )
         }
         Some(_) => Err(Refusal::Exists.into()),

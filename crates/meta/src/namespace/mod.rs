@@ -95,7 +95,6 @@ impl Change {
             Self::SetAttributes(call) => call.changes.size.is_some(),
             Self::SetUnderLock(call) => call.change.changes.size.is_some(),
             Self::Open(call) => call.truncate,
-            Self::Create(call) => call.options.truncate,
             _ => false,
         }
     }

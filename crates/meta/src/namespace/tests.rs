@@ -244,7 +244,6 @@ async fn every_change_is_judged_by_its_callers_credentials() {
                 options,
                 hold,
                 intent: Default::default(),
-                bar: None,
             }),
             Denied,
         ),
@@ -255,7 +254,6 @@ async fn every_change_is_judged_by_its_callers_credentials() {
                 options,
                 hold,
                 intent: Default::default(),
-                bar: None,
             }),
             Denied,
         ),
@@ -358,10 +356,10 @@ async fn a_directory_hands_down_its_group_and_striping() {
 }
 
 #[tokio::test]
-async fn only_a_file_that_existed_is_truncated_by_its_create() {
+async fn only_a_file_that_existed_is_truncated_after_its_create() {
     let mut tree = Tree::new().await;
     let lease = tree.lease();
-    let create = |hold, exclusive, bar| {
+    let create = |hold, exclusive| {
         let options = OpenOptions { exclusive, truncate: true, ..OpenOptions::default() };
         let hold = Hold { lease, id: HoldId(hold) };
         Change::Create(Create {
@@ -370,7 +368,6 @@ async fn only_a_file_that_existed_is_truncated_by_its_create() {
             options,
             hold,
             intent: Default::default(),
-            bar,
         })
     };
     let generation = |opened: Answer<Opened>| {
@@ -379,12 +376,14 @@ async fn only_a_file_that_existed_is_truncated_by_its_create() {
             body => panic!("{body:?}"),
         })
     };
-    assert_eq!(generation(tree.change(create(1, true, None))), Ok(0));
-    assert_eq!(generation(tree.change(create(2, true, None))), Err(Refusal::Exists));
+    assert_eq!(generation(tree.change(create(1, true))), Ok(0));
+    assert_eq!(generation(tree.change(create(2, true))), Err(Refusal::Exists));
     let id = tree.find(at(ROOT, "a")).unwrap();
-    assert_eq!(generation(tree.change(create(3, false, None))), Err(Refusal::Unbarred(id)));
+    assert_eq!(generation(tree.change(create(3, false))), Err(Refusal::Unbarred(id)));
     let bar = tree.bar(id, 0);
-    assert_eq!(generation(tree.change(create(3, false, bar))), Ok(1));
+    let (hold, access) = (Hold { lease, id: HoldId(3) }, Default::default());
+    let open = Open { id, access, truncate: true, hold, intent: Default::default(), bar };
+    assert_eq!(generation(tree.change(Change::Open(open))), Ok(1));
 }
 
 #[tokio::test]

@@ -58,6 +58,28 @@ fn a_buffered_append_leaves_no_hole_if_its_file_was_opened_while_this_client_tru
     });
 }
 
+#[test]
+fn a_buffered_append_leaves_no_hole_beside_this_clients_create_that_truncates() {
+    scenario(async |site| {
+        let (client, id) = closed_file(site).await;
+        for millis in 0..60 {
+            let file = client.open(id).await.unwrap();
+            file.append(b"more").await.unwrap();
+            let options = OpenOptions { truncate: true, ..OpenOptions::default() };
+            let append = async {
+                sleep(seconds(millis) / 1000).await;
+                file.append(b"line").await.unwrap();
+            };
+            join(client.create_path("f", options), append).await.0.unwrap();
+            file.sync().await.unwrap();
+            let bytes = contents(&client, id).await;
+            assert!(bytes.is_empty() || bytes == b"line", "after {millis} ms: {bytes:?}");
+            drop(file);
+            refill(&client, id).await;
+        }
+    });
+}
+
 /// The request is sent by hand, as one of a dead caller that has been held up on its way.
 #[test]
 fn a_buffered_append_leaves_no_hole_if_this_clients_dead_truncate_arrives_after_the_open() {

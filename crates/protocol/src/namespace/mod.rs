@@ -221,7 +221,7 @@ pub enum Blueprint {
     Special(Kind, u32),
 }
 
-/// Opens a regular file by name, making it if there is none.
+/// Opens a regular file by name, making it if there is none. It empties no file: the refusal names the one that exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Create {
     /// Its name.
@@ -234,8 +234,6 @@ pub struct Create {
     pub hold: Hold,
     /// Whether it may be buffered.
     pub intent: Intent,
-    /// Needed to empty a file that exists.
-    pub bar: Option<Bar>,
 }
 
 /// The flags of an open that may create.
