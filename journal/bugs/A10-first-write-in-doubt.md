@@ -6,7 +6,6 @@ Status: open
 
 A client died in an append or in a write to a new range, one server was lost for good, and another member restarted. The promise check, with no operator, then found that health never returned (P21),
 that a file which the dead client had been buffering could not be opened though it had saved bytes (P1), and that a lock which it had held on another file never passed on (P18).
-At 1+2 no write need be under way: two members that have restarted are no witness set, so every call to the lost server's groups waits.
 
 After `server remove --force` those end. But if anyone had opened the file meanwhile, it keeps the write's length, and that range gives `EIO` until it is written again or cut off.
 So the file cannot be read to its end, and `fsck` never comes clean. The promise is that a failed write leaves its bytes or nothing (P12).
@@ -22,6 +21,8 @@ The promise check did not show it, because its operator removed the server and P
 
 None yet. No answer of a reader mends it afterwards. Zeros are L6. A short read up to the range would be taken for the end of the file. A size that shrinks leaves the gap if later appends have followed.
 So the doubt must not arise: every write would have to stage its fragments before any member holds it.
+
+A trial did so, and `losses` then broke no promise with no operator, where it broke five if only overwrites were staged. It cost a small checkpoint about 30% (a debug build on a busy machine, four runs of each).
 
 ## Test
 

@@ -67,6 +67,20 @@ async fn leave_a_write_on_one_disk(cluster: &Cluster, worker: &Worker, all: &[No
 }
 
 #[test]
+#[should_panic(expected = "A12: two sound copies wait for an operator")]
+fn known_bug_a12_three_copies_can_be_read_after_a_power_cut_that_destroys_one() {
+    passes(1, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        all.iter().for_each(Node::power_off);
+        cluster.scrap(&daemon(cluster, &all[0]));
+        sleep(SECOND * 600).await;
+        let read = worker.read(0, cluster.plan.span).await;
+        assert!(read.is_some(), "A12: two sound copies wait for an operator");
+        Ok(())
+    });
+}
+
+#[test]
 fn an_empty_directory_beside_an_old_disk_gives_no_old_bytes() {
     passes(3, plan("1+2", 5), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
