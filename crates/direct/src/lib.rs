@@ -26,7 +26,9 @@ use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use descriptor::{Descriptor, Pass};
-pub use descriptor::{declare_disjoint, is_directory_of_mount, layout_of, sync_file, sync_mount};
+pub use descriptor::{
+    declare_disjoint, follow_moves, is_directory_of_mount, layout_of, sync_file, sync_mount,
+};
 use process::Process;
 pub use protocol::guest::{DISJOINT_VARIABLE, Right};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};

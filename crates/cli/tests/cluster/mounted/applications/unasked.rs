@@ -36,3 +36,17 @@ fn flock_on_a_directory_of_a_mount_is_refused() {
     succeed(site.run("flock").args(["file", "true"]));
     succeed(site.run("flock").arg(site.workshop.path()).arg("true"));
 }
+
+#[test]
+fn getcwd_gives_the_new_path_after_another_mount_moves_a_directory_above() {
+    let site = Site::new();
+    std::fs::create_dir_all(site.mount(0).join("old/job/step")).unwrap();
+    let script = r#"use Cwd; ($other, $here) = @ARGV; chdir "$here/old/job/step" or die;
+        rename "$other/old", "$other/new" or die; print getcwd(), "\n";
+        rename "$other/new/job/step", "$other/step" or die; print getcwd(), "\n";
+        rmdir "$other/step" or die; print getcwd() // $! + 0, "\n""#;
+    let mut perl = site.run("perl");
+    perl.args(["-e", script]).args([site.mount(1), site.mount(0)]);
+    let top = site.mount(0).display().to_string();
+    assert_eq!(succeed(&mut perl), format!("{top}/new/job/step\n{top}/step\n{}\n", libc::ENOENT));
+}
