@@ -242,4 +242,5 @@ We built three more, as roughly. Times are the range of three medians of 1,000 c
 - A lane of its own does not help a descriptor that threads or children share. Worse, the kernel takes the offset of `RWF_APPEND` from its size, and does not tell us.
 - The third mends one case in seven, and brings back the faults of the first attempt for those programs.
 
-A copy has no hook of any kind before the comparison. Only a size that is too large can reach it, and that is the design that damages files. So this exception stays.
+A copy has no hook of any kind before the comparison. Only a size that is too large can reach it, and that is the design that damages files. So this exception stayed,
+until refusing such a copy was allowed. The mount now uses fanotify after all: see [D13](bugs/D13-kernel-answers-from-its-caches.md).

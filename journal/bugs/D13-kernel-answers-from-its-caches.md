@@ -1,6 +1,6 @@
 # D13. Calls that the kernel answers from its kept size or pages
 
-Status: open, tried
+Status: partly fixed
 
 ## How it showed
 
@@ -12,16 +12,40 @@ No request reaches the mount. `fuse_direct_IO`, `generic_copy_file_checks` and `
 
 ## Fix
 
-None. [fuse.md](../fuse.md#a-read-that-starts-at-the-kernels-size) has five designs that were built and measured earlier, each of which harms a commoner call. The preload library covers the first four calls, and now fails
-them if it cannot measure the file.
+Each of those calls passes through `rw_verify_area` first, where `fanotify` can hold it. Root's mount now holds every read there (`fuse/src/gate.rs`, `fanotify.rs`). It lets a plain read go, sets `O_DIRECT` for a splice,
+and raises the kernel's size for the rest. The reader waits, so this is right even if its mount was paused through the write, and no writer waits for anyone.
 
-**Not yet tried:** pushing. A node with the file open for reading would hold a lease on its end, and a write that grows the file would wait until that node had raised its kernel's size. That needs a new kind of lease at
-the servers, in the model first. It would still be wrong while a reader's mount is paused, because its kernel goes on answering after the lease has run out.
+[An earlier attempt](../fuse.md#a-second-attempt) had dropped fanotify for three reasons, which are now met:
+
+- It raised the size by `fstat`, whose answer the kernel can drop. A store is never dropped.
+- The kernel gives no `ETXTBSY` for such files. The mount now does (`programs.rs`).
+- A copy's length is cut to the kept size before the event. If that has left nothing of a file that has more, the mount refuses the call.
+
+## What is left
+
+- **Mappings.** A page that is mapped is read with no system call, and `filemap_fault` asks no permission. See below.
+- **Mounts with no gate.** `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
+- **A killed mount.** `fanotify_release` allows what is held, and the kernel then answers from its kept size.
+- **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's copy is not refused, nor one whose kept size another call has just raised.
 
 ## Test
 
-`cli/tests/cluster/mounted/unasked.rs`: `known_bug_d13_…`.
+`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. `known_bug_d13_…` show a mapping, and a mount with no gate.
 
 ## Cost
 
-None.
+Median time of a plain read in µs, three runs in turn (6 servers, development profile, load average about 100):
+
+| | with the gate | without |
+|---|---|---|
+| 4 KiB in sequence | 170 to 190 | 76 to 165 |
+| 47,008 bytes in sequence | 185 to 256 | 82 to 129 |
+| 4 KiB at random | 615 to 686 | 568 to 677 |
+| 1 MiB in sequence | 1,206 to 1,587 | 1,124 to 2,062 |
+
+Writes, and reads that go around the kernel, pay nothing. `--no-read-gate` turns it off.
+
+A copy of a file that another node appends to every 10 ms was refused midway in 6 runs of 30. With `EPERM`, `cp` 9.1 then failed. With `ETXTBSY` it goes on by plain reads, and failed in none of 30.
+A program that falls back only at its first call does fail.
+
+A read that must be measured fails if any of the file's groups cannot answer. For an unseen caller that is every read. `ETXTBSY` takes 2 s, because a close is reported late.

@@ -41,6 +41,10 @@ pub struct Mount {
     /// Take no loop device, though `sync` and `syncfs` may then not wait for buffered writes
     #[arg(long)]
     no_block_device: bool,
+    /// Do not look at each read first. Small reads are faster, but libaio, copy_file_range and splice can then miss
+    /// other nodes' writes
+    #[arg(long)]
+    no_read_gate: bool,
     /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
     #[arg(long)]
     no_capabilities: bool,
@@ -114,6 +118,7 @@ impl Mount {
             shared_maps: self.shared_maps,
             keep_page_limit: self.keep_page_limit,
             no_block_device: self.no_block_device,
+            no_read_gate: self.no_read_gate,
             no_capabilities: self.no_capabilities,
         };
         let mount = fuse::mount(client.clone(), &self.dir, options)?;

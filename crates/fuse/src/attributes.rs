@@ -6,6 +6,7 @@ use protocol::guest::Right;
 
 use crate::calls::Glance;
 use crate::lanes::{file_of, first_lane};
+use crate::programs::Use;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
@@ -21,8 +22,7 @@ impl Volume {
         self.follow_move(caller, &attributes).await?;
         self.observe(&attributes);
         if let Some(handle) = handle {
-            self.files.get(handle)?.handle.check_size(attributes.size)?;
-            self.settle_size(caller, node, attributes.size).await?;
+            self.settle_size(caller, &*self.files.get(handle)?, attributes.size).await?;
         } else {
             self.outlast_resizes(caller, node, &mut attributes).await?;
         }
@@ -64,6 +64,7 @@ impl Volume {
         if let Some(size) = wanted.size.filter(|_| truncated.is_some()) {
             self.refuse_rollback(caller, node, size, is_announced).await?;
         }
+        let _in_use = self.begin_use(file_of(node), wanted.size.map(|_| Use::Write)).await?;
         let _resizing = wanted.size.map(|_| self.resizes.serve(node));
         let changed = match truncated {
             Some(file) if file.allows(Right::Write) => {

@@ -65,6 +65,18 @@ impl Call {
         shown(thread).is_some_and(|line| line == RUNNING || Self::parse(&line).as_ref().is_some_and(is_such))
     }
 
+    /// False if that is not sure. This can block.
+    pub(crate) fn is_in_plain_read(thread: Thread) -> bool {
+        shown(thread).as_deref().and_then(Self::parse).is_some_and(|call| call.is_plain_read())
+    }
+
+    /// Whether the kernel sends all of this call's reads to the mount.
+    pub(crate) fn is_plain_read(&self) -> bool {
+        use libc::{SYS_execve, SYS_execveat, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv};
+        [SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_execve, SYS_execveat]
+            .contains(&self.number)
+    }
+
     pub(crate) fn is_resize(&self) -> bool {
         matches!(self.number, libc::SYS_truncate | libc::SYS_ftruncate | libc::SYS_fallocate)
     }

@@ -13,7 +13,7 @@ use crate::appends::Placement;
 use crate::budget::{Budget, Loan};
 use crate::files::{OpenFile, has};
 use crate::page_limit::max_request;
-use crate::trails::Caller;
+use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
 /// A write, without its bytes.
@@ -122,10 +122,6 @@ impl Volume {
         length: u64,
     ) -> Result<u64> {
         let target = self.files.get(to.0)?;
-        if length <= max_request() as u64 {
-            // The kernel may have cut this range off at its own size. It would give the next one no bytes.
-            self.catch_up_size(caller, &*self.files.get(from.0)?).await?;
-        }
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
@@ -133,6 +129,11 @@ impl Volume {
             let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
             target.handle.write_through(to.1, &read.parts.concat()).await?;
         }
+        if length <= max_request() as u64 {
+            // The kernel may have cut this range off at its own size. It would give the next one no bytes.
+            self.catch_up_size(caller, &*self.files.get(from.0)?).await?;
+        }
+        self.trails.leave(caller, Step::Copied);
         Ok(read.len() as u64)
     }
 

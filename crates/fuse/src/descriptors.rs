@@ -87,6 +87,13 @@ impl Volume {
             .is_ok_and(|kept| !self.is_file_of(node, kept)))
     }
 
+    /// Whether a descriptor leads to any file of this mount.
+    pub(crate) async fn is_in_mount(&self, caller: &Caller, number: RawFd) -> Result<bool> {
+        let Some(thread) = caller.thread else { return Ok(false) };
+        let kept = isolation::require(caller.uid, JOB_TIMEOUT, move || Kept::behind(thread, number)).await?;
+        Ok(kept.is_ok_and(|kept| self.device.get() == Some(&kept.device)))
+    }
+
     /// Like [`Self::descriptor`] for a path, whose walk asks this mount.
     pub(crate) async fn lead(&self, caller: &Caller, path: PathBuf, node: INodeNo) -> Option<Lead> {
         let uid = caller.uid;
@@ -123,6 +130,12 @@ impl Descriptor {
     }
 
     pub(crate) fn set_direct(self) -> io::Result<()> {
+        let shown = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.thread.0, self.number))?;
+        let flags =
+            shown.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
+        if flags.is_some_and(|flags| flags & OFlags::DIRECT.bits() != 0) {
+            return Ok(());
+        }
         finish(apart(move || {
             let status = self.thread.status()?;
             let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
@@ -219,7 +232,7 @@ pub(crate) fn walk_below(mount_point: PathBuf, device: Option<Dev>, path: PathBu
 }
 
 /// Opens the mount point with `O_PATH`.
-fn open_top(mount_point: &Path, device: Option<Dev>) -> io::Result<OwnedFd> {
+pub(crate) fn open_top(mount_point: &Path, device: Option<Dev>) -> io::Result<OwnedFd> {
     let top = rustix::fs::open(mount_point, OFlags::PATH, Mode::empty())?;
     if Some(Kept::at(&path_of(&top))?.device) != device {
         return Err(io::Error::other("the mount has been detached or covered"));
@@ -258,7 +271,7 @@ fn link(thread: Thread, number: RawFd) -> PathBuf {
 }
 
 /// `work` must use no descriptor but those that it opens, so it must wake no task.
-fn apart<T: Send + 'static>(
+pub(crate) fn apart<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<JoinHandle<io::Result<T>>> {
     std::thread::Builder::new().spawn(|| leave_descriptors().and_then(|()| work()))
@@ -270,6 +283,13 @@ fn finish<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
 
 #[allow(unsafe_code, reason = "no library of ours wraps this call")]
 fn leave_descriptors() -> io::Result<()> {
+    // A signal's handler writes to a descriptor, so the signal would be lost on this thread.
+    // SAFETY: a set of signals is plain integers.
+    unsafe {
+        let mut all = std::mem::zeroed();
+        libc::sigfillset(&raw mut all);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &raw const all, std::ptr::null_mut());
+    }
     // SAFETY: they are closed for this thread alone, which is new and uses none but those that it opens.
     let result = unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }

@@ -1,6 +1,6 @@
 //! Opening and closing files.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -17,6 +17,7 @@ use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::{Place, file_of};
 use crate::locks::announce_close;
 use crate::names::Found;
+use crate::programs::{InUse, Use};
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
@@ -35,6 +36,7 @@ pub(crate) struct OpenFile {
     pub user: u32,
     _slot: OwnedSemaphorePermit,
     place: Place,
+    _use: Option<InUse>,
     /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
     pub remainder: Remainder,
@@ -61,6 +63,7 @@ impl OpenFile {
 /// The open files, by the numbers that the kernel knows them by.
 pub(crate) struct OpenFiles {
     files: RwLock<HashMap<FileHandle, Arc<OpenFile>>>,
+    by_node: RwLock<BTreeSet<(INodeNo, FileHandle)>>,
     opened: AtomicU64,
     slots: PerUser,
 }
@@ -73,7 +76,12 @@ struct Slot {
 
 impl Default for OpenFiles {
     fn default() -> Self {
-        Self { files: RwLock::default(), opened: AtomicU64::new(0), slots: PerUser::new(MAX_OPEN_PER_USER) }
+        Self {
+            files: RwLock::default(),
+            by_node: RwLock::default(),
+            opened: AtomicU64::new(0),
+            slots: PerUser::new(MAX_OPEN_PER_USER),
+        }
     }
 }
 
@@ -86,16 +94,24 @@ impl OpenFiles {
         Ok(Slot { user, permit })
     }
 
-    fn insert(&self, slot: Slot, handle: Handle, place: Place, flags: OpenFlags) -> FileHandle {
+    fn insert(
+        &self,
+        slot: Slot,
+        handle: Handle,
+        (place, in_use): (Place, Option<InUse>),
+        flags: OpenFlags,
+    ) -> FileHandle {
         let number = FileHandle(self.opened.fetch_add(1, Ordering::Relaxed));
         let file = OpenFile {
             handle,
             user: slot.user,
             _slot: slot.permit,
             place,
+            _use: in_use,
             flags,
             remainder: Remainder::default(),
         };
+        self.by_node.write().insert((file.node(), number));
         self.files.write().insert(number, Arc::new(file));
         number
     }
@@ -104,10 +120,25 @@ impl OpenFiles {
         self.files.read().get(&number).cloned().ok_or(Errno::EBADF.into())
     }
 
+    /// The newest open file of a node. That of this user comes first.
+    pub(crate) fn any_of(&self, node: INodeNo, user: Option<u32>) -> Result<Arc<OpenFile>> {
+        let numbers = self.by_node.read();
+        let opens = || {
+            let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
+            of_node.rev().filter_map(|&(_, number)| self.get(number).ok())
+        };
+        opens()
+            .find(|file| user.is_none_or(|user| file.user == user))
+            .or_else(|| opens().next())
+            .ok_or(Errno::EBADF.into())
+    }
+
     /// Closes a file, which releases the locks that were taken through it.
     pub(crate) fn close(&self, number: FileHandle) {
         let closed = self.files.write().remove(&number);
-        drop(closed);
+        if let Some(closed) = closed {
+            self.by_node.write().remove(&(closed.node(), number));
+        }
     }
 }
 
@@ -116,6 +147,7 @@ impl Volume {
         let slot = self.files.reserve(caller.uid)?;
         let place = self.lanes.enter(node, caller.uid, caller.thread, self.wants_own_lane(flags))?;
         let (client, file) = (self.client_for(caller), file_of(node));
+        let in_use = self.begin_use(file, use_of(flags)).await?;
         let opened = if has(flags, libc::O_TRUNC) {
             client.open_truncated_for(file, access(flags)).await
         } else {
@@ -125,7 +157,7 @@ impl Volume {
         if has(flags, libc::O_TRUNC) {
             self.note_truncating_open(caller, node);
         }
-        Ok(self.files.insert(slot, handle, place, flags))
+        Ok(self.files.insert(slot, handle, (place, in_use), flags))
     }
 
     /// The kernel believes that the name is free, but another node may have just taken it. Unless that file
@@ -150,6 +182,7 @@ impl Volume {
         if created.existed && !is_plainly_allowed(caller, &attributes) {
             return Err(Errno::ESTALE.into());
         }
+        let in_use = self.begin_use(attributes.id, use_of(flags)).await?;
         if created.existed && has(flags, libc::O_TRUNC) {
             client.truncate(attributes.id, 0).await?;
             attributes.size = 0;
@@ -158,7 +191,10 @@ impl Volume {
         self.routes.of(caller).route.remember(attributes);
         self.trails.leave(caller, Step::Created);
         let place = self.lanes.enter_any(attributes.id, caller.thread, self.wants_own_lane(flags));
-        Ok((Found { node: place.node(), attributes }, self.files.insert(slot, created.handle, place, flags)))
+        Ok((
+            Found { node: place.node(), attributes },
+            self.files.insert(slot, created.handle, (place, in_use), flags),
+        ))
     }
 
     /// For each `close`. The locks are released first, because the caller may be killed while it waits for its
@@ -195,6 +231,14 @@ async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
 
 pub(crate) fn has(flags: OpenFlags, flag: i32) -> bool {
     flags.0 & flag != 0
+}
+
+fn use_of(flags: OpenFlags) -> Option<Use> {
+    if access(flags) == Access::EXECUTE {
+        Some(Use::Run)
+    } else {
+        has(flags, libc::O_WRONLY | libc::O_RDWR | libc::O_TRUNC).then_some(Use::Write)
+    }
 }
 
 /// The rights that an open needs.

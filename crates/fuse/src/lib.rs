@@ -10,6 +10,8 @@
 //! - `lanes` lets the ranks on one node grow a file side by side;
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
+//! - `gate` prepares for the reads that the kernel would answer by itself, which `fanotify` holds for it;
+//! - `programs` gives `ETXTBSY`, which the kernel then does not;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
 //! - `appends` sees the flags and the whole length of the call behind a write;
 //! - `block_device` has the kernel pass `syncfs` on;
@@ -33,7 +35,9 @@ mod credentials;
 mod data;
 mod descriptors;
 mod door;
+mod fanotify;
 mod files;
+mod gate;
 mod guests;
 mod intake;
 mod isolation;
@@ -45,6 +49,7 @@ mod names;
 mod page_limit;
 mod patience;
 mod processes;
+mod programs;
 mod recent_users;
 mod replies;
 mod requests;
@@ -83,6 +88,8 @@ pub struct Options {
     pub no_capabilities: bool,
     /// Takes no loop device. Otherwise root does, because most kernels pass `syncfs` and `sync` on only to a mount that has one.
     pub no_block_device: bool,
+    /// Has the kernel hold no reads. Otherwise root does, because some would go by an old size or old pages.
+    pub no_read_gate: bool,
 }
 
 /// Why a mount, or a question put to one, failed.

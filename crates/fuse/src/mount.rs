@@ -89,6 +89,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     std::thread::Builder::new().name("fuse".into()).spawn(serve).map_err(failed)?;
     let device = Kept::at(directory).map_err(failed)?.device;
     volume.device.get_or_init(|| device);
+    volume.start_gate(device).map_err(failed)?;
     Ok(Mount { directory: directory.to_owned(), device, unmounter, serving })
 }
 

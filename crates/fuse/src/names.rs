@@ -18,6 +18,7 @@ impl Volume {
     /// a fresh lane is not measured: no other caller can reach it, and this one asks again before it opens.
     /// A file that cannot be measured just now gets one too, and its caller then waits with no lock held.
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
+        self.await_gate().await?;
         let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
         let mut buried = None;
         loop {

@@ -12,6 +12,7 @@ use fuser::*;
 use crate::appends::Placement;
 use crate::data::Write;
 use crate::door::Door;
+use crate::gate::EVENT_FILE;
 use crate::guests::Ioctl;
 use crate::lanes::file_of;
 use crate::locks::LockRequest;
@@ -242,6 +243,10 @@ impl Filesystem for Door {
     // Open files.
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if self.volume.gate.listeners.note_open(Caller::of(request).thread, node) {
+            let quietly = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            return reply.opened(EVENT_FILE, quietly);
+        }
         self.answer(request, reply, async move |volume, caller| volume.open(&caller, node, flags).await);
     }
 
@@ -337,6 +342,9 @@ impl Filesystem for Door {
         &self, _: &Request, node: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
+        if file == EVENT_FILE {
+            return reply.ok();
+        }
         self.volume.files.close(file);
         let is_closed = || !self.volume.lanes.is_open(node);
         self.volume.padding.forget_if(node, is_closed);

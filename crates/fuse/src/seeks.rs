@@ -27,7 +27,7 @@ impl Volume {
         }
         let file = self.files.get(file)?;
         let size = file.handle.measure().await?.size;
-        self.settle_size(caller, file.node(), size).await?;
+        self.settle_size(caller, &file, size).await?;
         match whence {
             _ if offset >= size => Err(Errno::ENXIO.into()),
             Whence::Data => Ok(offset),
@@ -54,7 +54,7 @@ pub(crate) async fn can_see_positions(caller: &Caller) -> bool {
 
 /// The kernel does not send it with a seek, but shows it without waiting for its lock. The caller
 /// chooses the number, though, and some other kinds of descriptor can block.
-fn position(thread: Thread, descriptor: RawFd) -> Option<u64> {
+pub(crate) fn position(thread: Thread, descriptor: RawFd) -> Option<u64> {
     let shown = fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", thread.0)).ok()?;
     shown.lines().find_map(|line| line.strip_prefix("pos:")?.trim().parse().ok())
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use fuser::{Errno, FileHandle, INodeNo, PollEvents};
 use parking_lot::Mutex;
 use protocol::guest::Right;
+use tokio::sync::watch;
 
 use crate::calls::Call;
 use crate::descriptors::Lead;
@@ -21,6 +22,9 @@ use crate::volume::{Failure, Result, Volume};
 
 /// How long a poll waits before it tries again to tell the kernel a size.
 const REMEASURE_DELAY: Duration = Duration::from_millis(100);
+
+/// The length of an eviction that has no end.
+const TO_THE_END: i64 = 0;
 
 impl Volume {
     /// A file is always ready. But `io_uring` polls before each read, and that is the mount's only chance to
@@ -52,13 +56,18 @@ impl Volume {
 
     /// Makes the kernel's size cover every write that has returned, on any node. Returns the file's size.
     pub(crate) async fn catch_up_size(&self, caller: &Caller, file: &OpenFile) -> Result<u64> {
+        let _raising = self.raises.begin(file.node());
         let size = file.handle.measure().await?.size;
         self.raise_size(caller, file.node(), size).await.map(|()| size)
     }
 
     /// Prepares for a seek to the end. The kernel drops our reply if it has meanwhile taken another, perhaps measured
     /// earlier, or a store. So its own size must be right already.
-    pub(crate) async fn settle_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
+    pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, size: u64) -> Result<()> {
+        // A file that ends in a lost write has no end to seek to.
+        file.handle.check_size(size.saturating_sub(1))?;
+        let node = file.node();
+        self.raises.outlast(node).await;
         self.lower_size(caller, node, size).await?;
         self.raise_size(caller, node, size).await
     }
@@ -99,20 +108,54 @@ impl Volume {
 
     /// Makes the kernel's size at least `size`.
     pub(crate) async fn raise_size(&self, caller: &Caller, node: INodeNo, size: u64) -> Result<()> {
-        const TO_THE_END: i64 = 0;
         let (Some(kernel), Some(connection)) = (self.kernel.get().cloned(), self.connection.get().cloned())
         else {
             return Ok(());
         };
-        let exposed = self.padding.of(node).filter(|zeros| zeros.start < size);
+        let pages = self.padding.of(node);
+        let exposed = pages.zeros.filter(|&start| start < size);
         let raise = move || {
-            exposed.map_or(Ok(()), |zeros| kernel.inval_inode(node, zeros.start as i64, TO_THE_END))?;
+            exposed.map_or(Ok(()), |start| kernel.inval_inode(node, start as i64, TO_THE_END))?;
             grow(&connection, node, size)
         };
         // Both steps wait for pages, which may be waiting for a read of ours.
         isolation::notify(caller.uid, raise).await.ok_or(Errno::EIO)?.map_err(untold("a file's size"))?;
-        self.padding.note_evicted(node, exposed);
+        self.padding.update(node, pages, Pages { zeros: pages.zeros.filter(|_| exposed.is_none()), ..pages });
         Ok(())
+    }
+
+    /// Empties a node's page cache.
+    pub(crate) async fn evict_pages(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        let pages = self.padding.of(node);
+        let Some(kernel) = self.kernel.get().cloned().filter(|_| pages.are_cached) else { return Ok(()) };
+        let evicted = isolation::notify(caller.uid, move || kernel.inval_inode(node, 0, TO_THE_END)).await;
+        evicted.ok_or(Errno::EIO)?.map_err(untold("to drop old pages"))?;
+        self.padding.update(node, pages, Pages { are_cached: false, zeros: None, ..pages });
+        Ok(())
+    }
+}
+
+/// The sizes that are being measured, to raise the kernel's. One from before a truncate would undo a seek's lowering.
+#[derive(Default)]
+pub(crate) struct Raises(Mutex<Vec<(INodeNo, watch::Receiver<()>)>>);
+
+impl Raises {
+    /// It lasts until the result is dropped.
+    fn begin(&self, node: INodeNo) -> watch::Sender<()> {
+        let (end, ended) = watch::channel(());
+        let mut raises = self.0.lock();
+        raises.retain(|(_, ended)| ended.has_changed().is_ok());
+        raises.push((node, ended));
+        end
+    }
+
+    /// Waits for those that have begun.
+    async fn outlast(&self, node: INodeNo) {
+        let begun = Vec::from_iter(self.0.lock().iter().filter(|(other, _)| *other == node).cloned());
+        for (_, mut ended) in begun {
+            // Nothing is ever sent, so the only change is the end.
+            let _ = ended.changed().await;
+        }
     }
 }
 
@@ -163,24 +206,27 @@ pub(crate) fn untold(what: &str) -> impl FnOnce(io::Error) -> Failure {
 /// must be evicted before the size rises past them, or `sendfile` and mappings would take them for data.
 /// Every node that has been read into the page cache has an entry, if only an empty one.
 #[derive(Default)]
-pub(crate) struct Padding(Mutex<HashMap<INodeNo, Option<Zeros>>>);
+pub(crate) struct Padding(Mutex<HashMap<INodeNo, Pages>>);
 
-#[derive(Clone, Copy, PartialEq)]
-struct Zeros {
-    start: u64,
-    /// How many short reads have left some. An eviction covers only those that came before it.
-    reads: u64,
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Pages {
+    are_cached: bool,
+    /// Where the zeros start.
+    zeros: Option<u64>,
+    /// Counts the notes, because an eviction covers only the reads that came before it.
+    notes: u64,
 }
 
 impl Padding {
     /// Takes note of a read for the page cache, and of where it ended if it was short.
     pub(crate) fn note(&self, node: INodeNo, end: Option<u64>) {
         let mut nodes = self.0.lock();
-        let known = nodes.entry(node).or_default();
-        if let Some(end) = end {
-            let Zeros { start, reads } = known.unwrap_or(Zeros { start: end, reads: 0 });
-            *known = Some(Zeros { start: start.min(end), reads: reads + 1 });
-        }
+        let pages = nodes.entry(node).or_default();
+        *pages = Pages {
+            are_cached: true,
+            zeros: pages.zeros.into_iter().chain(end).min(),
+            notes: pages.notes + 1,
+        };
     }
 
     pub(crate) fn may_have_pages(&self, node: INodeNo) -> bool {
@@ -195,14 +241,14 @@ impl Padding {
         }
     }
 
-    fn of(&self, node: INodeNo) -> Option<Zeros> {
-        *self.0.lock().get(&node)?
+    fn of(&self, node: INodeNo) -> Pages {
+        self.0.lock().get(&node).copied().unwrap_or_default()
     }
 
-    /// Does nothing if other padding has been noted meanwhile.
-    fn note_evicted(&self, node: INodeNo, evicted: Option<Zeros>) {
-        if let Some(zeros) = self.0.lock().get_mut(&node).filter(|zeros| **zeros == evicted) {
-            *zeros = None;
+    /// Does nothing if a read has been noted meanwhile.
+    fn update(&self, node: INodeNo, from: Pages, to: Pages) {
+        if let Some(pages) = self.0.lock().get_mut(&node).filter(|pages| **pages == from) {
+            *pages = to;
         }
     }
 }

@@ -3,7 +3,7 @@
 //! They read through it whatever the mount said at the open, unless the file has `O_DIRECT`, and a refusal
 //! would reach the program as `EIO`. So when one of them first asks for pages, the mount sets `O_DIRECT` on the
 //! caller's open file, which changes nothing else here. Those first pages are served, and evicted at once if
-//! another open file could find them.
+//! another open file could find them. Where the [`crate::gate`] holds the call, the flag is set before any page is touched.
 
 use std::ops::Range;
 use std::os::fd::RawFd;
@@ -25,6 +25,7 @@ impl Volume {
         (node, file): (INodeNo, FileHandle),
         wanted: Range<u64>,
     ) -> Result<Loaned> {
+        self.padding.note(node, None);
         if let Some(call) = Call::of(caller).await? {
             let divert = |place| self.divert(caller, call.descriptor(place), node);
             match call.number {
@@ -39,6 +40,21 @@ impl Volume {
         let read = self.read(file, wanted.start, (wanted.end - wanted.start) as usize).await?;
         self.padding.note(node, Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end));
         Ok(read)
+    }
+
+    /// For a call that the gate holds. Returns whether it is a splice that will now read plainly.
+    pub(crate) async fn divert_early(&self, caller: &Caller, call: Call, node: INodeNo) -> Result<bool> {
+        let source = match call.number {
+            libc::SYS_sendfile => call.descriptor(1),
+            libc::SYS_splice => call.descriptor(0),
+            libc::SYS_copy_file_range if !self.is_in_mount(caller, call.descriptor(2)).await? => {
+                call.descriptor(0)
+            }
+            _ => return Ok(false),
+        };
+        let Some(source) = self.descriptor(caller, source, node).await? else { return Ok(false) };
+        let diverted = isolation::require(caller.uid, JOB_TIMEOUT, move || source.set_direct()).await?;
+        diverted.map(|()| true).map_err(untold("to keep a splice out of the page cache"))
     }
 
     /// The eviction queues for the pages' locks. The caller will unlock the pages and take them in one go, or

@@ -36,6 +36,11 @@ impl Thread {
             .map(|status| String::from_utf8_lossy(&status).into_owned())
     }
 
+    /// Reading it can wait for a page fault.
+    pub(crate) fn memory(self) -> Option<fs::File> {
+        fs::File::open(format!("/proc/{}/mem", self.0)).ok()
+    }
+
     /// How long it has run outside the kernel, in ticks of 10 ms. This can block: see [`crate::isolation`].
     pub(crate) fn user_ticks(self) -> Option<u64> {
         self.stat_field(11)
@@ -72,6 +77,8 @@ pub(crate) enum Step {
     OpenedTruncated,
     /// The kernel is about to change this node for a program: see [`crate::rollbacks`].
     Announced(INodeNo),
+    /// Bytes were copied, and the program will probably ask for more.
+    Copied,
     /// A guest said what its next seek is to do.
     Proposed(Shift),
 }
@@ -107,6 +114,11 @@ impl Trails {
     pub(crate) fn caller(&self, request: &Request) -> Caller {
         let caller = Caller::of(request);
         Caller { previous: caller.thread.and_then(|thread| self.0.lock().remove(&thread)), ..caller }
+    }
+
+    /// Whether a thread's last request was a copy.
+    pub(crate) fn is_copying(&self, thread: Thread) -> bool {
+        matches!(self.0.lock().get(&thread), Some((Step::Copied, _)))
     }
 
     /// Leaves a step for the caller's next request.

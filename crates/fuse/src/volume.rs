@@ -12,16 +12,18 @@ use crate::Options;
 use crate::appends::WHOLE_APPEND_MAX;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
+use crate::gate::Gate;
 use crate::intake::Parking;
 use crate::lanes::Lanes;
 use crate::moves::Directories;
 use crate::patience::Patience;
+use crate::programs::Uses;
 use crate::recent_users::RecentUsers;
 use crate::resizes::Resizes;
 use crate::rollbacks::Announcements;
 use crate::routes::Routes;
 use crate::set_id::SetIdFiles;
-use crate::sizes::Padding;
+use crate::sizes::{Padding, Raises};
 use crate::told::Told;
 use crate::trails::Trails;
 
@@ -47,7 +49,10 @@ pub(crate) struct Volume {
     /// Set before the mount is reported as made.
     pub device: OnceLock<Dev>,
     pub files: OpenFiles,
+    pub gate: Gate,
+    pub uses: Uses,
     pub lanes: Lanes,
+    pub raises: Raises,
     pub directories: Directories,
     pub padding: Padding,
     pub resizes: Resizes,
@@ -74,6 +79,9 @@ impl Volume {
             connection: OnceLock::new(),
             device: OnceLock::new(),
             files: OpenFiles::default(),
+            gate: Gate::default(),
+            uses: Uses::default(),
+            raises: Raises::default(),
             lanes: Lanes::default(),
             directories: Directories::default(),
             padding: Padding::default(),

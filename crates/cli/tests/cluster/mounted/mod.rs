@@ -5,6 +5,7 @@ mod applications;
 mod buffers;
 mod coherence;
 mod endings;
+mod gate;
 mod growth;
 mod hoarders;
 mod hostile_callers;

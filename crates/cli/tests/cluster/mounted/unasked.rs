@@ -2,12 +2,10 @@
 
 use std::ffi::CString;
 use std::fs::{self, File, Permissions};
-use std::io::{Seek, SeekFrom, Write};
+use std::io::Write;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::PathBuf;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,7 +13,7 @@ use harness::{Node, wait_until};
 use rustix::fs::{AtFlags, Mode, OFlags, openat, syncfs, unlinkat};
 
 use super::trouble::freeze;
-use super::{HEALTHY, directories, files, launch, on_both, open, shell, succeed, syscalls};
+use super::{directories, launch, on_both, open, shell, succeed, syscalls};
 use crate::fixture::{BINARY, Running};
 
 #[test]
@@ -130,50 +128,6 @@ fn known_bug_d12_getcwd_gives_the_old_path_after_another_mount_moves_the_directo
     let script = r#"mv "$1/old" "$1/new"; readlink /proc/$$/cwd"#;
     let path = succeed(shell(script, &[&there]).current_dir(here.join("old")));
     assert!(path.ends_with("/new\n"), "D12: the working directory has its old path");
-}
-
-#[test]
-#[should_panic(expected = "D13: a read missed a write that had returned")]
-fn known_bug_d13_libaio_reads_nothing_beyond_the_size_that_the_kernel_keeps() {
-    let [here, there] = files("unasked-read");
-    here.write_all_at(b"new", 0).unwrap();
-    let seen = syscalls::read_asynchronously(&there, 0).unwrap();
-    assert_eq!(seen, b"new", "D13: a read missed a write that had returned");
-}
-
-/// The splice's read is answered short, and the size rises before the kernel has taken that answer.
-fn a_first_splice_gives_zeros(paths: [PathBuf; 2], rounds: usize) -> bool {
-    let (writer, done) = (open(&paths[0]), AtomicBool::new(false));
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            while !done.load(Relaxed) {
-                writer.set_len(0).unwrap();
-                (0..30).for_each(|nth| writer.write_all_at(&[1; 100], nth * 100).unwrap());
-            }
-        });
-        for _ in 0..3 {
-            scope.spawn(|| {
-                let mut file = File::open(&paths[1]).unwrap();
-                while !done.load(Relaxed) {
-                    file.seek(SeekFrom::End(0)).unwrap();
-                }
-            });
-        }
-        let has_zeros = |_| {
-            let bytes = syscalls::read_by_sendfile(&File::open(&paths[1]).unwrap()).unwrap_or_default();
-            bytes.contains(&0)
-        };
-        let has_zeros = (0..rounds).any(has_zeros);
-        done.store(true, Relaxed);
-        has_zeros
-    })
-}
-
-#[test]
-#[should_panic(expected = "K1: a first splice gave zeros")]
-fn known_bug_k1_a_first_splice_can_give_zeros_beside_a_seek() {
-    let paths = on_both(&HEALTHY, "spliced-zeros");
-    assert!(!a_first_splice_gives_zeros(paths, 20_000), "K1: a first splice gave zeros");
 }
 
 #[test]

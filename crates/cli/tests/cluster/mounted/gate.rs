@@ -1,0 +1,222 @@
+//! Reads that the kernel would answer from its own size or pages, and that root's mount has it hold first.
+
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc;
+use std::thread;
+
+use harness::{Node, wait_until};
+
+use super::odd_mounts::OddMount;
+use super::{HEALTHY, errno, files, launch, noise, on_both, open, shell, succeed, syscalls};
+
+type Reader = fn(&File) -> io::Result<Vec<u8>>;
+
+/// Each reads the start of a file.
+const READERS: [(&str, Reader); 3] = [
+    ("libaio", |file| syscalls::read_asynchronously(file, 0)),
+    ("sendfile", syscalls::read_by_sendfile),
+    ("splice", syscalls::read_by_splice),
+];
+
+/// One name on the healthy cluster's first mount, and on another.
+fn beside(mount: &OddMount, name: &str) -> [PathBuf; 2] {
+    [HEALTHY.mount_points()[0].join(name), mount.join(name)]
+}
+
+/// The readers that miss a file's first bytes, which are written after it was opened.
+fn missing_growth(paths: impl Fn(&str) -> [PathBuf; 2]) -> Vec<&'static str> {
+    let misses = |(name, read): &(&str, Reader)| {
+        let [here, there] = paths(name).map(|path| open(&path));
+        assert_eq!(read(&there).unwrap(), b"");
+        here.write_all_at(b"new", 0).unwrap();
+        read(&there).unwrap() != b"new"
+    };
+    READERS.into_iter().filter(misses).map(|(name, _)| name).collect()
+}
+
+/// The readers that give the bytes which a mapping has read, after they were overwritten.
+fn missing_overwrite(paths: impl Fn(&str) -> [PathBuf; 2]) -> Vec<&'static str> {
+    let misses = |(name, read): &(&str, Reader)| {
+        let [here, there] = paths(name).map(|path| open(&path));
+        there.write_all_at(b"old", 0).unwrap();
+        syscalls::with_map(&there, 3, libc::MAP_PRIVATE, |mapped| assert_eq!(mapped, b"old")).unwrap();
+        here.write_all_at(b"new", 0).unwrap();
+        read(&there).unwrap() != b"new"
+    };
+    READERS.into_iter().filter(misses).map(|(name, _)| name).collect()
+}
+
+#[test]
+fn as_root_a_read_that_starts_at_the_old_end_sees_another_mounts_write() {
+    assert_eq!(missing_growth(|name| on_both(&HEALTHY, &format!("grown-{name}"))), [""; 0]);
+}
+
+#[test]
+fn as_root_a_splice_takes_no_old_page_from_a_mapping() {
+    assert_eq!(missing_overwrite(|name| on_both(&HEALTHY, &format!("mapped-{name}"))), [""; 0]);
+}
+
+#[test]
+fn as_root_the_reads_of_unseen_callers_see_another_mounts_writes() {
+    let blind = OddMount::blind(&HEALTHY);
+    assert_eq!(missing_growth(|name| beside(&blind, &format!("unseen-grown-{name}"))), [""; 0]);
+    assert_eq!(missing_overwrite(|name| beside(&blind, &format!("unseen-mapped-{name}"))), [""; 0]);
+}
+
+#[test]
+fn as_root_libaio_follows_a_growing_file_on_each_lane_while_others_stat_it() {
+    let ([here, there], done) = (on_both(&HEALTHY, "followed"), AtomicBool::new(false));
+    let writer = open(&here);
+    let lanes = [0; 2].map(|_| thread::scope(|scope| scope.spawn(|| open(&there)).join().unwrap()));
+    let is_missed = |&offset: &u64| {
+        let bytes = noise(10);
+        writer.write_all_at(&bytes, offset).unwrap();
+        lanes.iter().any(|lane| syscalls::read_asynchronously(lane, offset as i64).unwrap() != bytes)
+    };
+    let missed = thread::scope(|scope| {
+        for lane in &lanes {
+            scope.spawn(|| {
+                while !done.load(Relaxed) {
+                    lane.metadata().unwrap();
+                }
+            });
+        }
+        let missed = scope.spawn(|| Vec::from_iter((0..1000).step_by(10).filter(is_missed))).join();
+        done.store(true, Relaxed);
+        missed.unwrap()
+    });
+    assert_eq!(missed, [0; 0]);
+}
+
+#[test]
+fn as_root_a_read_waits_for_a_mount_that_was_paused_through_the_write() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file").map(|path| open(&path));
+    cluster.pause(Node::Mount(1)).unwrap();
+    here.write_all_at(b"new", 0).unwrap();
+    let (introduce, introduced) = mpsc::channel();
+    let seen = thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            introduce.send(syscalls::this_thread()).unwrap();
+            syscalls::read_asynchronously(&there, 0).unwrap()
+        });
+        let shown = format!("/proc/{}/syscall", introduced.recv().unwrap());
+        let is_held = || {
+            fs::read_to_string(&shown).is_ok_and(|it| it.starts_with(&format!("{} ", libc::SYS_io_submit)))
+        };
+        wait_until("the read to wait or end", || Ok(is_held() || reader.is_finished())).unwrap();
+        cluster.resume(Node::Mount(1));
+        reader.join().unwrap()
+    });
+    assert_eq!(seen, b"new");
+}
+
+#[test]
+fn as_root_a_copy_that_the_kernel_has_cut_off_at_the_old_end_is_refused_once() {
+    let ([here, there], [copy, target]) = (files("cut-off"), files("cut-off-copy"));
+    let at_position = || rustix::fs::copy_file_range(&there, None, &target, None, 100);
+    let at_offset = |mut offset| rustix::fs::copy_file_range(&there, Some(&mut offset), &target, None, 100);
+    assert_eq!(at_position(), Ok(0));
+    here.write_all_at(b"one", 0).unwrap();
+    assert_eq!([0; 3].map(|_| at_position()), [Err(rustix::io::Errno::PERM), Ok(3), Ok(0)]);
+    there.metadata().unwrap();
+    here.write_all_at(b"two", 3).unwrap();
+    assert_eq!([3, 3].map(at_offset), [Err(rustix::io::Errno::PERM), Ok(3)]);
+    here.write_all_at(b"!", 6).unwrap();
+    assert_eq!([6, 6, 7].map(at_offset), [Err(rustix::io::Errno::TXTBSY), Ok(1), Ok(0)]);
+    assert_eq!(io::read_to_string(copy).unwrap(), "onetwo!");
+}
+
+#[test]
+fn as_root_a_running_program_cannot_be_written_nor_one_run_that_is_open_for_writing() {
+    let [program, _] = on_both(&HEALTHY, "cat");
+    // By another process, because this one's children would inherit the descriptor for a moment.
+    succeed(&mut shell(r#"cp /bin/cat "$1""#, &[&program]));
+    let mut running = Command::new(&program).stdin(Stdio::piped()).spawn().unwrap();
+    assert_eq!(errno(File::create(&program)), Some(libc::ETXTBSY));
+    assert_eq!(errno(syscalls::truncate(&program, 0)), Some(libc::ETXTBSY));
+    assert!(running.wait().unwrap().success());
+    let _writer = open(&program);
+    assert_eq!(errno(Command::new(&program).arg("/dev/null").status()), Some(libc::ETXTBSY));
+}
+
+/// The splice's read is answered short, and the size rises before the kernel has taken that answer.
+fn a_first_splice_gives_zeros(paths: [PathBuf; 2], rounds: usize) -> bool {
+    let (writer, done) = (open(&paths[0]), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                writer.set_len(0).unwrap();
+                (0..30).for_each(|nth| writer.write_all_at(&[1; 100], nth * 100).unwrap());
+            }
+        });
+        for _ in 0..3 {
+            scope.spawn(|| {
+                let mut file = File::open(&paths[1]).unwrap();
+                while !done.load(Relaxed) {
+                    file.seek(SeekFrom::End(0)).unwrap();
+                }
+            });
+        }
+        let has_zeros = |_| {
+            let bytes = syscalls::read_by_sendfile(&File::open(&paths[1]).unwrap()).unwrap_or_default();
+            bytes.contains(&0)
+        };
+        let has_zeros = (0..rounds).any(has_zeros);
+        done.store(true, Relaxed);
+        has_zeros
+    })
+}
+
+#[test]
+fn as_root_a_first_splice_gives_no_zeros_beside_a_seek() {
+    assert!(!a_first_splice_gives_zeros(on_both(&HEALTHY, "no-zeros"), 1000));
+}
+
+#[test]
+#[should_panic(expected = "K1: a first splice gave zeros")]
+fn known_bug_k1_as_root_an_unseen_callers_splice_can_give_zeros_beside_a_seek() {
+    let blind = OddMount::blind(&HEALTHY);
+    assert!(
+        !a_first_splice_gives_zeros(beside(&blind, "unseen-zeros"), 20_000),
+        "K1: a first splice gave zeros"
+    );
+}
+
+#[test]
+#[should_panic(expected = "D13: a mapping missed a write that had returned")]
+fn known_bug_d13_a_mapping_keeps_a_page_that_another_mount_has_overwritten() {
+    let [here, there] = files("stale-mapping");
+    there.write_all_at(b"old", 0).unwrap();
+    let look = |mapped: &mut [u8]| {
+        assert_eq!(mapped, b"old");
+        here.write_all_at(b"new", 0).unwrap();
+        assert_eq!(mapped, b"new", "D13: a mapping missed a write that had returned");
+    };
+    syscalls::with_map(&there, 3, libc::MAP_PRIVATE, look).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "D13: a read missed a write that had returned")]
+fn known_bug_d13_without_the_gate_reads_stop_at_the_size_that_the_kernel_keeps() {
+    let cluster = launch(&["--no-read-gate"]);
+    let missing = missing_growth(|name| on_both(&cluster, name));
+    assert!(missing.is_empty(), "D13: a read missed a write that had returned");
+}
+
+#[test]
+fn without_the_gate_a_splice_misses_nothing_after_the_first() {
+    let cluster = launch(&["--no-read-gate"]);
+    for (name, read) in &READERS[1..] {
+        let [here, there] = on_both(&cluster, name).map(|path| open(&path));
+        there.write_all_at(b"first", 0).unwrap();
+        assert_eq!(read(&there).unwrap(), b"first");
+        here.write_all_at(b"the second", 0).unwrap();
+        assert_eq!(read(&there).unwrap(), b"the second");
+    }
+}
