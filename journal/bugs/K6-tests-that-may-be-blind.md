@@ -1,6 +1,6 @@
 # K6. Some tests excused too much, or may have gone blind
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -26,14 +26,18 @@ The report did not name the three scenarios. These four restart a server in the 
 
 So none was changed. The model's configurations need no fix, only time. [Its README](../../model/README.md#the-last-results) says which have been run.
 
-## What is left
+A review then found four more that were too wide.
 
-The simulator excuses an error for lost buffered writes by any fitting fault since that node first wrote the file, even once the file has been emptied
-(`known_bug_k6_…` in `sim/src/excuses.rs`). Narrowing that was not tried. Most of the model's configurations have not been run together since its rules changed.
+| excuse | now |
+|---|---|
+| An error for lost buffered writes, by any fitting fault since that node first wrote the file | Only writes since that node's last good sync, or since the file was last emptied, count. Another node's emptying counts unless a fault may have kept this one from reading. |
+| A killed truncate, for any call on its file | Never for a read or a size. |
+| Any error after an aborted connection, for a write that need not have been buffered | `ECONNABORTED`, and the disjoint write is shown to be buffered. |
+| The soak restarted a buffered mount after every long freeze | Only if the mount has logged a loss. |
 
 ## Test
 
-`a_crash_while_a_spill_is_announced_holds_up_nothing_and_hides_no_later_write`, in `sim/src/doubts.rs`.
+`a_crash_while_a_spill_is_announced_holds_up_nothing_and_hides_no_later_write`, in `sim/src/doubts.rs`, and the tests of `sim/src/excuses.rs`.
 
 ## Cost
 

@@ -46,6 +46,8 @@ pub(crate) struct FailedCall<'a> {
     pub(crate) error: &'a Error,
     /// Whether it takes up space. Reads, deletes and truncates that shorten must work on a full disk.
     pub(crate) needs_space: bool,
+    /// Whether it is a read or a size. A bar holds up neither.
+    pub(crate) only_looks: bool,
     pub(crate) machine: &'a Arc<str>,
     /// Its number in the history.
     pub(crate) client: u32,
@@ -119,11 +121,39 @@ impl Excuses {
                 .is_some_and(|(file, _)| has_unfinished_write(history, file, range.start, call.began, plan)),
             Error::Refused(Refusal::LockLost) => self.may_have_lost_a_lock(call.machine, call.began),
             Error::Refused(Refusal::Forgotten) => met(&Target::History),
-            Error::Lost(file) => first_write(history, call.client, file.0, 0).is_some_and(|since| {
-                plan.buffered && self.may_have_failed_a_write(call.machine, since, plan)
-            }),
+            Error::Lost(file) => self
+                .first_unsaved_write(history, (call.client, call.machine), file.0, call.began, plan)
+                .is_some_and(|since| self.may_have_failed_a_write(call.machine, since, plan)),
             _ => false,
         }
+    }
+
+    /// When a client began the oldest buffered write to a file whose loss it may still remember `at` that time.
+    ///
+    /// A good sync on that client ends the memory, and so does emptying the file. If another client has emptied it, this
+    /// one finds that out by a read, which a fault can keep from succeeding.
+    pub(crate) fn first_unsaved_write(
+        &self,
+        history: &History,
+        (client, machine): (u32, &Arc<str>),
+        file: u64,
+        at: Duration,
+        plan: &Plan,
+    ) -> Option<Duration> {
+        let hindrances = [Target::Daemons, Target::Client(machine.clone())];
+        let can_read =
+            !plan.is_sluggish() && hindrances.iter().all(|it| self.disturbed_for(it, at).is_none());
+        let ends_losses = |event: &&Event| {
+            let is_own = event.client == client;
+            let is_fit = event.call == Call::Sync { file } && is_own
+                || event.call == Call::Truncate { file, size: 0 } && (is_own || can_read);
+            is_fit && event.outcome == checker::Outcome::Done && Duration::from_nanos(event.end) < at
+        };
+        let ended = history.events().iter().rfind(ends_losses).map_or(0, |event| event.start);
+        let mut own = history.events().iter().filter(|event| event.client == client && event.end >= ended);
+        let first =
+            own.find(|event| matches!(event.call, Call::Write { file: written, .. } if written == file));
+        first.filter(|_| plan.buffered).map(|first| Duration::from_nanos(first.start))
     }
 
     /// Whether a write that a client sent in the background after `since` may have failed, with no call to say so.
@@ -177,10 +207,10 @@ impl Excuses {
     fn has_stuck_change(&self, file: u64, call: &FailedCall, history: &History) -> bool {
         let began = call.began.as_nanos() as u64;
         let stuck = history.failures().filter(|event| {
-            // A truncate that is killed leaves its bar for 2 s, which also holds up the calls that began before it.
+            // A truncate that is killed leaves its bar for 2 s, which also holds up the changes that began before it.
             let has_left_a_bar = matches!(event.call, Call::Truncate { .. })
                 && matches!(&event.outcome, checker::Outcome::Failed(why) if why == KILLED);
-            (event.start < began || has_left_a_bar)
+            (if has_left_a_bar { !call.only_looks } else { event.start < began })
                 && event.end.saturating_add(AFTERMATH.as_nanos() as u64) >= began
         });
         stuck.into_iter().any(|event| match event.call {
@@ -190,14 +220,6 @@ impl Excuses {
             _ => false,
         })
     }
-}
-
-/// When a client began its first write to a file, among those that had not ended by `since`.
-pub(crate) fn first_write(history: &History, client: u32, file: u64, since: u64) -> Option<Duration> {
-    let mut own = history.events().iter().filter(|event| event.client == client && event.end >= since);
-    let first =
-        own.find(|event| matches!(event.call, Call::Write { file: written, .. } if written == file))?;
-    Some(Duration::from_nanos(first.start))
 }
 
 /// Whether a write to this byte has not succeeded, and the byte was neither written again nor cut off before `now`.
@@ -232,28 +254,48 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "K6: a loss is excused after the file was emptied")]
-    fn known_bug_k6_the_excuse_for_lost_writes_ends_when_the_file_is_emptied() {
+    const WRITE: Call = Call::Write { file: 1, offset: 0, len: 1, stamp: checker::Stamp(1) };
+
+    /// Whether an error of client 0 is excused, if a disk was full after its write and these calls came long after that.
+    fn is_excused(error: Error, only_looks: bool, calls: &[(u32, Call, Outcome)]) -> bool {
         let run = simhost::run(0, Tracing::Off, async |world| {
-            let plan = Plan { buffered: true, ..Plan::quiet(&world.dice().fork(), "2+2", 5) };
+            let quiet = Plan::quiet(&world.dice().fork(), "2+2", 5);
+            let plan = Plan { buffered: true, deadline: Duration::from_secs(2), ..quiet };
             let (excuses, mut history) = (Excuses::new(&world), History::default());
-            let mut record = |call| {
+            let mut record = |(client, call, outcome)| {
                 let now = world.elapsed().as_nanos() as u64;
-                let ticket = history.begin(0, now, call);
-                history.finish(ticket, now + 1, Outcome::Done);
+                let ticket = history.begin(client, now, call);
+                history.finish(ticket, now + 1, outcome);
             };
-            record(Call::Write { file: 1, offset: 0, len: 1, stamp: checker::Stamp(1) });
+            record((0, WRITE, Outcome::Done));
             drop(excuses.disturb(Target::Space));
             tokio::time::sleep(AFTERMATH * 2).await;
-            record(Call::Truncate { file: 1, size: 0 });
-            tokio::time::sleep(AFTERMATH).await;
-            let (error, machine, began) =
-                (&Error::Lost(protocol::FileId(1)), &"client0".into(), world.elapsed());
-            let call =
-                FailedCall { error, needs_space: false, machine, client: 0, began, open: Some((1, began)) };
+            calls.iter().cloned().for_each(record);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let (error, machine, began) = (&error, &"client0".into(), world.elapsed());
+            let open = Some((1, began));
+            let call = FailedCall { error, needs_space: false, only_looks, machine, client: 0, began, open };
             excuses.cover(&call, &plan, &history)
         });
-        assert!(!run.outcome.expect("it runs"), "K6: a loss is excused after the file was emptied");
+        run.outcome.expect("it runs")
+    }
+
+    #[test]
+    fn the_excuse_for_lost_writes_ends_when_the_file_is_emptied_or_that_client_syncs_it() {
+        let is_excused_after = |client, call| {
+            is_excused(Error::Lost(protocol::FileId(1)), true, &[(client, call, Outcome::Done)])
+        };
+        assert!(!is_excused_after(0, Call::Truncate { file: 1, size: 0 }));
+        assert!(!is_excused_after(1, Call::Truncate { file: 1, size: 0 }));
+        assert!(!is_excused_after(0, Call::Sync { file: 1 }));
+        assert!(is_excused_after(1, Call::Sync { file: 1 }));
+        assert!(is_excused_after(0, Call::Truncate { file: 1, size: 1 }));
+    }
+
+    #[test]
+    fn a_killed_truncate_excuses_no_read_or_size() {
+        let killed = [(1, Call::Truncate { file: 1, size: 0 }, Outcome::Failed(KILLED.into()))];
+        assert!(is_excused(Error::Unavailable, false, &killed));
+        assert!(!is_excused(Error::Unavailable, true, &killed));
     }
 }

@@ -485,14 +485,22 @@ impl Worker {
     async fn judged<T>(&self, what: &str, work: impl Future<Output = client::Result<T>>) -> Option<T> {
         let began = self.workload.0.world.elapsed();
         let result = work.await;
-        let judge = |error: &Error| self.judge(&mut self.workload.0.ledger.lock(), what, true, began, error);
+        let judge = |error: &Error| self.judge(&mut self.workload.0.ledger.lock(), what, None, began, error);
         result.inspect_err(judge).ok()
     }
 
-    fn judge(&self, ledger: &mut Ledger, what: &str, needs_space: bool, began: Duration, error: &Error) {
+    fn judge(&self, ledger: &mut Ledger, what: &str, call: Option<&Call>, began: Duration, error: &Error) {
+        let needs_space = match call {
+            Some(Call::Truncate { size, .. }) => {
+                *size > 0 && matches!(error, Error::Refused(Refusal::ServersFull))
+            }
+            Some(Call::Read { .. } | Call::Stat { .. } | Call::Lookup { .. } | Call::Unlink { .. }) => false,
+            _ => true,
+        };
+        let only_looks = matches!(call, Some(Call::Read { .. } | Call::Stat { .. }));
         let machine = &ledger.clients[self.number as usize];
         let open = self.file().map(|(_, file)| (file, self.opened.min(began)));
-        let call = FailedCall { error, needs_space, machine, client: self.number, began, open };
+        let call = FailedCall { error, needs_space, only_looks, machine, client: self.number, began, open };
         if !self.workload.0.excuses.cover(&call, &self.workload.0.plan, &ledger.history) {
             ledger.complain(format!("{what} failed on {machine} without excuse: {error}"));
         }
@@ -530,20 +538,8 @@ impl Worker {
                 Call::Lookup { .. } | Call::Rename { .. } | Call::Unlink { .. },
             ) => Outcome::NotFound,
             (Err(error), _) => {
-                let began =
-                    self.first_buffered_write(&ledger.history, &call).map_or(began, |first| first.min(began));
-                let needs_space = matches!(
-                    call,
-                    Call::Write { .. }
-                        | Call::Sync { .. }
-                        | Call::Allocate { .. }
-                        | Call::Create { .. }
-                        | Call::Rename { .. }
-                ) || matches!(
-                    (&call, error),
-                    (Call::Truncate { size: 1.., .. }, Error::Refused(Refusal::ServersFull))
-                );
-                self.judge(&mut ledger, &call.to_string(), needs_space, began, error);
+                let began = self.first_buffered_write(&ledger, &call).map_or(began, |first| first.min(began));
+                self.judge(&mut ledger, &call.to_string(), Some(&call), began, error);
                 Outcome::Failed(error.to_string())
             }
         };

@@ -19,6 +19,8 @@ const DISK: u64 = 4 << 30;
 const BETWEEN_VERDICTS: Duration = Duration::from_secs(180);
 /// A mount that is frozen for less than this keeps its lease.
 const SHORTEST_LAPSE: Duration = Duration::from_secs(10);
+/// What a mount logs when it loses buffered writes.
+const LOSS: &str = "the file lacks buffered writes";
 
 /// How a soak goes.
 #[derive(Clone, Copy, Debug)]
@@ -127,10 +129,12 @@ impl Fault {
             Fault::KillSeveral(nodes) => outage(trial, &nodes),
             Fault::KillMount(node) => on_a_client(trial, |trial| outage(trial, &[node])),
             Fault::FreezeMount(node) => on_a_client(trial, |trial| {
+                let losses = || trial.cluster.log(node).matches(LOSS).count();
+                let earlier_losses = losses();
                 freeze(trial, node)?;
-                if trial.is_buffered() && length >= SHORTEST_LAPSE {
+                trial.await_recovery()?;
+                if length >= SHORTEST_LAPSE && losses() > earlier_losses {
                     // A mount that has lost writes refuses to sync or read them until it is started again.
-                    trial.await_recovery()?;
                     trial.cluster.kill(node)?;
                     trial.cluster.start(node)?;
                 }

@@ -3,12 +3,11 @@
 
 use std::time::Duration;
 
-use checker::{Call, Caller, Event, History, Outcome, Summary, View, Violation};
+use checker::{Call, Caller, Event, Summary, View, Violation};
 use client::namespace::Access;
 use simhost::Dice;
 
-use super::{Deed, Worker, Workload, done};
-use crate::excuses::first_write;
+use super::{Deed, Ledger, Worker, Workload, done};
 
 impl Workload {
     /// Judges the history by the contract that the plan's files have.
@@ -82,18 +81,14 @@ impl Worker {
         Some(reader)
     }
 
-    /// When this node began the oldest write whose loss the call could report. A sync that succeeded before this descriptor
-    /// was opened shows that nothing older was left to report.
-    pub(super) fn first_buffered_write(&self, history: &History, call: &Call) -> Option<Duration> {
+    /// When this node began the oldest write whose loss the call could report. A descriptor reports none that had ended
+    /// before it was opened.
+    pub(super) fn first_buffered_write(&self, ledger: &Ledger, call: &Call) -> Option<Duration> {
         let (Call::Write { file, .. } | Call::Sync { file } | Call::Allocate { file, .. }) = *call else {
             return None;
         };
-        let is_earlier_sync = |event: &&Event| {
-            (event.client, &event.call, &event.outcome) == (self.number, &Call::Sync { file }, &Outcome::Done)
-                && Duration::from_nanos(event.end) < self.opened
-        };
-        let synced = history.events().iter().rfind(is_earlier_sync).map_or(0, |sync| sync.start);
-        first_write(history, self.number, file, synced).filter(|_| self.workload.0.plan.buffered)
+        let (client, workload) = ((self.number, &ledger.clients[self.number as usize]), &self.workload);
+        workload.excuses().first_unsaved_write(&ledger.history, client, file, self.opened, &workload.0.plan)
     }
 
     /// Who this worker is. Whether its node may lose its buffer is known only with hindsight.

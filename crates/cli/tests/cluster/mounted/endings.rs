@@ -14,9 +14,9 @@ use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::stalls::{go_on, start_caller};
-use super::syscalls::this_thread;
+use super::syscalls::{this_thread, wait_until_in};
 use super::trouble::{freeze, servers, thaw};
-use super::{launch, noise, on_both, open};
+use super::{errno, launch, noise, on_both, open};
 
 /// Ends the first mount's connection, as `umount -f` does. A file must be open, so that it stays mounted.
 fn abort(cluster: &Cluster) {
@@ -28,14 +28,35 @@ fn await_earlier_requests(file: &File) {
     assert_eq!(fgetxattr(file, "security.none", &mut [0; 0]), Err(Errno::OPNOTSUPP));
 }
 
+/// A permit may be offered some time after the open. Only a buffered write returns while the servers are frozen.
+fn await_buffering(cluster: &Cluster, file: &File) {
+    let is_buffered = || {
+        freeze(cluster);
+        thread::scope(|scope| {
+            let (done, has_returned) = mpsc::channel();
+            scope.spawn(move || file.write_all_at(b"first", 0).map(|()| done.send(())).unwrap());
+            let has_returned = has_returned.recv_timeout(Duration::from_secs(1)).is_ok();
+            thaw(cluster);
+            has_returned
+        })
+    };
+    wait_until("a permit to buffer", || Ok(is_buffered())).unwrap();
+    file.sync_all().unwrap();
+}
+
 /// The first mount loses its connection with an overwrite in hand, which it has buffered or else is still working on.
 /// It goes on only once the second mount has written the same bytes.
-fn assert_later_write_outlasts_an_abort(flag: &str, how: i32) {
+fn assert_later_write_outlasts_an_abort(flag: &str, is_buffered: bool) {
+    let (how, last_call) =
+        if is_buffered { (0, libc::SYS_fsync) } else { (libc::O_SYNC, libc::SYS_pwrite64) };
     let cluster = launch(&[flag]);
     let paths = on_both(&cluster, "file");
     fs::write(&paths[1], "first").unwrap();
     let there = File::options().write(true).open(&paths[1]).unwrap();
     let here = &File::options().write(true).custom_flags(how).open(&paths[0]).unwrap();
+    if is_buffered {
+        await_buffering(&cluster, here);
+    }
     let other = open(&on_both(&cluster, "other")[0]);
     other.write_all_at(b"x", 0).unwrap();
     freeze(&cluster);
@@ -49,14 +70,11 @@ fn assert_later_write_outlasts_an_abort(flag: &str, how: i32) {
             started.send(this_thread()).unwrap();
             here.write_all_at(b"stale", 0).and_then(|()| here.sync_all())
         });
-        let place = format!("/proc/{}/syscall", writer.recv().unwrap());
-        let calls = [libc::SYS_pwrite64, libc::SYS_fsync].map(|call| format!("{call} "));
-        let is_waiting = |doing: String| calls.iter().any(|call| doing.starts_with(call));
-        wait_until("a write to wait", || Ok(fs::read_to_string(&place).is_ok_and(is_waiting))).unwrap();
+        wait_until_in(last_call, writer.recv().unwrap());
         await_earlier_requests(&other);
         cluster.pause(Node::Mount(0)).unwrap();
         abort(&cluster);
-        write.join().unwrap().unwrap_err();
+        assert_eq!(errno(write.join().unwrap()), Some(libc::ECONNABORTED));
     });
     servers(&cluster).for_each(|server| cluster.start(server).unwrap());
     there.write_all_at(b"fresh", 0).unwrap();
@@ -68,12 +86,12 @@ fn assert_later_write_outlasts_an_abort(flag: &str, how: i32) {
 
 #[test]
 fn as_root_a_write_that_failed_with_its_connection_does_not_land_over_a_later_one() {
-    assert_later_write_outlasts_an_abort("--buffered", libc::O_SYNC);
+    assert_later_write_outlasts_an_abort("--buffered", false);
 }
 
 #[test]
 fn as_root_a_disjoint_buffer_that_has_lost_its_connection_does_not_land_over_a_later_write() {
-    assert_later_write_outlasts_an_abort("--disjoint", 0);
+    assert_later_write_outlasts_an_abort("--disjoint", true);
 }
 
 /// The mount reads the rest of a large append from its caller's memory, and so becomes its own caller. Returns
