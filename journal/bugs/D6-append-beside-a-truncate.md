@@ -23,11 +23,15 @@ A review found three holes in that, which are closed too.
 - An append that heard of a later generation heard of nothing else, so it could land below the late record of a dead writer whose clock was ahead.
   See [L3](L3-dead-write-replaces-later-one.md).
 
+An append that is held up for some seconds can find its chunk compacted in a later generation, where no member may store it. It succeeds if a cut covers its offset. At first it asked for the size
+instead, and so failed with `EIO` if the file had been emptied and then written again.
+
 ## Test
 
 `an_append_beside_a_truncate_lands_before_it_or_after_it_and_leaves_no_hole`, in `node/tests/service/late_truncates.rs`, and
-`node/tests/service/buffered_truncates.rs`.
+`an_append_that_is_held_up_while_…` beside it, and `node/tests/service/buffered_truncates.rs`.
 
 ## Cost
 
-No more rounds. A file that is opened under a bar is not buffered until the bar has ended. An append gives EIO if it is held up while the file is truncated to beyond its offset and its chunk is then compacted.
+No more rounds. A file that is opened under a bar is not buffered until the bar has ended. An append gives EIO if a fault holds it up while the file is truncated to *beyond* its offset and its chunk is then compacted.
+Its bytes belong beneath later writes, which the compaction has merged with holes, and it cannot start again at the new end, because they may have landed and been read.

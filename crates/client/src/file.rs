@@ -236,7 +236,7 @@ impl File {
     pub(crate) async fn write_at_end(&self, bytes: &[u8]) -> Result<u64> {
         let Reach { generation, end } = self.reach_past_bars().await?;
         match self.write_pinned(end, bytes, Some(generation)).await {
-            Err(Error::Overtaken) if self.measure().await?.size <= end => Ok(end),
+            Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => Ok(end),
             outcome => outcome.map(|()| end),
         }
     }
@@ -365,9 +365,9 @@ impl File {
         }
     }
 
-    /// The generation that the last truncate to nothing began.
-    pub(crate) async fn emptied_in(&self) -> Result<Generation> {
-        Ok(self.without_descriptor().read_pieces(0, &mut [0], None).await?.emptied_in)
+    /// The generation that was begun by the last truncate to `offset` bytes or fewer.
+    pub(crate) async fn cut_off_in(&self, offset: u64) -> Result<Generation> {
+        Ok(self.without_descriptor().read_pieces(offset, &mut [0], None).await?.cut_off_in)
     }
 
     /// The size, as the storage servers have it now.

@@ -40,8 +40,8 @@ pub(crate) struct Coverage {
     pub(crate) generation: Generation,
     /// The least that this was in any one lookup, if the range took several.
     pub(crate) oldest_generation: Option<Generation>,
-    /// The generation of the newest cut that emptied the file, if the range includes the file's first byte.
-    pub(crate) emptied_in: Generation,
+    /// The generation of the newest cut that covers the first byte of some piece.
+    pub(crate) cut_off_in: Generation,
     /// From the first hole's file offset to the last one's end. Holes were filled with zeros.
     pub(crate) holes: Option<Range<u64>>,
     /// The file offsets of the first of those holes that must not be given for zeros: see [`protocol::Unwritten`].
@@ -67,7 +67,7 @@ impl Coverage {
     /// Takes in another piece's records, holes and generations.
     pub(crate) fn include(&mut self, other: Self) {
         self.records += other.records;
-        self.emptied_in = self.emptied_in.max(other.emptied_in);
+        self.cut_off_in = self.cut_off_in.max(other.cut_off_in);
         other.holes.into_iter().for_each(|holes| self.note_holes(holes));
         other.unwritten.into_iter().for_each(|span| self.note_unwritten(span));
         self.note_generation(other.generation);
@@ -173,8 +173,9 @@ impl Reading<'_> {
         let out = &mut out[(start - self.piece.range.start) as usize..];
         self.assemble(&plan, &answers, start, out).await?;
         self.note_coverage(&plan, start, out, coverage);
-        let emptying = answers.values().flat_map(|(found, _)| &found.cuts).filter(|cut| cut.from == 0);
-        coverage.emptied_in = emptying.map(|cut| cut.generation).fold(coverage.emptied_in, Generation::max);
+        let first_byte = self.piece.in_file().start;
+        let cuts = answers.values().flat_map(|(found, _)| &found.cuts).filter(|cut| cut.from <= first_byte);
+        coverage.cut_off_in = cuts.map(|cut| cut.generation).fold(coverage.cut_off_in, Generation::max);
         Ok(plan.end)
     }
 

@@ -279,7 +279,7 @@ impl Buffer {
     /// Forgets the losses if another client has emptied the file since, as a job does that starts again elsewhere.
     pub(super) async fn review_losses(&self, file: &File) {
         if self.is_spoilt()
-            && let Ok(Ok(generation)) = Box::pin(timeout(REVIEW_TIME_MAX, file.emptied_in())).await
+            && let Ok(Ok(generation)) = Box::pin(timeout(REVIEW_TIME_MAX, file.cut_off_in(0))).await
         {
             self.state.lock().losses.note_emptied_in(generation);
         }
