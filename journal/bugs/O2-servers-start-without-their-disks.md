@@ -26,4 +26,7 @@ Once the real disk is back, `status` advises removing the stand-in only when tha
 ## Cost
 
 Now waiting for an operator's `server remove`: a second wiped server in a group with no real spare. On twelve servers at 8+2 that is the fourth whose loss nobody has confirmed. The group is degraded meanwhile.
-A shard is freed a second or two later than before. A shard that is kept is not read from: it is only not destroyed. Heartbeat replies have a new field.
+A shard is freed a second or two later than before. Heartbeat replies have a new field.
+
+A shard that its group no longer names is not read from, and no promise rests on it. A server that may have a needed fragment stays a former, and formers are read. It ceases to be one only when its successor
+has all that it had, when the other members alone can survive a loss, or by a removal. So the shard is a surplus copy, kept for whoever must rescue data by hand after more losses than the code survives.

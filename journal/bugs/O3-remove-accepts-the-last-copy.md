@@ -16,8 +16,7 @@ The server's groups get new epochs, so that every write it took part in must be 
 lack nothing and have heard all the others' news. That is checked on a repeat too. `--force` overrides it: see O6.
 After a restore the service may not know all of a server's groups. The first fix missed that, so plain removal is now refused until every group is reported and confirmed.
 
-Each member's word is its last report. In theory one could be taken for whole on a report from just before it heard of a missed write, beside its peers' from just after.
-That needs m + 1 members out in turn and a link that mends during the check, and 120 seeds that aimed at it did not hit it.
+The first fix also went by each member's last report, which was a bug: see [L43](L43-remove-trusts-a-stale-report.md).
 
 ## Test
 

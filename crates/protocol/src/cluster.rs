@@ -155,6 +155,8 @@ pub struct Heartbeat {
     pub server: ServerId,
     /// This run.
     pub boot: Boot,
+    /// The [`Orders::roll_call`] that it had before it made this report.
+    pub roll_call: u64,
     /// Its disk.
     pub space: Space,
     /// Whether its disk has stopped answering. The service then treats it as a server that is silent.
@@ -315,6 +317,8 @@ pub struct Orders {
     pub capabilities_off: bool,
     /// The groups that no longer name the server, and that can do without the shard that it has kept.
     pub free: Vec<At>,
+    /// The latest roll call. Its next report repeats the number, which shows that it was made after that call.
+    pub roll_call: u64,
 }
 
 /// The tombstones of a run of file ids.

@@ -184,6 +184,38 @@ fn a_server_is_not_removed_while_a_write_cannot_be_decoded_without_it() {
     }
 }
 
+/// The member that missed a write hears of it during the check, and its report of that is held up.
+#[test]
+fn a_server_is_not_removed_on_a_report_from_before_a_member_heard_of_a_write() {
+    for millis in [1600, 2000, 2500, 3000] {
+        passes(2, plan("2+2", 9), async |cluster, workload| {
+            // With an empty log, that member owes the others no news.
+            let mut worker = workload.worker(cluster).await;
+            worker.create("a", false).await.expect("all is well");
+            sleep(SECOND * 30).await;
+            let all = members_then_spares(cluster, &worker);
+            let (leaver, service) = (row(cluster, &all[1]).await.id, &cluster.with_role(Role::Meta)[0].node);
+            let (behind, others) = (&all[..1], [&all[1..4], &[cluster.world.node("admin")]].concat());
+            set_paths(cluster, false, behind, &others);
+            worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+            sleep(SECOND * 4).await;
+            cluster.world.node("admin").reset_connections(1.0);
+            all[1..3].iter().for_each(Node::power_off);
+            let holders = [1, 2].map(|nth| daemon(cluster, &all[nth]));
+            let outage = join_all(holders.iter().map(|holder| cluster.hold_down(holder, SECOND * 60)));
+            let hear = async {
+                sleep(SECOND * millis / 1000).await;
+                cluster.world.cut(&all[0], service);
+                set_paths(cluster, true, behind, &others);
+                sleep(SECOND * 10).await;
+                cluster.world.mend(&all[0], service);
+            };
+            join(outage, join(hear, assert_not_removable(cluster, leaver))).await;
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn servers_that_start_without_their_disks_in_turn_lose_nothing_that_is_written_meanwhile() {
     for (code, count) in [("4+2", 8), ("2+2", 7), ("1+2", 6)] {

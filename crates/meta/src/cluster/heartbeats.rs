@@ -34,7 +34,7 @@ pub struct Attendance {
     /// When each server last said that its disk hangs, unless it has since said otherwise.
     pub hung: BTreeMap<ServerId, Instant>,
     exchanges: BTreeMap<ServerId, Exchange>,
-    /// Counts roll calls.
+    /// Counts roll calls, from a random number, so that an answer to another leader's is not taken for one.
     roll: u64,
 }
 
@@ -52,7 +52,10 @@ impl Attendance {
     /// Takes in a report, and says whether it may let a group's next step begin.
     pub fn hear(&mut self, report: Arc<Heartbeat>, now: Instant, tuning: &Tuning) -> bool {
         let exchange = self.exchanges.entry(report.server).or_default();
-        exchange.answered = exchange.called;
+        // If the last reply was lost, this may be the same report again.
+        if report.roll_call == exchange.called {
+            exchange.answered = exchange.called;
+        }
         if report.disk_hung {
             // Its pulse is left to age, so that it goes down and is replaced exactly as a dead server is.
             if self.hung.insert(report.server, now).is_none() {
@@ -81,15 +84,15 @@ impl Attendance {
         self.exchanges.get(&server).is_some_and(|exchange| exchange.answered >= roll)
     }
 
-    /// Says whether to reply now with these groups, and if so notes that it is done.
-    fn may_reply(&mut self, server: ServerId, groups: &[Group], overdue: bool) -> bool {
+    /// If it is time to reply with these groups, notes that it is done, and returns the latest roll call.
+    fn may_reply(&mut self, server: ServerId, groups: &[Group], overdue: bool) -> Option<u64> {
         let exchange = self.exchanges.entry(server).or_default();
         let news = groups.iter().any(|group| !exchange.told.contains(&group.at()));
         let reply = overdue || news || exchange.answered < self.roll;
         if reply {
             (exchange.called, exchange.told) = (self.roll, groups.iter().map(Group::at).collect());
         }
-        reply
+        reply.then_some(self.roll)
     }
 }
 
@@ -171,11 +174,13 @@ impl Service {
             !self.leader.peek(history::stamp)?.has_leader_of(&report.seen) || !report.peer_stamps.is_empty();
         loop {
             let groups = news_for(&*self.roster()?, &report);
-            if self.attendance.lock().may_reply(report.server, &groups, overdue) {
+            let reply = self.attendance.lock().may_reply(report.server, &groups, overdue);
+            if let Some(roll_call) = reply {
                 let free = self.steward.lock().dispensable(&report.former_seats);
                 return Ok(Some(Orders {
                     groups,
                     free,
+                    roll_call,
                     capabilities_off: self.roster()?.capabilities_off,
                     ..self.leader.peek(|tables| graves::after(tables, report.graves))?
                 }));
@@ -197,7 +202,8 @@ impl Service {
         let mut absent: Vec<ServerId> = survey.roster.servers.keys().copied().filter(expected).collect();
         let roll = {
             let mut attendance = self.attendance.lock();
-            attendance.roll += 1;
+            attendance.roll =
+                1 + if attendance.roll == 0 { self.leader.host().random() / 2 } else { attendance.roll };
             attendance.roll
         };
         self.summons.send_replace(());

@@ -4,6 +4,7 @@
 //! may have changed, so only the log can say which answer came first.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cluster::{Objection, Retire, Retirement, SeatReport};
@@ -61,6 +62,9 @@ impl Service {
             let mut survey = self.survey()?;
             let is_still_silent = |&id: &ServerId| survey.silence(id) >= survey.now - before.now;
             survey.absent = before.absent.iter().copied().filter(is_still_silent).collect();
+            if check_needless(&survey, leaver).is_ok() {
+                survey = confirmed(&survey, self.call_the_roll().await?);
+            }
             if check_needless(&survey, leaver).is_ok() || survey.now >= deadline {
                 return Ok(survey);
             }
@@ -68,6 +72,27 @@ impl Service {
             sleep(PROOF_POLL).await;
         }
     }
+}
+
+/// A survey whose reports were all made after `earlier`, less what they did not say then too.
+///
+/// A member may report that it lacks nothing, and then hear of a write, and its peer then report that it has told it
+/// everything. So the member's word counts only if it follows the peer's.
+fn confirmed(earlier: &Survey, mut later: Survey) -> Survey {
+    for (&server, pulse) in &mut later.pulses {
+        for report in &mut Arc::make_mut(&mut pulse.report).seats {
+            let before = earlier.live(server).and_then(|pulse| pulse.seat(report.at.group));
+            match before.filter(|before| before.at == report.at && is_witness(before)) {
+                Some(before) => before.uninformed.iter().for_each(|seat| report.uninformed.insert(seat)),
+                None => report.has_marked_earlier = false,
+            }
+        }
+    }
+    later
+}
+
+fn is_witness(report: &SeatReport) -> bool {
+    report.standing == Standing::CaughtUp && !report.fenced && report.has_marked_earlier
 }
 
 /// The command for a request, unless that would lose data or could never finish.
@@ -167,10 +192,7 @@ pub fn check_needless(survey: &Survey, leaver: ServerId) -> Result<(), Objection
 /// every acknowledged write between them. If k of those have all their fragments, and have heard all that the other
 /// witnesses have to tell, then each such write can be decoded from those k.
 fn shortfall(survey: &Survey, group: &Group, leaver: ServerId) -> Option<(usize, usize)> {
-    let is_witness = |report: &&SeatReport| {
-        let is_trusted = report.standing == Standing::CaughtUp && !report.fenced;
-        is_trusted && report.at == group.at() && report.has_marked_earlier
-    };
+    let is_witness = |report: &&SeatReport| report.at == group.at() && is_witness(report);
     let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
     let witnesses: Vec<_> =
         others.filter_map(|seat| Some((seat, survey.report(group, seat).filter(is_witness)?))).collect();

@@ -122,15 +122,20 @@ fn keep_stamp(server: &Server, stamp: Stamp) -> Result<()> {
 /// Returns when the service no longer knows this run. The service holds each reply until it has orders or
 /// wants another report, so it sets the pace.
 async fn report(server: &Arc<Server>) -> Result<()> {
+    let mut roll_call = 0;
     loop {
-        let heartbeat = vouch(server).await?;
+        let heartbeat = Heartbeat { roll_call, ..vouch(server).await? };
         tracing::trace!(seats = ?heartbeat.seats);
         if heartbeat.disk_hung {
             // The service may answer at once, with tombstones that cannot be stored.
             sleep(RETRY).await;
         }
         let (shown, peer_stamps) = (heartbeat.seen, heartbeat.peer_stamps.clone());
-        match server.config.meta.call(heartbeat).await {
+        let reply = server.config.meta.call(heartbeat).await;
+        if let Ok(Some(orders)) = &reply {
+            roll_call = orders.roll_call;
+        }
+        match reply {
             // The old leader has delivered something meanwhile, and the new one must show that it knows of that too.
             Ok(Some(orders))
                 if !orders.stamp.has_leader_of(&shown)
@@ -193,6 +198,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
     let heartbeat = Heartbeat {
         server: server.config.server,
         boot: server.boot,
+        roll_call: 0,
         space,
         disk_hung: server.vault.is_hung(),
         exhausted: !tables.has_room(vault::Growth::Last),

@@ -1,0 +1,25 @@
+# L43. `server remove` could accept the last copy on a stale report
+
+Status: fixed
+
+## How it showed
+
+By reading, and then staged at 2+2. A member had missed a write, and two of its holders were down. The member reported that it lacked nothing, heard of the write, and had its next report held up.
+Its peer reported that it had told it everything. One of the two holders was then removed with no warning, though the write could not be decoded without it.
+
+## Cause
+
+[O3](O3-remove-accepts-the-last-copy.md)'s check combined reports that were made at different moments, in either order.
+
+## Fix
+
+When the check passes, the service calls the roll and checks again. A member is whole only if its peers had told it everything in the first reports, and it lacks nothing in the second.
+A report answers a roll call only if it repeats that call's number. Before, an old report that was sent again after a lost reply counted too.
+
+## Test
+
+`a_server_is_not_removed_on_a_report_from_before_a_member_heard_of_a_write`, in `crates/sim/src/removals.rs`. A report that is sent again was not staged.
+
+## Cost
+
+A removal takes one more roll call, which is up to 1.5 s if a server has just gone down. Heartbeats and their replies have a new field.
