@@ -1,6 +1,6 @@
 # K3. A revived record may stay undecided for ever
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -13,21 +13,21 @@ A record of a settled epoch is dropped if all n members vouch that they have no 
 
 ## Fix
 
-Such a member now vouches once it has read its formers' books, or they are lost, because it then has any mark that its seat can still have. It counts as blank, since a former may have lost its disk.
-It reads those books even if it has caught up. `lock-move-1+2` now passes every property.
+The first fix let such a member vouch as a blank one, once it had read its formers' books. Two of them were then two blank members, and one whose former had been let go did not vouch at all.
 
-## What is left
+The doubt came from copying a fragment apart from its mark. Now a former hands over both in one answer, and only once it has left its seat. If it has the mark, its successor marks the record.
+So an entrusted member has a fragment that a holder left unmarked for good, and it vouches just as that holder would have. Nothing more is kept on disk, and it does not matter when the former is let go.
 
-- Two entrusted members are two blank ones, so the record still stays undecided. Likewise if the former was let go, to serve as a spare, before the record was dropped. To count them in full, a member
-  would have to keep on disk that its formers had lost nothing. That was not modelled.
-- A second old disk can make a revived record complete before it has been dropped again. That is two unhealed losses in one group, which no promise covers.
-- The wait of 61 s in an early audit (`docs/AUDIT.md`) left no logs, and was not looked into.
+A second old disk can still make a revived record complete before it has been dropped again. That is two unhealed losses in one group, which no promise covers.
+The wait of 61 s in an early audit (`docs/AUDIT.md`) left no logs, and was not looked into.
 
 ## Test
 
-`model/check lock-move without-entrusted-vouching`. In `store/src/chores/decide.rs`: `a_revived_record_is_dropped_once_the_member_that_is_entrusted_with_it_has_read_its_former`, and `known_bug_k3_…` for what is left.
-Both judge given votes. The sequence has not been staged on simulated machines.
+`model/check 'lock-move|two-moves-[12]|vouching|copied-mark'`. A search from the very beginning with two moves did not finish, and 200,000 random walks from there did not reach the bug. So the new configurations
+are random walks that begin once the lock has passed on. They fail S4 with the first fix, and S1 if the mark is not handed over. None of them needs the rule that the former has left.
+
+In `store/src/chores/decide.rs`, `a_revived_record_is_dropped_…` judge given votes. The sequence has not been staged on simulated machines.
 
 ## Cost
 
-A field in `Polled`.
+A new request, `HandOver`, and a field in `Polled`. A former must have registered and heard of the epoch before its successor can copy from it.

@@ -114,6 +114,10 @@ fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
         Follow(call) => answer(tape, &call),
         Poll(call) => answer(tape, &call),
         Fetch(call) => Some(with_bulk(vec![blocks(&call.header, call.seat, call.blocks)?])),
+        HandOver(call) => {
+            let bulk = vec![blocks(&call.header, call.seat, 0..u32::MAX)?];
+            Some(Message { bulk, head: wire::encode(&Answer::Ok(tape.below(2) == 0)) })
+        }
         Rebuild(call) => Some(with_bulk(vec![blocks(&call.header, call.seat, 0..u32::MAX)?])),
         Lookup(_) => {
             let (found, seat) = (tape.forge::<Found>().inspect(show)?, Seat(tape.below(4) as u8));

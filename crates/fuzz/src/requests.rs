@@ -139,6 +139,7 @@ impl Members {
                 None
             }
             Request::Fetch(call) => Some(&mut call.header),
+            Request::HandOver(call) => Some(&mut call.header),
             Request::Decide(call) => Some(&mut call.header),
             Request::Rebuild(call) => Some(&mut call.header),
             Request::Fill(call) => Some(&mut call.header),

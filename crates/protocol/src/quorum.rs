@@ -248,15 +248,11 @@ impl Evidence {
         !self.marked && heard.len() == code.n() && unmarked.has_witnesses(code.n() - 1)
     }
 
-    /// The evidence for [`Self::was_never_marked`], given the members that have read all that their formers can tell.
+    /// The evidence for [`Self::was_never_marked`], given the members that are entrusted with the record.
     ///
-    /// One that is entrusted with the record is no lacker, but it would by then have any mark that its seat ever had.
-    /// Its former may have lost a disk, so it counts as blank.
-    pub fn of_marks(mut self, have_heard_formers: Seats) -> Self {
-        for seat in self.inherited_waiting.iter().filter(|&seat| have_heard_formers.contains(seat)) {
-            self.inherited_waiting.remove(seat);
-            self.inherited_blank.insert(seat);
-        }
+    /// Each has a fragment that a former had left unmarked for good. So it vouches as that holder would have.
+    pub fn of_marks(mut self, entrusted: Seats) -> Self {
+        entrusted.iter().for_each(|seat| self.holders.insert(seat));
         self
     }
 

@@ -44,6 +44,7 @@ crate::calls! {
         Deliver => Vec<Answer<Standing>>,
         FindCut => Vec<Answer<Option<Cut>>>,
         ReadClock => Clock,
+        HandOver => bool,
     }
 }
 
@@ -271,6 +272,18 @@ pub struct Fetch {
     pub priority: Priority,
 }
 
+/// Asks a server that has left a seat for its fragment of a record, which comes as the bulk. The answer is whether it
+/// has marked the record, so that no successor has the fragment and lacks the mark.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOver {
+    /// An epoch in which the server is a former.
+    pub at: At,
+    /// The seat that it had.
+    pub seat: Seat,
+    /// The record.
+    pub header: Header,
+}
+
 /// Asks how far a file reaches in each of several groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Measure {
@@ -458,8 +471,8 @@ pub struct Polled {
     pub settled: BTreeSet<Version>,
     /// How many bytes of new fragments it has room for.
     pub room: u64,
-    /// Whether its seat has formers, and it has all that they can hand over.
-    pub has_heard_formers: bool,
+    /// The unmarked records of which it has a former's fragment.
+    pub entrusted: BTreeSet<Version>,
 }
 
 /// What a member has of a record.

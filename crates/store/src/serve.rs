@@ -12,8 +12,8 @@ use protocol::history::Stamp;
 use protocol::quorum::Standing;
 use protocol::store::{
     Ack, Announce, Answer, CheckSettled, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, Found,
-    Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release, Request,
-    Settlement, Write, WriteMode,
+    HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release,
+    Request, Settlement, Write, WriteMode,
 };
 use protocol::users::Limit;
 use protocol::{At, Cut, Fact, FileId, Header, Mark, Sabotage, sabotaged, wire};
@@ -193,6 +193,9 @@ impl Server {
             }
             Request::Fetch(call) => {
                 async move { reply_with_bulk(self.fetch(&caller, &share, call).await) }.boxed()
+            }
+            Request::HandOver(call) => {
+                async move { reply_with_bulk(self.hand_over(&caller, &share, call).await) }.boxed()
             }
             Request::Measure(call) => async move { reply(Ok(self.measure(&share, call).await)) }.boxed(),
             Request::Survey(call) => {
@@ -394,6 +397,17 @@ impl Server {
         Ok(((), vec![room.attach(sealed)]))
     }
 
+    /// A former's book no longer changes, so what it says of the mark stays true.
+    async fn hand_over(&self, caller: &Caller, share: &Share, call: HandOver) -> Answer<(bool, Vec<Bytes>)> {
+        let HandOver { at, seat, header } = call;
+        let tenure = self.seats.lock().former_tenure(at, seat, self.config.server)?;
+        let entry = book::entry(&self.vault.lock(), tenure, &header).map_err(crate::server::refusal)?;
+        let is_marked = entry.ok_or(Refusal::Missing)?.is_marked();
+        let blocks = header.stripe.all_blocks(seat);
+        let fetch = Fetch { group: at.group, header, seat, blocks, priority: Priority::Rescue };
+        self.fetch(caller, share, fetch).await.map(|((), fragment)| (is_marked, fragment))
+    }
+
     async fn measure(&self, share: &Share, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
         let listed = share.list(|| {
@@ -495,12 +509,13 @@ impl Server {
                 return Ok(Err(refusal));
             }
             let votes = book.votes(&headers, first as usize, &mut member.term.covered_prefixes)?;
-            let mut settled = BTreeSet::new();
+            let (mut settled, mut entrusted) = (BTreeSet::new(), BTreeSet::new());
             for header in &headers {
                 settled.extend(book.is_settled(header)?.then_some(header.version));
+                entrusted
+                    .extend(book.entry(header)?.filter(book::Entry::is_entrusted).map(|_| header.version));
             }
-            let has_heard_formers = member.has_formers() && !member.awaits_formers();
-            Ok(Ok(Polled { standing: member.word(), votes, settled, room, has_heard_formers }))
+            Ok(Ok(Polled { standing: member.word(), votes, settled, room, entrusted }))
         });
         self.answer(polled).await
     }

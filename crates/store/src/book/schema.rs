@@ -319,7 +319,7 @@ pub(crate) enum Lack {
 }
 
 impl Entry {
-    pub(super) fn is_marked(&self) -> bool {
+    pub(crate) fn is_marked(&self) -> bool {
         self.logged.is_some()
     }
 
@@ -345,13 +345,17 @@ impl Entry {
 
     /// Whether it is unmarked here, and a former may have had it.
     pub(crate) fn may_be_marked_by_former(&self) -> bool {
-        self.may_be_with_former() || !self.is_marked() && self.lack == Lack::Entrusted
+        self.may_be_with_former() || self.is_entrusted()
+    }
+
+    /// Whether it has a former's fragment, and no mark.
+    pub(crate) fn is_entrusted(&self) -> bool {
+        !self.is_marked() && self.lack == Lack::Entrusted
     }
 
     /// Whether what the member says of this record changes once it no longer waits for its formers.
     pub(crate) fn hangs_on_the_wait(&self) -> bool {
-        self.may_be_with_former()
-            || self.header.compacted && !self.is_marked() && self.lack == Lack::Entrusted
+        self.may_be_with_former() || self.header.compacted && self.is_entrusted()
     }
 }
 

@@ -368,8 +368,8 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: S
         && !sabotaged(Sabotage::FillSettledEpoch);
     let counted =
         Vec::from_iter(heard.iter().copied().chain(vacant.iter().map(|seat| (seat, Standing::Blank))));
-    let informed = answers.iter().filter(|(_, polled)| polled.has_heard_formers).map(|(&seat, _)| seat);
-    let marks = evidence.of_marks(informed.collect());
+    let entrusted = answers.iter().filter(|(_, polled)| polled.entrusted.contains(&header.version));
+    let marks = evidence.of_marks(entrusted.map(|(&seat, _)| seat).collect());
     let verdict = match evidence.verdict(&header, &counted) {
         Verdict::Undecided if is_settled && marks.was_never_marked(code, &counted) => Verdict::Absent,
         verdict => verdict,
@@ -440,36 +440,36 @@ mod tests {
     use super::*;
 
     /// The verdict at 1+2 on a record of a settled epoch that no member has marked. One member has been given it, and
-    /// the other two have this of it. Each has or has not read its former's book.
+    /// the other two have this of it. Each has or has not copied its former's fragment.
     fn verdict(others: [(Option<Holding>, bool); 2]) -> Option<Verdict> {
         let chunk = Chunk { start: 0, unit: 16, rotation: 0 };
         let stripe = Stripe { code: "1+2".parse().unwrap(), chunk, range: 0..16, salt: 0 };
         let (file, version, epoch, time) = Default::default();
         let header = Header { file, user: 0, version, epoch, time, stripe, compacted: false };
-        let polled = |(holding, has_heard_formers): (Option<Holding>, bool)| Polled {
+        let polled = |(holding, is_entrusted): (Option<Holding>, bool)| Polled {
             standing: Standing::CaughtUp,
             votes: vec![holding.map_or(Vote::Lacks, |holding| Vote::Knows { holding, marked: false })],
             settled: BTreeSet::from([version]),
             room: u64::MAX,
-            has_heard_formers,
+            entrusted: BTreeSet::from_iter(is_entrusted.then_some(version)),
         };
         let answers = [(Some(Holding::Fragment), false)].into_iter().chain(others).map(polled);
         let answers = header.stripe.code.seats().zip(answers).collect();
         judge(header, 0, &answers, Seats::default()).verdict
     }
 
-    const ENTRUSTED: Option<Holding> = Some(Holding::Inherited(Standing::Waiting));
+    const WAITING: Option<Holding> = Some(Holding::Inherited(Standing::Waiting));
 
     #[test]
-    fn a_revived_record_is_dropped_once_the_member_that_is_entrusted_with_it_has_read_its_former() {
-        assert_eq!(verdict([(None, false), (ENTRUSTED, false)]), Some(Verdict::Undecided));
-        assert_eq!(verdict([(None, false), (ENTRUSTED, true)]), Some(Verdict::Absent));
+    fn a_revived_record_is_dropped_once_a_successor_has_copied_it_from_its_former() {
+        assert_eq!(verdict([(None, false), (WAITING, false)]), Some(Verdict::Undecided));
+        assert_eq!(verdict([(None, false), (WAITING, true)]), Some(Verdict::Absent));
     }
 
     #[test]
-    #[should_panic(expected = "K3: a revived record stays undecided")]
-    fn known_bug_k3_a_revived_record_is_dropped_though_two_seats_have_changed_hands() {
-        let verdict = verdict([(ENTRUSTED, true), (ENTRUSTED, true)]);
-        assert!(verdict == Some(Verdict::Absent), "K3: a revived record stays undecided");
+    fn a_revived_record_is_dropped_though_two_seats_have_changed_hands() {
+        assert_eq!(verdict([(WAITING, true), (WAITING, true)]), Some(Verdict::Absent));
+        let blank = (Some(Holding::Inherited(Standing::Blank)), false);
+        assert_eq!(verdict([blank, blank]), Some(Verdict::Undecided), "two losses may have taken both marks");
     }
 }

@@ -12,7 +12,7 @@
 //! blank only on evidence of a loss. Each former either [is lost](Former::is_lost) or has handed over
 //! all that it has, and something is still missing. A former that is merely silent is awaited for ever.
 //!
-//! It also copies their fragments of unmarked records. So they can be let go, and take another seat, before those
+//! It also copies their fragments of unmarked records, each with its mark if the former has one. So they can be let go, and take another seat, before those
 //! records are decided.
 
 use std::collections::BTreeSet;
@@ -23,8 +23,8 @@ use client::Miss;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use protocol::quorum::Standing;
-use protocol::store::{Answer, Cursor, Fetch, Follow, News, Page, Priority, Refusal, Start};
-use protocol::{Former, Header, Holding};
+use protocol::store::{Answer, Cursor, Follow, HandOver, News, Page, Refusal, Start};
+use protocol::{Former, Header, Holding, Seats};
 use tokio::time::sleep;
 
 use super::Post;
@@ -64,19 +64,26 @@ async fn copy_unmarked(post: &Post, former: &Former) {
 
 /// Succeeds if the fragment is copied, or the former says that it has no sound one.
 async fn copy(post: &Post, former: &Former, header: &Header) -> Option<()> {
-    let (seat, blocks) = (post.seat, header.stripe.all_blocks(post.seat));
-    let fetch =
-        Fetch { group: post.group.id, header: header.clone(), seat, blocks, priority: Priority::Rescue };
-    let fragment = match post.server.peers.ask_at(&post.group, &former.address, fetch, Bytes::new()).await {
-        Ok(((), fragment)) if super::is_sound(post, header, &fragment) => fragment,
-        Ok(_) | Err(Miss::Refused(Refusal::Missing)) => return Some(()),
-        Err(_) => return None,
-    };
+    let call = HandOver { at: post.group.at(), seat: post.seat, header: header.clone() };
+    let (is_marked, fragment) =
+        match post.server.peers.ask_at(&post.group, &former.address, call, Bytes::new()).await {
+            Ok((is_marked, fragment)) if super::is_sound(post, header, &fragment) => (is_marked, fragment),
+            Ok(_) | Err(Miss::Refused(Refusal::Missing)) => return Some(()),
+            Err(_) => return None,
+        };
     post.server.vault.room().await;
     if post.server.vault.space().free < fragment.len() as u64 {
         return None;
     }
-    post.step(|_, book| book.entrust(header, fragment)).ok()
+    let keep = |_: &mut Member, book: &mut Book| {
+        // A compaction's mark holds only in its own epoch.
+        if !is_marked || header.compacted {
+            return book.entrust(header, fragment);
+        }
+        book.mark(header, Seats::default())?;
+        book.restore(header, fragment).map(drop)
+    };
+    post.step(keep).ok()
 }
 
 /// Goes back through the formers. One that was itself still blank or fenced passes the question on.
