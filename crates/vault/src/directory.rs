@@ -147,6 +147,10 @@ impl Directory {
         self.space().free + self.ballast_bytes.load(Ordering::Relaxed).saturating_sub(self.log_ballast())
     }
 
+    pub(crate) fn ballast_held(&self) -> u64 {
+        self.ballast_bytes.load(Ordering::Relaxed)
+    }
+
     fn log_ballast(&self) -> u64 {
         self.log_ballast_bytes.load(Ordering::Relaxed)
     }

@@ -225,6 +225,11 @@ impl Vault {
         self.shared.usage(&self.shared.state.lock())
     }
 
+    /// The room that so many more bytes of blobs would take in the end. The ballast grows with them, in steps.
+    pub fn room_needed_for(&self, bytes: u64) -> u64 {
+        bytes + self.shared.ballast_owed(&self.shared.state.lock(), bytes)
+    }
+
     /// How much more the tables may grow.
     pub fn headroom(&self) -> Headroom {
         self.shared.directory.measure();

@@ -270,8 +270,18 @@ impl Shared {
 
     /// The ballast to hold besides the log's. It is in proportion to what is stored.
     pub(crate) fn checkpoint_ballast(&self, state: &State) -> u64 {
+        self.checkpoint_ballast_with(state, 0)
+    }
+
+    /// How much the ballast has yet to grow, once so many more bytes are stored.
+    pub(crate) fn ballast_owed(&self, state: &State, more: u64) -> u64 {
+        let wanted = self.checkpoint_ballast_with(state, more) + self.options.log_ballast_bytes();
+        wanted.saturating_sub(self.directory.ballast_held())
+    }
+
+    fn checkpoint_ballast_with(&self, state: &State, more: u64) -> u64 {
         // Deleting rows appends to the row log, which gets shorter only by being copied.
-        let wanted = (self.usage(state).used / 64).max(2 * state.index.summary.row_bytes);
+        let wanted = ((self.usage(state).used + more) / 64).max(2 * state.index.summary.row_bytes);
         wanted.next_power_of_two().clamp(self.options.ballast_bytes / 16, self.options.ballast_bytes)
     }
 

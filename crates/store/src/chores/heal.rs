@@ -152,11 +152,11 @@ async fn heal(post: &Post, rebuild: Rebuild, turn: usize, pass: &Pass) -> Option
 /// A rebuild leaves room for applications. The service judges room only by an estimate, and seats a replacement
 /// regardless if writes wait for one.
 fn check_room(post: &Post, priority: Priority, bytes: u64) -> Option<()> {
-    let space = post.server.space();
+    let (space, in_the_end) = (post.server.space(), post.server.vault.room_needed_for(bytes));
     let has_room = match priority {
         _ if post.group.member(post.seat).formers.is_empty() => bytes <= space.free,
-        Priority::Rescue => space.has_room_to_rescue(bytes),
-        _ => space.has_room_to_rebuild(bytes),
+        Priority::Rescue => space.has_room_to_rescue(in_the_end),
+        _ => space.has_room_to_rebuild(in_the_end),
     };
     if !has_room {
         tracing::debug!(group = %post.group.id, "no room to heal a fragment");
