@@ -29,9 +29,10 @@ for that buffer as an exiting one does. If it stalls for 5 s, what is left is st
 A review found two holes, both closed:
 
 - An append keeps its generation, so it ignored a highest version from a later one, and with it a dead write's intent. Beside a truncate that made the file longer, the dead
-  record then replaced the append. A later generation is now named with the highest counter around, which the append goes above.
+  record then replaced the append. A later generation is now named with the highest counter around, which the append goes above. [L42](L42-later-generation-hides-a-counter.md) closed three gaps in that.
+  The model has no generations beside intents. An append that is told nothing is its `without-named-intents`.
 - A dead first attempt could take the place of a later writer's intent, and then find the range vacant if it was sent again. Its own intent now occupies the range too.
-  This was shown only on the table of intents.
+  The model has that too (`without-own-intent`).
 
 Two things are impossible. A job that nobody has seen die cannot be told from a live one. And a dead write may appear late where nobody has written
 since: to prevent that, every read would have to fence it. [SEMANTICS.md](../../docs/SEMANTICS.md#writes-that-failed) says both.
