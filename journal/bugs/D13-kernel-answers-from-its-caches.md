@@ -28,6 +28,23 @@ and raises the kernel's size for the rest. The reader waits, so this is right ev
 - **A killed mount.** `fanotify_release` allows what is held, and the kernel then answers from its kept size.
 - **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's copy is not refused, nor one whose kept size another call has just raised.
 
+## Pushing: built roughly, and taken out
+
+Only a push can reach a mapping, or a mount with no gate. In our trial, each open for reading kept a long poll at one server of the file's first group, under a lease of 2.2 s. After each write the writer told that
+server, and waited until every other mount had evicted its pages and raised its size, or had let its lease lapse. With no gate, 6 servers and a load average of about 80:
+
+| | no push | push | push, reader's mount paused |
+|---|---|---|---|
+| stale pages in a mapping | 60 of 60 | 0 of 60 | **3 of 3** |
+| `libaio` at the old end | 60 of 60 | 0 of 60 | **3 of 3** |
+| slowest pair of writes | 19 ms | 24 ms | **1.6 s** |
+| 8 mounts write slabs through `O_RDWR`, 1 MiB calls, MiB/s (three runs) | 222 to 260 | 178 to 207 | |
+| the same in 47,008-byte calls | 24 to 30 | 17 to 20 | |
+
+No push can be right for a paused mount: its kernel goes on serving mapped pages, and only its process can evict them. For running mounts it works. But every write then waits for the slowest mount that has the file open,
+which undoes "no write waits for its slowest server", and this was the cheapest form. A real one needs a quorum in place of the one server, and must cover truncates, buffers and guests. We did not build that.
+It could be confined to files that are mapped, and that is the one fix left to try.
+
 ## Test
 
 `cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. `known_bug_d13_…` show a mapping, and a mount with no gate.
