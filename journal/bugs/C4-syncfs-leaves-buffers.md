@@ -1,6 +1,6 @@
 # C4. `syncfs` confirmed bytes that were only in memory
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -19,14 +19,16 @@ A first try, with a scratch file system, hung for good when its process was kill
 The mount now holds its namespace by a descriptor, which turns that order round. It hung likewise if `SIGKILL` came while it unmounted itself after `SIGTERM`,
 so it now unmounts from a thread that has none of its descriptors.
 
-**Still open** for a mount that cannot have a loop device, except for `syncfs` under `stripeline run`. No request is sent, and a dirty mapped page does not make `syncfs` wait either.
+A mount that cannot have a loop device is sent no request (`fuse_sync_fs` in `fs/fuse/inode.c`), and a dirty mapped page does not make `syncfs` wait either. So it now buffers nothing, and `syncfs` has nothing to save.
+Its user can turn buffering back on with `--ignore-syncfs`, which says what is given up.
 
 ## Test
 
-`cli/tests/cluster/mounted/unasked.rs`: `as_root_syncfs_saves_buffered_writes_or_fails`, the kill, and `known_bug_c4_…`, which is the same scene without the device. `applications/unasked.rs` has the preload library,
+`cli/tests/cluster/mounted/unasked.rs`: `as_root_syncfs_saves_buffered_writes_or_fails`, the kill, and `as_root_what_syncfs_confirms_…` for a mount with no device. `own_mount.rs` has a user's own. `applications/unasked.rs` has the preload library,
 and `endings.rs` the kill during the unmount.
 
 ## Cost
 
 One loop device for each mount, and a new type in the mount table. `sync` on a node now waits for its buffers, up to the deadline. While a mount's process is stopped, `sync` and `umount` wait for it.
 The preload library makes one ioctl in vain on a file system that is on another loop device. Two new questions from guests.
+On a mount with no loop device, `--buffered` and `--disjoint` gain nothing without `--ignore-syncfs`, and files that are marked for buffering may still be written through the kernel under `stripeline run`.

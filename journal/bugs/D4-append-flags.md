@@ -18,15 +18,32 @@ and so is the append if the two could be confused.
 
 `io_uring` shows its flags nowhere. But it polls before it writes, and the mount now brings the kernel's size up to date there. So its `RWF_APPEND` goes after every write that had returned.
 
-**Still open:** `io_uring`'s `RWF_APPEND` is not atomic against a concurrent append, and is not helped with `O_NONBLOCK`, `IOSQE_ASYNC` or `--shared-maps`. Its `RWF_NOAPPEND` appends.
-A caller that the mount may not trace has both faults. Its request is the same to the bit as a `pwrite` at that offset, which is what a rank sends for its slab, so the mount cannot refuse it.
+A 32-bit x86 program's calls are decoded too. The instruction before its return address tells it from a 64-bit program with a low stack, whose calls used to go unseen as well.
+
+For every other caller, the mount follows the size that the kernel most likely keeps (`fuse/src/kept_sizes.rs`). Only a write at that offset can be an append. If its range has been written meanwhile, the mount raises
+the kernel's size and answers `EINTR`. When the call is made again, an append has the new size as its offset, and a plain write has the old. A rank writes its slab into a hole, and so is never interrupted.
+On a descriptor with `O_APPEND`, a write that is surely not at the kernel's size has `RWF_NOAPPEND`, and is refused.
+
+**Still open** for `io_uring` and for callers that the mount may not trace. `RWF_APPEND` can overwrite a write that is under way at the same moment. It can also overwrite if another call on its node changes the kernel's size just then.
+It lands at the kernel's size if that is in a hole, or beyond the end after a truncate. `RWF_NOAPPEND` appends if its offset may be the kernel's size.
+
+No right answer is possible there. `generic_write_checks` (`fs/read_write.c`) turns `IOCB_APPEND` into the offset `i_size`, and asks the file system nothing. `fuse_write_flags` (`fs/fuse/file.c`) adds only `O_DSYNC` and `O_SYNC` to the
+descriptor's flags. `fuse_dio_wr_exclusive_lock` takes the same lock for an append as for any write past `i_size`, and nothing later looks at the flag. So the mount sees the same for an append as for a `pwrite` at that
+offset, before the answer and after it. It must write both at the offset, or refuse both:
+
+- With a hole at the offset, or nothing, that `pwrite` is every write of a rank that fills its slab in order.
+- To refuse only those that race, the mount would have to take the append lock for each, and writes must send the metadata service nothing. The members' intents would show a race too, but they look the same
+  when a writer has died, so the job that restarts could not write its slab. This was reasoned, and not built.
 
 ## Test
 
-`cli/tests/cluster/mounted/appends.rs`: three tests of the flags, which fail without the fix, and `known_bug_d4_…`.
+`cli/tests/cluster/mounted/appends.rs`: seven tests of the flags, which fail without the fix; one that a rank is not interrupted; and `known_bug_d4_…`.
 
 ## Cost
 
 Each write through the kernel waits for one read of `/proc` on another thread. On a busy machine, with a debug build, the median buffered write of 8 KiB went from 13 to 16 µs to 44 to 75 µs.
 For an unbuffered write of 1 MiB, of about 5 ms, the difference was within the noise. The published figures for small buffered calls are from before this.
 A write through `io_uring` takes two more round trips.
+
+A write that cannot be traced, and that starts at the kernel's size, first looks its range up at the servers, even if it is buffered (but not with `--disjoint`). That is one more round trip for each write of a file that grows.
+A plain write that overwrites another node's bytes at exactly that offset, with no read or `fstat` before it, fails once with `EINTR`. A program that does not repeat such calls sees an error.

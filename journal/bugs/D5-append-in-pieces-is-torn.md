@@ -1,6 +1,6 @@
 # D5. An append that came in pieces was torn
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -13,7 +13,7 @@ The kernel's limit on a request is in pages, and each buffer takes at least one.
 ## Fix
 
 At the first piece, the mount reads the rest of the call from the caller's memory and appends it all (`fuse/src/appends.rs`). It acknowledges the later pieces without writing them again.
-No lock is held between requests, so no time-out is needed, and a killed caller leaves all of its append or none. The limit is now 32 MiB, whatever the kernel's.
+No lock is held between requests, so no time-out is needed, and a killed caller leaves all of its append or none. That covers calls of up to 32 MiB.
 
 The first form of this had three faults:
 
@@ -21,13 +21,20 @@ The first form of this had three faults:
 - If the buffer was a mapping of a file on the same mount, the mount waited for itself while it held `/dev/fuse`, and could then not be killed. It now reads on a thread that has none of its descriptors.
 - Such an append failed after a stall of 5 s. It now waits until the deadline.
 
-**Still open** for `io_uring`, for callers that the mount may not trace, and for an `io_submit` with several appends to one file. A request does not say whether another will follow.
+That left `io_uring`, callers that the mount may not trace, larger calls, and an `io_submit` with several appends to one file. A request does not say whether another will follow, but `fuse_direct_write_iter`
+(`fs/fuse/file.c`) holds the inode's lock until the call is over. So after a piece that may not be the last, the mount keeps its turn to append, and a thread of its own queues for that lock
+with a `removexattr` (`fuse/src/turns.rs`). The turn ends when that request arrives. If a truncate or a plain write has moved the end between two pieces, the second is not written, and the call is short.
+
+A notification that invalidates a name would wait for the same lock with no path. It was not used, because its thread holds `/dev/fuse` meanwhile, so a mount that was killed then could hang for good.
 
 ## Test
 
-`cli/tests/cluster/mounted/appends.rs`: `an_append_of_many_buffers_is_not_torn_by_another_mounts`, which fails without the fix, and `known_bug_d5_…`.
+`cli/tests/cluster/mounted/appends.rs`: the five tests with `not_torn` in their names, which fail without the fix.
 `a_write_through_io_uring_takes_…` and two tests in `endings.rs` each showed one of the three faults.
 
 ## Cost
 
 Three more looks at the caller for an append by `writev`, and up to 32 MiB of memory for each user. An append whose later buffers cannot be read now fails with `EFAULT`, where it was short.
+
+A full request can have as few as 256 bytes, one from each page. So each append of that length whose call cannot be seen is unbuffered, and takes a thread and one more metadata request. It fails with `EIO` if the mount
+has been detached, moved or covered. It fails with `EINTR` if it follows another such append so closely that it may be a piece of that, and the end has moved meanwhile.

@@ -38,13 +38,16 @@ pub struct Mount {
     /// Do not raise fs.fuse.max_pages_limit while mounting, though large calls are then slower
     #[arg(long)]
     keep_page_limit: bool,
-    /// Take no loop device, though `sync` and `syncfs` may then not wait for buffered writes
+    /// Take no loop device. `sync` and `syncfs` then do not reach the mount, so it buffers no writes
     #[arg(long)]
     no_block_device: bool,
     /// Do not look at each read first. Small reads are faster, but libaio, copy_file_range and splice can then miss
     /// other nodes' writes
     #[arg(long)]
     no_read_gate: bool,
+    /// Buffer writes even with no loop device, as on a user's own mount. `sync` and `syncfs` then do not save them
+    #[arg(long, env = "STRIPELINE_IGNORE_SYNCFS")]
+    ignore_syncfs: bool,
     /// Let no process go straight to the servers: `stripeline run` and the C API then go through the kernel
     #[arg(long)]
     no_capabilities: bool,
@@ -119,6 +122,7 @@ impl Mount {
             keep_page_limit: self.keep_page_limit,
             no_block_device: self.no_block_device,
             no_read_gate: self.no_read_gate,
+            ignore_syncfs: self.ignore_syncfs,
             no_capabilities: self.no_capabilities,
         };
         let mount = fuse::mount(client.clone(), &self.dir, options)?;

@@ -106,6 +106,25 @@ impl Question for HowLong {
     }
 }
 
+/// The same, by members on which a bar stands. What they lack, they will not be given.
+struct HowLongBarred(HowLong);
+
+impl Question for HowLongBarred {
+    type Call = Measure;
+    type Answer = Extent;
+
+    fn call(&self, items: &[(usize, At)]) -> Measure {
+        self.0.call(items)
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
+        let barred = Vec::from_iter(answers.iter().copied().filter(|(_, extent)| extent.is_barred));
+        // A record that is under way is not passed over here, for a cut would take it.
+        self.0.doubted.lock().clear();
+        self.0.judge(group, &barred)
+    }
+}
+
 struct Remember<'a>(&'a [(GroupId, FileId, Fact)]);
 
 impl Question for Remember<'_> {
@@ -283,6 +302,13 @@ impl Servers {
         let question = HowLong::of(file);
         self.canvass(&question, groups).await?;
         Ok(question.known.into_inner())
+    }
+
+    /// The same while a bar is complete. No write can add to the result for as long as that bar stands.
+    pub(crate) async fn barred_outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
+        let question = HowLongBarred(HowLong::of(file));
+        self.canvass(&question, groups).await?;
+        Ok(question.0.known.into_inner())
     }
 
     /// What a file's first group knows of its size. `None` as soon as one member says that it has spilled.

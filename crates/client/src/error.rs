@@ -10,7 +10,8 @@ pub enum Error {
     #[error("too few storage servers answered before the deadline; see `stripeline status`")]
     Unavailable,
     /// An append was held up while the file was truncated and compacted, and can no longer be stored where it belongs.
-    #[error("the file was truncated during the append")]
+    /// Or a truncate that was to keep the file's size has found another.
+    #[error("the file's size was changed during the call")]
     Overtaken,
     /// The file has a tombstone.
     #[error("the file was deleted")]

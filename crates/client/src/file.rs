@@ -233,11 +233,16 @@ impl File {
     ///
     /// The records stay in the generation that was measured. So a truncate that comes between the two steps is ordered
     /// after the append, and cuts it off. If they moved on, they would lie beyond the new end, after a hole.
-    pub(crate) async fn write_at_end(&self, bytes: &[u8]) -> Result<u64> {
+    ///
+    /// `None` if nothing was written, because the end is not `only_at`.
+    pub(crate) async fn write_at_end(&self, bytes: &[u8], only_at: Option<u64>) -> Result<Option<u64>> {
         let Reach { generation, end } = self.reach_past_bars().await?;
+        if only_at.is_some_and(|wanted| wanted != end) {
+            return Ok(None);
+        }
         match self.write_pinned(end, bytes, Some(generation)).await {
-            Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => Ok(end),
-            outcome => outcome.map(|()| end),
+            Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => Ok(Some(end)),
+            outcome => outcome.map(|()| Some(end)),
         }
     }
 
@@ -363,6 +368,12 @@ impl File {
                 return Ok((end - offset) as usize);
             }
         }
+    }
+
+    /// Whether any of this range has been written, and is not just a hole or beyond the end.
+    pub async fn has_bytes(&self, offset: u64, len: usize) -> Result<bool> {
+        let span = span(offset, len)?;
+        Ok(self.without_descriptor().read_pieces(span.start, &mut vec![0; len], None).await?.records > 0)
     }
 
     /// The generation that was begun by the last truncate to `offset` bytes or fewer.

@@ -42,7 +42,7 @@ pub use peer::Miss;
 pub use per_user::PerUser;
 pub use protocol::namespace;
 pub use servers::{Options, Servers};
-pub use session::{Buffering, Closing, Handle};
+pub use session::{AppendTurn, Buffering, Closing, Handle};
 pub use survey::Proxy;
 pub use wallet::Wallet;
 pub use write_order::{Turn, WriteOrder};

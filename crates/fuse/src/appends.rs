@@ -2,12 +2,14 @@
 //!
 //! A request has the descriptor's `O_APPEND`, but not the call's `RWF_APPEND` or `RWF_NOAPPEND`. For `RWF_APPEND` it has
 //! an offset from the size that the kernel keeps, where other nodes may have written since. So the mount looks at the
-//! system call behind every write. If it may not, or the call is made through `io_uring`, it goes by the descriptor.
+//! system call behind every write. If it may not, or the call is made through `io_uring`, it goes by the descriptor,
+//! and by what [`crate::kept_sizes`] can tell from the offset.
 //!
 //! A request spans a limited number of pages, and each buffer of a `writev` takes at least one. A larger call comes as
 //! several requests, each sent when the one before has been answered, and another node's append could land between
 //! them. So at the first piece the mount reads the rest from the caller's memory, and appends it all. The later pieces
-//! are then acknowledged as they come, because they are already in the file.
+//! are then acknowledged as they come, because they are already in the file. Where it cannot do that, it keeps other
+//! appends waiting until the call is over: see [`crate::turns`].
 
 use std::fs::File;
 use std::io;
@@ -49,9 +51,11 @@ pub(crate) enum Placement {
     Undecided,
 }
 
-/// All that a call appends.
+/// What a call appends.
 pub(crate) struct Append {
     pub bytes: Bytes,
+    /// Whether the call may have more than these.
+    pub may_go_on: bool,
     /// If it has later pieces: the call, and the loan of their memory.
     joined: Option<(Call, Loan)>,
 }
@@ -78,8 +82,8 @@ struct Asked {
 #[derive(Clone, Copy)]
 enum Memory {
     Whole(Span),
-    /// An array of `iovec`, with its number of entries as the length.
-    Parts(Span),
+    /// An array of `iovec`, with its number of entries as the length; and the length of each of their two fields.
+    Parts(Span, usize),
 }
 
 #[derive(Clone, Copy)]
@@ -101,8 +105,8 @@ impl Asked {
         let span = Span { address: call.argument(1), length: call.argument(2) };
         let (memory, flags) = match call.number {
             libc::SYS_write | libc::SYS_pwrite64 => (Memory::Whole(span), 0),
-            libc::SYS_writev | libc::SYS_pwritev => (Memory::Parts(span), 0),
-            libc::SYS_pwritev2 => (Memory::Parts(span), call.argument(5) as i32),
+            libc::SYS_writev | libc::SYS_pwritev => (Memory::Parts(span, call.word), 0),
+            libc::SYS_pwritev2 => (Memory::Parts(span, call.word), call.argument(5) as i32),
             _ => return None,
         };
         Some(Self { memory, flags })
@@ -113,28 +117,13 @@ impl Asked {
     }
 }
 
-impl Write {
-    /// Decides at once in the usual cases, so that the bytes need not be copied while the mount looks.
-    pub(crate) fn glance_at_placement(&self) -> Placement {
-        if self.is_of_mapped_pages() {
-            return Placement::AtOffset;
-        }
-        let Some(call) = Call::at_once(&self.caller) else { return Placement::Undecided };
-        match call.and_then(Asked::by) {
-            _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
-            None if self.has_append_flag() => Placement::AtEnd,
-            None => Placement::AtOffset,
-            Some(asked) if asked.appends(self.has_append_flag()) != self.has_append_flag() => {
-                Placement::Undecided
-            }
-            Some(_) if !self.has_append_flag() => Placement::AtOffset,
-            Some(Asked { memory: Memory::Whole(span), .. }) if span.length == self.length as u64 => {
-                Placement::AtEnd
-            }
-            Some(_) => Placement::Undecided,
-        }
+impl Append {
+    fn whole(bytes: &Bytes) -> Self {
+        Self { bytes: bytes.clone(), may_go_on: false, joined: None }
     }
+}
 
+impl Write {
     /// Some if this write seems to be the next piece of an append that is already in the file.
     pub(crate) fn take_remainder(&self) -> Option<Pieces> {
         let pieces = self.file.remainder.0.lock().take_if(|_| !self.is_of_mapped_pages())?;
@@ -171,14 +160,35 @@ impl Write {
 }
 
 impl Volume {
-    /// All that the call behind this write appends. None if the write goes to its offset.
+    /// Decides at once in the usual cases, so that the bytes need not be copied while the mount looks.
+    pub(crate) fn glance_at_placement(&self, write: &Write) -> Placement {
+        if write.is_of_mapped_pages() {
+            return Placement::AtOffset;
+        }
+        let Some(call) = Call::at_once(&write.caller) else { return Placement::Undecided };
+        let has_append_flag = write.has_append_flag();
+        match call.and_then(Asked::by) {
+            _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
+            None if has_append_flag || self.kept_sizes.likely(write.file.node()) == Some(write.offset) => {
+                Placement::Undecided
+            }
+            None => Placement::AtOffset,
+            Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
+            Some(_) if !has_append_flag => Placement::AtOffset,
+            Some(Asked { memory: Memory::Whole(span), .. }) if span.length == write.length as u64 => {
+                Placement::AtEnd
+            }
+            Some(_) => Placement::Undecided,
+        }
+    }
+
+    /// What the call behind this write appends. None if the write goes to its offset.
     pub(crate) async fn append_of(&self, write: &Write, bytes: &Bytes) -> Result<Option<Append>> {
-        let alone = || Append { bytes: bytes.clone(), joined: None };
         if write.placement != Placement::Undecided {
-            return Ok((write.placement == Placement::AtEnd).then(alone));
+            return Ok((write.placement == Placement::AtEnd).then(|| Append::whole(bytes)));
         }
         let (Some(thread), Some(call)) = (write.caller.thread, Call::of(&write.caller).await?) else {
-            return Ok(write.has_append_flag().then(alone));
+            return self.append_of_unseen(write, bytes).await;
         };
         let candidates = match Asked::by(call) {
             // The usual case, in which the call and the descriptor agree on a plain write.
@@ -186,16 +196,16 @@ impl Volume {
             Some(_) if self.is_elsewhere(&write.caller, call, write.file.node()).await? => Vec::new(),
             Some(asked) => vec![asked],
             None if call.number == libc::SYS_io_submit => self.submitted(write, thread, call).await?,
-            None => return Ok(write.has_append_flag().then(alone)),
+            // These have no flags, and refuse a descriptor with `O_APPEND`.
+            None if call.is_copy() && !write.has_append_flag() => return Ok(None),
+            None => Vec::new(),
         };
         let appends = candidates.iter().filter(|asked| asked.appends(write.has_append_flag())).count();
         match candidates[..] {
-            [] => Ok(write.has_append_flag().then(alone)),
+            [] => self.append_of_unseen(write, bytes).await,
             _ if appends == 0 => Ok(None),
-            [only] => Ok(Some(
-                self.join_pieces(write, (thread, call), only.memory, bytes).await?.unwrap_or_else(alone),
-            )),
-            _ if appends == candidates.len() => Ok(Some(alone())),
+            [only] => self.join_pieces(write, (thread, call), only.memory, bytes).await.map(Some),
+            _ if appends == candidates.len() => Ok(Some(self.piece(bytes))),
             _ => {
                 tracing::warn!(
                     "refused a write that may be an append or not, because one `io_submit` has both at its offset"
@@ -205,14 +215,25 @@ impl Volume {
         }
     }
 
+    async fn append_of_unseen(&self, write: &Write, bytes: &Bytes) -> Result<Option<Append>> {
+        match write.has_append_flag() {
+            true => self.refuse_if_no_append(write).await.map(|()| Some(self.piece(bytes))),
+            false => self.interrupt_if_stale_append(write).await.map(|()| None),
+        }
+    }
+
+    /// An append from a call of unknown length.
+    fn piece(&self, bytes: &Bytes) -> Append {
+        Append { may_go_on: bytes.len() >= self.least_full_request, ..Append::whole(bytes) }
+    }
+
     /// The writes of an `io_submit` from which this request may come.
     async fn submitted(&self, write: &Write, thread: Thread, call: Call) -> Result<Vec<Asked>> {
         let (offset, has_append_flag) = (write.offset, write.has_append_flag());
         let file = (self.device.get().copied(), write.file.handle.id());
         look(write, JOB_TIMEOUT, move || {
             let memory = open_memory(thread)?;
-            let mut writes =
-                read_submission(&memory, Span { address: call.argument(2), length: call.argument(1) });
+            let mut writes = read_submission(&memory, call);
             if writes.iter().all(|it| !it.asked.appends(has_append_flag)) {
                 return Ok(writes.into_iter().map(|it| it.asked).collect());
             }
@@ -228,18 +249,21 @@ impl Volume {
         .await
     }
 
-    /// The whole call of which `first` is the first piece. None if it has no other, or is too large.
+    /// The whole call of which `first` is the first piece, or else that piece alone.
     async fn join_pieces(
         &self,
         write: &Write,
         (thread, call): (Thread, Call),
         asked: Memory,
         first: &Bytes,
-    ) -> Result<Option<Append>> {
-        let (offset, first) = (write.offset, first.clone());
+    ) -> Result<Append> {
+        let (offset, first, piece) = (write.offset, first.clone(), self.piece(first));
         let spans = look(write, JOB_TIMEOUT, move || asked.spans(&open_memory(thread)?)).await?;
-        if !(write.length as u64 + 1..=WHOLE_APPEND_MAX as u64).contains(&total(&spans)) {
-            return Ok(None);
+        if total(&spans) == write.length as u64 {
+            return Ok(Append::whole(&first));
+        }
+        if !(write.length as u64..=WHOLE_APPEND_MAX as u64).contains(&total(&spans)) {
+            return Ok(piece);
         }
         let loan = self.borrow_in_time(&self.whole_appends, write.file.user, total(&spans) as usize).await?;
         let read = move || {
@@ -261,7 +285,9 @@ impl Volume {
         // The memory may be a mapping of a file on this mount, whose pages take as long as any read.
         let deadline = self.client.servers().options().deadline;
         look(write, deadline, move || {
-            Ok(run_apart(read)?.map(|bytes| Append { bytes: bytes.into(), joined: Some((call, loan)) }))
+            let join =
+                |bytes: Vec<u8>| Append { bytes: bytes.into(), may_go_on: false, joined: Some((call, loan)) };
+            Ok(run_apart(read)?.map_or(piece, join))
         })
         .await
     }
@@ -271,30 +297,31 @@ impl Memory {
     fn spans(self, memory: &File) -> io::Result<Vec<Span>> {
         match self {
             Self::Whole(span) => Ok(vec![span]),
-            Self::Parts(Span { address, length }) => {
-                let mut array =
-                    vec![0; length.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>()];
+            Self::Parts(Span { address, length }, word) => {
+                let mut array = vec![0; length.min(libc::UIO_MAXIOV as u64) as usize * 2 * word];
                 memory.read_exact_at(&mut array, address)?;
-                let span = |entry: &[u8]| Span { address: word(entry, 0), length: word(entry, 8) };
-                Ok(array.chunks_exact(size_of::<libc::iovec>()).map(span).collect())
+                let span =
+                    |entry: &[u8]| Span { address: number(&entry[..word]), length: number(&entry[word..]) };
+                Ok(array.chunks_exact(2 * word).map(span).collect())
             }
         }
     }
 }
 
 /// The kernel too stops at the first request that it cannot read.
-fn read_submission(memory: &File, pointers: Span) -> Vec<Submitted> {
+fn read_submission(memory: &File, call: Call) -> Vec<Submitted> {
+    let pointers = Span { address: call.argument(2), length: call.argument(1) };
     let request = |nth: u64| {
-        let (mut pointer, mut request) = ([0; 8], [0; size_of::<libc::iocb>()]);
-        memory.read_exact_at(&mut pointer, pointers.address.checked_add(8 * nth)?).ok()?;
-        memory.read_exact_at(&mut request, word(&pointer, 0)).ok().map(|()| request)
+        let (mut pointer, mut request) = (vec![0; call.word], [0; size_of::<libc::iocb>()]);
+        memory.read_exact_at(&mut pointer, pointers.address.checked_add(call.word as u64 * nth)?).ok()?;
+        memory.read_exact_at(&mut request, number(&pointer)).ok().map(|()| request)
     };
     let write = |request: [u8; size_of::<libc::iocb>()]| {
         let address = word(&request, offset_of!(libc::iocb, aio_buf));
         let span = Span { address, length: word(&request, offset_of!(libc::iocb, aio_nbytes)) };
         let memory = match u16::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_lio_opcode))) {
             ASYNC_WRITE => Memory::Whole(span),
-            ASYNC_WRITEV => Memory::Parts(span),
+            ASYNC_WRITEV => Memory::Parts(span, call.word),
             _ => return None,
         };
         let flags = i32::from_ne_bytes(field(&request, offset_of!(libc::iocb, aio_rw_flags)));
@@ -331,6 +358,11 @@ fn size_limit(thread: Thread) -> io::Result<u64> {
 
 fn total(spans: &[Span]) -> u64 {
     spans.iter().fold(0, |sum, span| sum.saturating_add(span.length))
+}
+
+/// A pointer or a length of a 32-bit or 64-bit program.
+fn number(bytes: &[u8]) -> u64 {
+    if bytes.len() == 4 { u32::from_ne_bytes(field(bytes, 0)).into() } else { word(bytes, 0) }
 }
 
 fn word(bytes: &[u8], at: usize) -> u64 {

@@ -7,6 +7,7 @@ use protocol::guest::Right;
 use crate::calls::Glance;
 use crate::lanes::{file_of, first_lane};
 use crate::programs::Use;
+use crate::rollbacks::Origin;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
 
@@ -60,19 +61,26 @@ impl Volume {
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
         let truncated = wanted.size.and(handle).map(|handle| self.files.get(handle)).transpose()?;
-        let is_announced = self.announcements.take(caller, node);
-        if let Some(size) = wanted.size.filter(|_| truncated.is_some()) {
-            self.refuse_rollback(caller, node, size, is_announced).await?;
-        }
+        let announced = self.announcements.withdraw(node);
+        let origin = match wanted.size.filter(|_| truncated.is_some()) {
+            Some(size) => self.origin_of_truncate(caller, node, size, announced).await?,
+            None => Origin::Program,
+        };
         let _in_use = self.begin_use(file_of(node), wanted.size.map(|_| Use::Write)).await?;
         let _resizing = wanted.size.map(|_| self.resizes.serve(node));
         let changed = match truncated {
+            Some(file) if origin == Origin::Either => {
+                file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted)).await
+            }
             Some(file) if file.allows(Right::Write) => {
                 file.handle.set_attributes_as(caller.credentials(), changes(wanted)).await
             }
             _ => self.client_for(caller).set_attributes(file_of(node), changes(wanted)).await,
         };
-        changed.map_err(Failure::of_inode).inspect(|attributes| self.observe(attributes))
+        let attributes = changed.map_err(Failure::of_inode)?;
+        self.observe(&attributes);
+        self.kept_sizes.note_set(node, attributes.size);
+        Ok(attributes)
     }
 }
 

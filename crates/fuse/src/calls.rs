@@ -18,7 +18,7 @@ use client::namespace::MAX_WALK;
 use fuser::Errno;
 use protocol::FileId;
 
-use crate::descriptors::Kept;
+use crate::descriptors::{Kept, run_apart};
 use crate::isolation::{self, JOB_TIMEOUT, OPTIONAL_JOB_TIMEOUT};
 use crate::trails::{Caller, Thread};
 use crate::volume::Result;
@@ -30,6 +30,9 @@ const MAX_GLANCES: usize = 60_000;
 /// All that is shown of a thread that is not asleep.
 const RUNNING: &str = "running\n";
 
+/// The same on every architecture.
+const SYS_REMOVEXATTRAT: libc::c_long = 466;
+
 const LONGEST_PATH: usize = libc::PATH_MAX as usize;
 
 /// A system call that a thread is asleep in.
@@ -37,6 +40,8 @@ const LONGEST_PATH: usize = libc::PATH_MAX as usize;
 pub(crate) struct Call {
     pub number: libc::c_long,
     arguments: [u64; 6],
+    /// The length of the program's pointers, in bytes.
+    pub word: usize,
 }
 
 impl Call {
@@ -44,9 +49,9 @@ impl Call {
     pub(crate) async fn of(caller: &Caller) -> Result<Option<Self>> {
         let Some(thread) = caller.thread else { return Ok(None) };
         for _ in 0..MAX_GLANCES {
-            match isolation::require(caller.uid, JOB_TIMEOUT, move || shown(thread)).await?.as_deref() {
-                Some(RUNNING) => tokio::time::sleep(GLANCE).await,
-                line => return Ok(line.and_then(Self::parse)),
+            match isolation::require(caller.uid, JOB_TIMEOUT, move || Self::if_asleep(thread)).await? {
+                None => tokio::time::sleep(GLANCE).await,
+                Some(call) => return Ok(call),
             }
         }
         tracing::warn!("failed a request, because its caller has had no processor on which to go to sleep");
@@ -56,18 +61,25 @@ impl Call {
     /// The same, if it can be seen in a moment.
     pub(crate) fn at_once(caller: &Caller) -> Option<Option<Self>> {
         let Some(thread) = caller.thread else { return Some(None) };
-        let line = isolation::run_at_once(caller.uid, move || shown(thread))?;
-        (line.as_deref() != Some(RUNNING)).then(|| line.as_deref().and_then(Self::parse))
+        isolation::run_at_once(caller.uid, move || Self::if_asleep(thread))?
+    }
+
+    /// None while the thread runs. This can block.
+    fn if_asleep(thread: Thread) -> Option<Option<Self>> {
+        match shown(thread).as_deref() {
+            Some(RUNNING) => None,
+            line => Some(line.and_then(|line| Self::parse(line, |address| is_32_bit(thread, address)))),
+        }
     }
 
     /// False if the thread is surely in no such call. Does not wait for it to sleep, but can block.
     pub(crate) fn may_be(thread: Thread, is_such: fn(&Self) -> bool) -> bool {
-        shown(thread).is_some_and(|line| line == RUNNING || Self::parse(&line).as_ref().is_some_and(is_such))
+        Self::if_asleep(thread).is_none_or(|call| call.as_ref().is_some_and(is_such))
     }
 
     /// False if that is not sure. This can block.
     pub(crate) fn is_in_plain_read(thread: Thread) -> bool {
-        shown(thread).as_deref().and_then(Self::parse).is_some_and(|call| call.is_plain_read())
+        shown(thread).and_then(|line| Self::parse(&line, |_| None)).is_some_and(|call| call.is_plain_read())
     }
 
     /// Whether the kernel sends all of this call's reads to the mount.
@@ -79,6 +91,10 @@ impl Call {
 
     pub(crate) fn is_resize(&self) -> bool {
         matches!(self.number, libc::SYS_truncate | libc::SYS_ftruncate | libc::SYS_fallocate)
+    }
+
+    pub(crate) fn is_copy(&self) -> bool {
+        matches!(self.number, libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range)
     }
 
     pub(crate) fn is_poll(&self) -> bool {
@@ -97,6 +113,11 @@ impl Call {
             libc::SYS_stat | libc::SYS_lstat => true,
             _ => false,
         }
+    }
+
+    pub(crate) fn is_removal_of_xattr(&self) -> bool {
+        [libc::SYS_removexattr, libc::SYS_lremovexattr, libc::SYS_fremovexattr, SYS_REMOVEXATTRAT]
+            .contains(&self.number)
     }
 
     pub(crate) fn is_rename(&self) -> bool {
@@ -155,18 +176,52 @@ impl Call {
         Kept::at(link.as_ref()).ok().map(|kept| kept.file)
     }
 
-    fn parse(line: &str) -> Option<Self> {
+    /// `is_32_bit` is given the address that follows the call's instruction.
+    fn parse(line: &str, is_32_bit: impl FnOnce(u64) -> Option<bool>) -> Option<Self> {
         let mut words = line.split_whitespace();
-        let mut call = Self { number: words.next()?.parse().ok()?, arguments: [0; 6] };
+        let mut call = Self { number: words.next()?.parse().ok()?, arguments: [0; 6], word: 8 };
         let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
         for argument in &mut call.arguments {
             *argument = next()?;
         }
-        // A 32-bit program numbers its calls differently. A worker of `io_uring` has no stack of a program's, and shows
-        // the call in which it was made.
-        let stack = next()?;
-        (stack > u64::from(u32::MAX)).then_some(call)
+        // A worker of `io_uring` has no stack of a program's, and shows the call in which it was made.
+        let (stack, code) = (next().filter(|&stack| stack != 0)?, next()?);
+        if stack.max(code) > u64::from(u32::MAX) || !is_32_bit(code)? {
+            return Some(call);
+        }
+        Some(Self { number: from_i386(call.number)?, word: 4, ..call })
     }
+}
+
+/// The 64-bit call for each of an x86 program's 32-bit calls that the mount must know. Their descriptors, buffers and
+/// flags are at the same places. Any other call counts as one that cannot be seen.
+fn from_i386(number: libc::c_long) -> Option<libc::c_long> {
+    Some(match number {
+        4 => libc::SYS_write,
+        146 => libc::SYS_writev,
+        181 => libc::SYS_pwrite64,
+        334 => libc::SYS_pwritev,
+        379 => libc::SYS_pwritev2,
+        248 => libc::SYS_io_submit,
+        235..=237 | SYS_REMOVEXATTRAT => libc::SYS_removexattr,
+        _ => return None,
+    })
+}
+
+/// Whether the call that returns to this address was a 32-bit one. A 64-bit program can have its stack and code low too.
+/// None if that cannot be told. This can wait for a page fault.
+fn is_32_bit(thread: Thread, address: u64) -> Option<bool> {
+    // The kernel has a 32-bit `sysenter` or `syscall` return as if it had been the first of these.
+    const INT_80: [u8; 2] = [0xcd, 0x80];
+    const SYSCALL: [u8; 2] = [0x0f, 0x05];
+    let (address, mut instruction) =
+        (address.checked_sub(2).filter(|_| cfg!(target_arch = "x86_64"))?, [0; 2]);
+    let read = move || {
+        File::open(format!("/proc/{}/mem", thread.0))?.read_exact_at(&mut instruction, address)?;
+        Ok(instruction)
+    };
+    // The program may be a file on this mount.
+    run_apart(read).ok().filter(|found| [INT_80, SYSCALL].contains(found)).map(|found| found == INT_80)
 }
 
 /// A system call, and its path if it is known to have one.
@@ -183,7 +238,7 @@ impl Glance {
     pub(crate) async fn at(caller: &Caller) -> Option<Self> {
         let thread = caller.thread?;
         let look = move || {
-            let call = Call::parse(&shown(thread)?)?;
+            let call = Call::if_asleep(thread)??;
             let place = call.path_place();
             let path = place.and_then(|place| read_path(thread, call.arguments[place]));
             let is_relative = path.as_deref().is_some_and(Path::is_relative);
@@ -226,6 +281,17 @@ fn read_path(thread: Thread, address: u64) -> Option<PathBuf> {
     Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..length]).ok()?.to_bytes()).into())
 }
 
+/// Whether the kernel names every caller to the mount, and the mount may trace them all.
+pub(crate) fn can_trace_everyone() -> bool {
+    /// The inode number of the first process namespace, in which every process has an id.
+    const OUTERMOST: u64 = 0xEFFF_FFFC;
+    static CAN: LazyLock<bool> = LazyLock::new(|| {
+        rustix::fs::stat("/proc/self/ns/pid").is_ok_and(|namespace| namespace.st_ino == OUTERMOST)
+            && shown(Thread(1)).is_some()
+    });
+    *CAN
+}
+
 fn shown(thread: Thread) -> Option<String> {
     /// If `/proc` is of another process namespace than the mount, a caller's id leads to a stranger there.
     static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
@@ -240,10 +306,19 @@ mod tests {
 
     #[test]
     fn only_a_thread_that_sleeps_in_a_system_call_has_one() {
-        let call = Call::parse("40 0x4 0x1f 0x0 0x8000 0x0 0x0 0x7ffcb7c90f18 0x7f768389f2ad\n").unwrap();
+        let parse = |line| Call::parse(line, |_| None);
+        let call = parse("40 0x4 0x1f 0x0 0x8000 0x0 0x0 0x7ffcb7c90f18 0x7f768389f2ad\n").unwrap();
         assert_eq!((call.number, call.descriptor(1)), (40, 31));
-        assert_eq!(Call::parse("-1 0x7ffcb7c90f18 0x7f768389f2ad\n"), None);
-        assert_eq!(Call::parse("77 0x4 0x1f 0x0 0x8000 0x0 0x0 0x0 0x0\n"), None);
-        assert_eq!(Call::parse("running\n"), None);
+        assert_eq!(parse("-1 0x7ffcb7c90f18 0x7f768389f2ad\n"), None);
+        assert_eq!(parse("77 0x4 0x1f 0x0 0x8000 0x0 0x0 0x0 0x0\n"), None);
+        assert_eq!(parse("running\n"), None);
+    }
+
+    #[test]
+    fn a_low_stack_does_not_make_a_call_a_32_bit_one() {
+        let parse = |is_32_bit| Call::parse("4 0x3 0x8 0x1 0x0 0x0 0x0 0xffd0f18 0x804900c\n", |_| is_32_bit);
+        assert_eq!(parse(Some(true)).map(|call| (call.number, call.word)), Some((libc::SYS_write, 4)));
+        assert_eq!(parse(Some(false)).map(|call| (call.number, call.word)), Some((4, 8)));
+        assert_eq!(parse(None), None);
     }
 }

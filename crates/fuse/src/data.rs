@@ -53,7 +53,13 @@ impl Write {
 impl Volume {
     /// Puts a write in the file's buffer, if that needs no waiting. Returns whether it did.
     pub(crate) fn try_buffer(&self, write: &Write, bytes: &[u8]) -> Result<bool> {
-        if write.placement == Placement::Undecided || !write.may_buffer() || self.drops_privileges(write) {
+        let must_take_turn =
+            write.placement == Placement::AtEnd && self.turns.has_any(write.file.handle.id());
+        if write.placement == Placement::Undecided
+            || must_take_turn
+            || !write.may_buffer()
+            || self.drops_privileges(write)
+        {
             return Ok(false);
         }
         Ok(write
@@ -92,10 +98,11 @@ impl Volume {
                     false => handle.write_through(write.offset, &bytes).await,
                 }?);
             };
-            match may_buffer {
-                true => handle.append(&append.bytes).await?,
-                false => handle.append_through(&append.bytes).await?,
-            };
+            if may_buffer && !append.may_go_on && !volume.turns.has_any(handle.id()) {
+                handle.append(&append.bytes).await?;
+            } else {
+                volume.append_in_turn(&write, &append).await?;
+            }
             write.note_appended(append);
             Ok(())
         })
@@ -122,12 +129,14 @@ impl Volume {
         length: u64,
     ) -> Result<u64> {
         let target = self.files.get(to.0)?;
+        self.announcements.withdraw(target.node());
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
         if read.len() > 0 {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
             let cost = encoded_size(&target, to.1, read.len());
             let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
             target.handle.write_through(to.1, &read.parts.concat()).await?;
+            self.kept_sizes.note_written(target.node(), to.1 + read.len() as u64);
         }
         if length <= max_request() as u64 {
             // The kernel may have cut this range off at its own size. It would give the next one no bytes.
@@ -147,13 +156,18 @@ impl Volume {
     ) -> Result<()> {
         let file = self.files.get(file)?;
         let (handle, _resizing) = (&file.handle, self.resizes.serve(file.node()));
+        self.announcements.withdraw(file.node());
         if caller.uid != 0 {
             self.observe(&self.reader_for(caller).describe(handle.id()).await.map_err(Failure::of_inode)?);
             self.clear_set_id_unless_root(caller, handle).await?;
         }
         match mode {
             FallocateFlags::FALLOC_FL_KEEP_SIZE => Ok(()),
-            _ if mode.is_empty() => Ok(handle.extend(end).await?),
+            _ if mode.is_empty() => {
+                handle.extend(end).await?;
+                self.kept_sizes.note_written(file.node(), end);
+                Ok(())
+            }
             _ => Err(Errno::EOPNOTSUPP.into()),
         }
     }

@@ -136,30 +136,32 @@ impl Door {
         let (file, length) = (write.file.clone(), write.length as u32);
         let caller = self.volume.trails.caller(request);
         self.volume.recent_users.note(file.user);
-        if !write.is_of_mapped_pages() {
-            // The inode's lock has passed on, so whoever announced a change was killed before sending it.
-            self.volume.announcements.take(&caller, file.node());
+        let end = (!write.is_of_mapped_pages()).then_some(write.offset + u64::from(length));
+        if end.is_some() {
+            self.volume.announcements.withdraw(file.node());
         }
+        let (volume, node) = (self.volume.clone(), file.node());
+        let conclude = move |outcome: std::result::Result<(), Errno>| {
+            end.filter(|_| outcome.is_ok()).inspect(|&end| volume.kept_sizes.note_written(node, end));
+            reply.send(outcome.map(|()| length))
+        };
         if let Some(pieces) = write.take_remainder() {
             let acknowledged = unless(GiveUpOn::Nothing, write.acknowledge(pieces));
-            self.runtime.spawn(async move { reply.send(acknowledged.await.map(|()| length)) });
+            self.runtime.spawn(async move { conclude(acknowledged.await) });
             return;
         }
-        write.placement = write.glance_at_placement();
+        write.placement = self.volume.glance_at_placement(&write);
         match self.volume.try_buffer(&write, bytes) {
             Ok(false) => {}
-            Ok(true) => return reply.written(length),
-            Err(Failure(errno)) => return reply.error(errno),
+            Ok(true) => return conclude(Ok(())),
+            Err(Failure(errno)) => return conclude(Err(errno)),
         }
         let (liveness, give_up) = match write.is_of_mapped_pages() {
             true => (Liveness::default(), GiveUpOn::Nothing),
             false => (caller.liveness(), on_death(&caller)),
         };
         let work = self.volume.client.while_watched(liveness).scope(self.volume.take_in(write, bytes));
-        self.runtime.spawn(async move {
-            let outcome = unless(give_up, work).await;
-            reply.send(outcome.map(|()| length));
-        });
+        self.runtime.spawn(async move { conclude(unless(give_up, work).await) });
     }
 }
 

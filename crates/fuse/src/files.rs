@@ -155,7 +155,8 @@ impl Volume {
         };
         let handle = opened.map_err(Failure::of_inode)?;
         if has(flags, libc::O_TRUNC) {
-            self.note_truncating_open(caller, node);
+            self.trails.leave(caller, Step::OpenedTruncated);
+            self.kept_sizes.note_set(node, 0);
         }
         Ok(self.files.insert(slot, handle, (place, in_use), flags))
     }

@@ -13,12 +13,13 @@
 //! - `gate` prepares for the reads that the kernel would answer by itself, which `fanotify` holds for it;
 //! - `programs` gives `ETXTBSY`, which the kernel then does not;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
-//! - `appends` sees the flags and the whole length of the call behind a write;
+//! - `appends` sees the flags and the whole length of the call behind a write, and `turns` does without the length;
 //! - `block_device` has the kernel pass `syncfs` on;
 //! - `moves` tells the kernel where another node has moved a directory;
 //! - `rollbacks` keeps the kernel from truncating a file after a failed write;
 //! - `splices` keeps `sendfile` out of the page cache;
 //! - `descriptors` acts for `sizes`, `resizes` and `splices` on a caller's own open file;
+//! - `aliases` reaches the file of a caller that cannot be traced, and `kept_sizes` follows its size in the kernel;
 //! - `seeks` lets a guest compare and move a file position in one step;
 //! - `trails` tells what a request is for from the one before it, and `calls` from its caller's state;
 //! - `isolation` keeps a caller from blocking the mount through any of those;
@@ -26,6 +27,7 @@
 //! - `processes` tells whether a caller has died, so that the rest of its change is not sent;
 //! - `signals` lets a waiting caller be killed, and `patience` keeps a lookup from holding others up meanwhile.
 
+mod aliases;
 mod appends;
 mod attributes;
 mod block_device;
@@ -41,6 +43,7 @@ mod gate;
 mod guests;
 mod intake;
 mod isolation;
+mod kept_sizes;
 mod lanes;
 mod locks;
 mod mount;
@@ -64,6 +67,7 @@ mod splices;
 pub mod striping;
 mod told;
 mod trails;
+mod turns;
 mod unmounted;
 mod volume;
 mod xattrs;
@@ -90,6 +94,8 @@ pub struct Options {
     pub no_block_device: bool,
     /// Has the kernel hold no reads. Otherwise root does, because some would go by an old size or old pages.
     pub no_read_gate: bool,
+    /// Buffers writes even with no loop device, although `syncfs` and `sync` then return without waiting for them.
+    pub ignore_syncfs: bool,
 }
 
 /// Why a mount, or a question put to one, failed.

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
 
-use crate::descriptors::{Kept, run_apart};
+use crate::descriptors::{Kept, apart, run_apart};
 use crate::door::Door;
 use crate::page_limit::RaisedLimit;
 use crate::processes::is_connected;
@@ -58,13 +58,14 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let (door, config) = (Door::new(volume.clone()), config());
     let on_device =
         (config.acl == SessionACL::All && !options.no_block_device).then(|| block_device::mount(directory));
-    let refused = |error: &_| {
-        tracing::warn!(
-            "`sync` may not wait for buffered writes, because the mount has no loop device: {error}"
-        )
-    };
+    let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
     let connection = on_device.and_then(|mounted| mounted.inspect_err(refused).ok());
     let is_on_device = connection.is_some();
+    if !*volume.may_buffer.get_or_init(|| is_on_device || options.ignore_syncfs) {
+        tracing::warn!(
+            "no write will be buffered, because `sync` does not reach a mount with no loop device; see --ignore-syncfs"
+        );
+    }
     let session = match connection {
         Some(connection) => {
             Session::from_fd(door, connection, config.acl, config).inspect_err(|_| drop(unmount(directory)))
@@ -90,6 +91,9 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let device = Kept::at(directory).map_err(failed)?.device;
     volume.device.get_or_init(|| device);
     volume.start_gate(device).map_err(failed)?;
+    // A later walk could have to wait for the root's lock, behind a call that waits for that walk.
+    let hidden = volume.hidden_directory();
+    drop(apart(move || hidden.metadata()));
     Ok(Mount { directory: directory.to_owned(), device, unmounter, serving })
 }
 

@@ -18,6 +18,13 @@ pub(crate) fn max_request() -> usize {
     (4 << 20) + rustix::param::page_size()
 }
 
+/// A request with fewer bytes than this is the last of its call. Each of a full request's pages gives it one byte at least.
+pub(crate) fn least_full_request() -> usize {
+    const USUAL: usize = 256;
+    let setting = std::fs::read_to_string(SETTING).ok().and_then(|text| text.trim().parse().ok());
+    setting.unwrap_or(USUAL).min(USUAL)
+}
+
 /// Puts the limit back when it is dropped.
 pub(crate) struct RaisedLimit {
     /// Keeps two mounts that start together from taking each other's value for the original.

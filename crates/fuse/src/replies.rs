@@ -11,11 +11,13 @@ use fuser::{
     ReplyLock, ReplyLseek, ReplyOpen, ReplyPoll, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 
+use crate::aliases::HIDDEN_DIRECTORY;
 use crate::data::Loaned;
 use crate::names::Found;
 
 /// How long the kernel may trust a name or attributes.
 const NEVER: &Duration = &Duration::ZERO;
+const A_YEAR: &Duration = &Duration::from_secs(365 * 24 * 3600);
 
 /// File ids are never reused.
 const GENERATION: Generation = Generation(0);
@@ -56,7 +58,11 @@ reply!(ReplyPoll, PollEvents, |reply, ready| reply.poll(ready));
 reply!(ReplyOpen, FileHandle, |reply, file| reply.opened(file, OPEN_FLAGS));
 reply!(ReplyOpen, (), |reply, ()| reply.opened(FileHandle(0), FopenFlags::empty()));
 reply!(ReplyAttr, Attributes, |reply, attributes| reply.attr(NEVER, &kernel_attributes(&attributes)));
-reply!(ReplyEntry, Found, |reply, found| reply.entry(NEVER, &entry(&found), GENERATION));
+
+reply!(ReplyEntry, Found, |reply, found| {
+    let name_holds = if found.node == HIDDEN_DIRECTORY { A_YEAR } else { NEVER };
+    reply.entry_with_ttls(NEVER, name_holds, &entry(&found), GENERATION)
+});
 
 reply!(ReplyCreate, (Found, FileHandle), |reply, (found, file)| {
     reply.created(NEVER, &entry(&found), GENERATION, file, OPEN_FLAGS)

@@ -5,11 +5,14 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use client::namespace::{Access, Cookie, Lock, LockFamily, Place};
 use fuser::*;
 
+use crate::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
 use crate::appends::Placement;
+use crate::calls::can_trace_everyone;
 use crate::data::Write;
 use crate::door::Door;
 use crate::gate::EVENT_FILE;
@@ -18,7 +21,7 @@ use crate::lanes::file_of;
 use crate::locks::LockRequest;
 use crate::names::{kind, permissions, rename_mode};
 use crate::page_limit::max_request;
-use crate::replies::Xattr;
+use crate::replies::{Reply, Xattr};
 use crate::told::Changing;
 use crate::trails::Caller;
 use crate::volume::{Failure, Volume};
@@ -27,7 +30,6 @@ use crate::volume::{Failure, Volume};
 /// Without the last, it would send modes of its own to clear set-id bits: see `set_id`.
 const NEEDED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV);
 
@@ -52,6 +54,11 @@ impl Filesystem for Door {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let lacks = |what| io::Error::other(format!("this kernel's FUSE lacks {what:?}"));
         config.add_capabilities(NEEDED).map_err(lacks)?;
+        // With this, an `O_TRUNC` open is one request. But only its caller's id tells it from an `ftruncate`: see `rollbacks`.
+        match can_trace_everyone() {
+            true => config.add_capabilities(InitFlags::FUSE_ATOMIC_O_TRUNC).map_err(lacks)?,
+            false => config.remove_capabilities(InitFlags::FUSE_ATOMIC_O_TRUNC),
+        }
         // With this, an `fstat` that finds a new mtime empties the page cache of what mappings left there.
         config.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA).map_err(lacks)?;
         // Without this, whoever sets off read-ahead waits for it, so `splices` can see who that is.
@@ -78,11 +85,14 @@ impl Filesystem for Door {
     // Names.
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = owned(name);
+        if let Some(found) = self.volume.look_up_hidden(&Caller::of(request), parent, name) {
+            return reply.send(found.map_err(|Failure(errno)| errno));
+        }
+        let (name, came) = (owned(name), Instant::now());
         self.answer_question(request, reply, async move |volume, caller| {
             let found = volume.lookup(&caller, parent, &name).await?;
             volume.directories.note(Place::new(file_of(parent), &name), &found.attributes);
-            Ok(found)
+            Ok(volume.introduce(found, came))
         });
     }
 
@@ -90,6 +100,7 @@ impl Filesystem for Door {
         self.volume.directories.forget(file_of(node), lookups);
         if !self.volume.lanes.is_open(node) {
             self.volume.resizes.forget_unseen(node);
+            self.volume.kept_sizes.forget(node);
         }
     }
 
@@ -151,10 +162,10 @@ impl Filesystem for Door {
     }
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = self.changing(parent, name);
+        let (name, came) = (self.changing(parent, name), Instant::now());
         self.answer(request, reply, async move |volume, caller| {
-            let client = volume.client_for(&caller);
-            Ok(volume.found(client.link(file_of(node), file_of(parent), &name).await?))
+            let linked = volume.client_for(&caller).link(file_of(node), file_of(parent), &name).await?;
+            Ok(volume.introduce(volume.found(linked), came))
         });
     }
 
@@ -195,7 +206,15 @@ impl Filesystem for Door {
     // Attributes.
 
     fn getattr(&self, request: &Request, node: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        let work = async move |volume: Arc<Volume>, caller| volume.attributes(&caller, node, file).await;
+        if node == HIDDEN_DIRECTORY {
+            return reply.send(Ok(hidden_attributes()));
+        }
+        let came = Instant::now();
+        let work = async move |volume: Arc<Volume>, caller| {
+            let attributes = volume.attributes(&caller, node, file).await?;
+            volume.note_measured_size(node, &attributes, came);
+            Ok(attributes)
+        };
         // The kernel asks about an open node also at the end of the call that has created it.
         match self.volume.lanes.is_open(node) {
             true => self.answer_here(request, reply, work),
@@ -255,8 +274,10 @@ impl Filesystem for Door {
         _: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
+        let came = Instant::now();
         self.answer(request, reply, async move |volume, caller| {
-            volume.create(&caller, (parent, &name), permissions, flags).await
+            let (found, file) = volume.create(&caller, (parent, &name), permissions, flags).await?;
+            Ok((volume.introduce(found, came), file))
         });
     }
 
@@ -267,7 +288,13 @@ impl Filesystem for Door {
         let length = length as usize;
         // Only reads for the page cache have no owner.
         if owner.is_some() {
-            return self.answer_question(request, reply, async move |volume, _| volume.read(file, offset, length).await);
+            return self.answer_question(request, reply, async move |volume, caller| {
+                let read = volume.read(file, offset, length).await?;
+                if read.len() > 0 {
+                    volume.cover_read(&caller, file, offset + read.len() as u64).await?;
+                }
+                Ok(read)
+            });
         }
         self.answer(request, reply, async move |volume, caller| {
             volume.read_pages(&caller, (node, file), offset..offset + length as u64).await
@@ -279,6 +306,8 @@ impl Filesystem for Door {
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (caller, placement) = (Caller::of(request), Placement::Undecided);
+        let unbuffered = if self.volume.may_buffer.get() == Some(&true) { 0 } else { libc::O_DSYNC };
+        let open_flags = OpenFlags(open_flags.0 | unbuffered);
         let write = |file| Write { caller, file, offset, length: bytes.len(), write_flags, open_flags, placement };
         match self.volume.files.get(file) {
             Ok(file) => self.answer_write(request, reply, write(file), bytes),
@@ -350,6 +379,7 @@ impl Filesystem for Door {
         self.volume.padding.forget_if(node, is_closed);
         self.volume.resizes.forget_if(node, is_closed);
         self.volume.announcements.forget_if(node, is_closed);
+        self.volume.turns.end_if(node, is_closed);
         reply.ok();
     }
 

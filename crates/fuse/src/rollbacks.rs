@@ -4,62 +4,138 @@
 //! The two requests are alike to the bit, and the write may have failed before the mount heard of it. So a truncate
 //! through a descriptor is refused unless there is proof that a program asked for it. There are two kinds:
 //!
-//! - `/proc` shows the caller in `ftruncate`, of this file and to this size.
+//! - `/proc` shows the caller in `ftruncate`, of this file and to this size, and this is that call's first change.
 //! - The kernel has *announced* it. Before each truncate that a program asks for, the kernel probes the file for
 //!   capabilities. If the mount cannot see the caller's system call, it claims that there are some. The kernel then
 //!   takes the inode's lock, asks for their removal, and sends the change while it still holds that lock.
 //!
-//! The probe alone would prove nothing, because a program can ask the same question, and the call may yet fail.
-//! An `O_TRUNC` open is the one call whose removal no change follows, so the mount discounts it.
+//! A mount that can trace everyone takes an announcement for proof, because it sees that one thread has sent the probe,
+//! the removal and the change in a row, and that the removal was not the program's own.
+//!
+//! To any other mount, an announcement may be left over from a caller that was killed, or from a `removexattr`. But a
+//! rollback names the size that the kernel keeps. So at the announcement the mount has the kernel take a fresh size, and
+//! it notes every size that it gives the kernel from then on. A truncate to any other size is a program's. A truncate to
+//! one of those changes nothing. That is right for a program's too, because the file had that size during its call.
+//! Such a mount has the kernel send an `O_TRUNC` open's truncate apart, for otherwise the kernel would set its size unasked.
 
-use std::collections::HashMap;
-use std::mem;
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 
-use crate::calls::Call;
+use crate::calls::{Call, can_trace_everyone};
+use crate::descriptors::Kept;
+use crate::lanes::file_of;
 use crate::trails::{Caller, Step};
 use crate::volume::{Result, Volume};
 
 pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
 
-/// What each open node has been told by callers that have no thread id, and so leave no trail.
-#[derive(Default)]
-pub(crate) struct Announcements(Mutex<HashMap<INodeNo, Announced>>);
+/// An announcement that has outlasted this many sizes is withdrawn. A program's change follows at once.
+const SIZES_MAX: usize = 1024;
 
+/// The announcement of each open node, on a mount that cannot trace everyone.
 #[derive(Default)]
-struct Announced {
-    /// The `O_TRUNC` opens whose removals are yet to come.
-    truncating_opens: usize,
-    change: bool,
+pub(crate) struct Announcements {
+    nodes: Mutex<HashMap<INodeNo, Announced>>,
+    /// These may reach the kernel after an announcement that has yet to begin.
+    raises: Mutex<Vec<Weak<Raise>>>,
+}
+
+/// A message that raises the kernel's size, while it is on its way.
+pub(crate) struct Raise {
+    node: INodeNo,
+    size: u64,
+}
+
+pub(crate) struct Announced {
+    began: Instant,
+    /// Whether the kernel is known to keep one of these sizes.
+    is_ready: bool,
+    /// The sizes that the file has had since.
+    measured: HashSet<u64>,
+    /// Those that the kernel has been given too, but that may be older.
+    others: HashSet<u64>,
+}
+
+/// Who has asked for a truncate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Program,
+    /// It may be a rollback, so it must not change the size.
+    Either,
+}
+
+impl Announced {
+    fn origin_of(&self, size: u64) -> Option<Origin> {
+        match self.measured.contains(&size) {
+            _ if !self.is_ready => None,
+            true => Some(Origin::Either),
+            false => (!self.others.contains(&size)).then_some(Origin::Program),
+        }
+    }
 }
 
 impl Announcements {
     pub(crate) fn forget_if(&self, node: INodeNo, is_closed: impl FnOnce() -> bool) {
-        let mut nodes = self.0.lock();
+        let mut nodes = self.nodes.lock();
         if nodes.contains_key(&node) && is_closed() {
             nodes.remove(&node);
         }
     }
 
-    /// Uses up the announcement of a change, and returns whether there was one.
-    pub(crate) fn take(&self, caller: &Caller, node: INodeNo) -> bool {
-        match caller.thread {
-            Some(_) => matches!(caller.previous, Some((Step::Announced(announced), _)) if announced == node),
-            None => self.0.lock().get_mut(&node).is_some_and(|announced| mem::take(&mut announced.change)),
+    /// For a request that holds the inode's lock. Either it is the change that was announced, or that will never come.
+    pub(crate) fn withdraw(&self, node: INodeNo) -> Option<Announced> {
+        self.nodes.lock().remove(&node)
+    }
+
+    /// The kernel drops the reply to a request that came before the announcement: see [`Volume::through_alias`].
+    pub(crate) fn note_measured(&self, node: INodeNo, size: u64, came: Instant) {
+        self.change(node, |announced| announced.measured.extend((came >= announced.began).then_some(size)));
+    }
+
+    pub(crate) fn note_other(&self, node: INodeNo, size: u64) {
+        self.change(node, |announced| announced.others.insert(size));
+    }
+
+    pub(crate) fn note_raise(&self, node: INodeNo, size: u64) -> Arc<Raise> {
+        let (raise, mut raises) = (Arc::new(Raise { node, size }), self.raises.lock());
+        raises.retain(|raise| raise.strong_count() > 0);
+        raises.push(Arc::downgrade(&raise));
+        self.note_other(node, size);
+        raise
+    }
+
+    fn begin(&self, node: INodeNo) {
+        let (measured, others) = Default::default();
+        self.nodes
+            .lock()
+            .insert(node, Announced { began: Instant::now(), is_ready: false, measured, others });
+    }
+
+    /// For just before the kernel takes a fresh size. Only the raises that are still on their way can outlast that.
+    fn review_raises(&self, node: INodeNo) {
+        let raises = self.raises.lock();
+        let own = raises.iter().filter_map(Weak::upgrade).filter(|raise| raise.node == node);
+        self.change(node, |announced| announced.others = own.map(|raise| raise.size).collect());
+    }
+
+    /// None if the node has no announcement.
+    fn change<T>(&self, node: INodeNo, change: impl FnOnce(&mut Announced) -> T) -> Option<T> {
+        let mut nodes = self.nodes.lock();
+        let announced = nodes.get_mut(&node)?;
+        let outcome = change(announced);
+        if announced.measured.len() + announced.others.len() > SIZES_MAX {
+            nodes.remove(&node);
         }
+        Some(outcome)
     }
 }
 
 impl Volume {
-    pub(crate) fn note_truncating_open(&self, caller: &Caller, node: INodeNo) {
-        match caller.thread {
-            Some(_) => self.trails.leave(caller, Step::OpenedTruncated),
-            None => self.announcements.0.lock().entry(node).or_default().truncating_opens += 1,
-        }
-    }
-
     /// The kernel asks only for the length. A program that is told one comes back with `room`, and finds nothing.
     pub(crate) async fn probe_capabilities(
         &self,
@@ -76,46 +152,81 @@ impl Volume {
             self.prepare_unseen_resize(caller, node).await;
         }
         match call {
-            Some(call) if call.needs_no_announcement() => self.prepare_resize(caller, call, node).await,
+            Some(call) if call.needs_no_announcement() => {
+                self.prepare_resize(caller, call, node).await;
+                if call.number == libc::SYS_ftruncate {
+                    self.trails.leave(caller, Step::Probed(node));
+                }
+            }
             _ if !self.lanes.is_open(node) => {}
-            _ if room == 0 => return Ok(vec![0]),
+            _ if room == 0 => {
+                self.trails.leave(caller, Step::Probed(node));
+                return Ok(vec![0]);
+            }
             _ => return Err(Errno::ENODATA.into()),
         }
         Err(Errno::EOPNOTSUPP.into())
     }
 
-    pub(crate) fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) {
-        if caller.thread.is_some() {
-            return self.trails.leave(caller, Step::Announced(node));
-        }
-        let mut nodes = self.announcements.0.lock();
-        if self.lanes.is_open(node) {
-            let announced = nodes.entry(node).or_default();
-            announced.change = announced.truncating_opens == 0;
-            announced.truncating_opens = announced.truncating_opens.saturating_sub(1);
+    /// If this fails, only a truncate through a descriptor fails with it.
+    pub(crate) async fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) {
+        if !can_trace_everyone() {
+            if self.lanes.is_open(node) {
+                let _already_logged = self.announce_by_size(caller, node).await;
+            }
+        } else if matches!(caller.previous, Some((Step::Probed(probed), _)) if probed == node)
+            && Call::of(caller).await.is_ok_and(|call| !call.is_some_and(|call| call.is_removal_of_xattr()))
+        {
+            self.trails.leave(caller, Step::Announced(node));
         }
     }
 
-    /// Fails unless a program asked for this truncate through a descriptor.
-    pub(crate) async fn refuse_rollback(
+    async fn announce_by_size(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        // A write that has returned must not be taken for one that came after the truncate.
+        self.client.await_others_buffers(file_of(node)).await?;
+        self.announcements.begin(node);
+        let refresh = async {
+            self.raises.outlast(node).await;
+            self.announcements.review_raises(node);
+            loop {
+                let stat = |path: &Path| path.metadata().and_then(|_| Kept::at(path));
+                let kept = self.through_alias(caller, node, stat).await?.size;
+                let check = |announced: &mut Announced| {
+                    announced.is_ready = announced.measured.contains(&kept);
+                    announced.is_ready
+                };
+                if self.announcements.change(node, check) != Some(false) {
+                    return Ok(());
+                }
+            }
+        };
+        self.client.servers().in_time(async { Ok(refresh.await) }).await?
+    }
+
+    /// Fails if a truncate through a descriptor is a rollback, or if that cannot be told and would matter.
+    pub(crate) async fn origin_of_truncate(
         &self,
         caller: &Caller,
         node: INodeNo,
         size: u64,
-        is_announced: bool,
-    ) -> Result<()> {
-        let is_wanted = match Call::of(caller).await? {
-            Some(call) if call.number == libc::SYS_ftruncate => {
-                call.argument(1) == size && !self.is_elsewhere(caller, call, node).await?
+        announced: Option<Announced>,
+    ) -> Result<Origin> {
+        let origin = match (Call::of(caller).await?, caller.previous) {
+            // Without the probe, it is a write that `io_uring` has made on the way out of that call.
+            (Some(call), Some((Step::Probed(probed), _)))
+                if call.number == libc::SYS_ftruncate && probed == node =>
+            {
+                let is_wanted = call.argument(1) == size && !self.is_elsewhere(caller, call, node).await?;
+                is_wanted.then_some(Origin::Program)
             }
-            Some(call) if call.number == libc::SYS_io_submit => false,
-            _ => is_announced,
+            (Some(call), _) if call.number == libc::SYS_io_submit => None,
+            (_, Some((Step::Announced(changed), _))) if changed == node => Some(Origin::Program),
+            _ => announced.and_then(|announced| announced.origin_of(size)),
         };
-        if !is_wanted {
-            tracing::warn!("refused to let the kernel truncate a file to undo a failed write");
-            return Err(Errno::EIO.into());
-        }
-        Ok(())
+        origin.ok_or_else(|| {
+            tracing::warn!("refused a truncate, because it may be the kernel's own after a failed write");
+            Errno::EIO.into()
+        })
     }
 }
 

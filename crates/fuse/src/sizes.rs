@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo, PollEvents};
 use parking_lot::Mutex;
@@ -56,8 +56,9 @@ impl Volume {
 
     /// Makes the kernel's size cover every write that has returned, on any node. Returns the file's size.
     pub(crate) async fn catch_up_size(&self, caller: &Caller, file: &OpenFile) -> Result<u64> {
-        let _raising = self.raises.begin(file.node());
+        let (_raising, began) = (self.raises.begin(file.node()), Instant::now());
         let size = file.handle.measure().await?.size;
+        self.announcements.note_measured(file.node(), size, began);
         self.raise_size(caller, file.node(), size).await.map(|()| size)
     }
 
@@ -114,7 +115,9 @@ impl Volume {
         };
         let pages = self.padding.of(node);
         let exposed = pages.zeros.filter(|&start| start < size);
+        let raising = self.note_raised_size(node, size);
         let raise = move || {
+            let _raising = raising;
             exposed.map_or(Ok(()), |start| kernel.inval_inode(node, start as i64, TO_THE_END))?;
             grow(&connection, node, size)
         };
@@ -150,7 +153,7 @@ impl Raises {
     }
 
     /// Waits for those that have begun.
-    async fn outlast(&self, node: INodeNo) {
+    pub(crate) async fn outlast(&self, node: INodeNo) {
         let begun = Vec::from_iter(self.0.lock().iter().filter(|(other, _)| *other == node).cloned());
         for (_, mut ended) in begun {
             // Nothing is ever sent, so the only change is the end.

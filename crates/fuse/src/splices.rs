@@ -38,7 +38,9 @@ impl Volume {
             }
         }
         let read = self.read(file, wanted.start, (wanted.end - wanted.start) as usize).await?;
-        self.padding.note(node, Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end));
+        let short_end = Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end);
+        self.padding.note(node, short_end);
+        short_end.inspect(|&end| self.note_lowered_size(node, end));
         Ok(read)
     }
 

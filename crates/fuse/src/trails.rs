@@ -75,6 +75,8 @@ pub(crate) enum Step {
     Created,
     /// A file was opened with `O_TRUNC`. The kernel will probe for its capabilities, but send no truncate.
     OpenedTruncated,
+    /// The kernel has asked whether this node has capabilities, as it does before a truncate.
+    Probed(INodeNo),
     /// The kernel is about to change this node for a program: see [`crate::rollbacks`].
     Announced(INodeNo),
     /// Bytes were copied, and the program will probably ask for more.

@@ -9,13 +9,16 @@ use fuser::{Errno, Notifier};
 use rustix::fs::Dev;
 
 use crate::Options;
+use crate::aliases::Aliases;
 use crate::appends::WHOLE_APPEND_MAX;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::gate::Gate;
 use crate::intake::Parking;
+use crate::kept_sizes::KeptSizes;
 use crate::lanes::Lanes;
 use crate::moves::Directories;
+use crate::page_limit::least_full_request;
 use crate::patience::Patience;
 use crate::programs::Uses;
 use crate::recent_users::RecentUsers;
@@ -26,6 +29,7 @@ use crate::set_id::SetIdFiles;
 use crate::sizes::{Padding, Raises};
 use crate::told::Told;
 use crate::trails::Trails;
+use crate::turns::Turns;
 
 /// Encoded bytes of one user's writes that have not been answered.
 const WRITE_BUDGET: usize = 72 << 20;
@@ -48,11 +52,18 @@ pub(crate) struct Volume {
     pub connection: OnceLock<Arc<OwnedFd>>,
     /// Set before the mount is reported as made.
     pub device: OnceLock<Dev>,
+    /// False if the kernel would let `syncfs` succeed without the buffers. Set before the first request.
+    pub may_buffer: OnceLock<bool>,
+    /// As it was when the mount was made.
+    pub least_full_request: usize,
     pub files: OpenFiles,
     pub gate: Gate,
     pub uses: Uses,
     pub lanes: Lanes,
     pub raises: Raises,
+    pub aliases: Aliases,
+    pub kept_sizes: KeptSizes,
+    pub turns: Turns,
     pub directories: Directories,
     pub padding: Padding,
     pub resizes: Resizes,
@@ -78,11 +89,16 @@ impl Volume {
             kernel: OnceLock::new(),
             connection: OnceLock::new(),
             device: OnceLock::new(),
+            may_buffer: OnceLock::new(),
+            least_full_request: least_full_request(),
             files: OpenFiles::default(),
             gate: Gate::default(),
             uses: Uses::default(),
             raises: Raises::default(),
             lanes: Lanes::default(),
+            aliases: Aliases::default(),
+            kept_sizes: KeptSizes::default(),
+            turns: Turns::default(),
             directories: Directories::default(),
             padding: Padding::default(),
             resizes: Resizes::default(),

@@ -10,6 +10,7 @@ use crate::lanes::file_of;
 use crate::rollbacks::CAPABILITIES;
 use crate::striping;
 use crate::trails::{Caller, Step};
+use crate::turns::END_OF_TURN;
 use crate::volume::{Failure, Result, Volume};
 
 impl Volume {
@@ -26,7 +27,9 @@ impl Volume {
         if name == CAPABILITIES {
             return self.probe_capabilities(caller, node, room).await;
         }
-        if let Some((step @ (Step::OpenedTruncated | Step::Announced(_)), _)) = caller.previous {
+        if let Some((step @ (Step::OpenedTruncated | Step::Probed(_) | Step::Announced(_)), _)) =
+            caller.previous
+        {
             // A security module may read its label between two steps of one call.
             self.trails.leave(caller, step);
         }
@@ -64,8 +67,11 @@ impl Volume {
     }
 
     pub(crate) async fn remove_xattr(&self, caller: &Caller, node: INodeNo, name: &[u8]) -> Result<()> {
+        if name == END_OF_TURN.as_bytes() {
+            self.turns.end(node);
+        }
         if name == CAPABILITIES {
-            self.note_removal_of_capabilities(caller, node);
+            self.note_removal_of_capabilities(caller, node).await;
         }
         self.client_for(caller).remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
     }

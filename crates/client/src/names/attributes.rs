@@ -35,6 +35,16 @@ pub enum Stripes {
     Directory(Striping),
 }
 
+/// How a change reaches its inode.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Through {
+    Name,
+    /// One that is open for writing.
+    Descriptor,
+    /// The same, for a truncate that must not change the size. It fails with [`Error::Overtaken`] if it would.
+    DescriptorAtSameSize,
+}
+
 impl Client {
     /// An inode's attributes.
     pub async fn stat(&self, id: FileId) -> Result<Attributes> {
@@ -59,7 +69,7 @@ impl Client {
     /// Changes an inode, and returns its attributes as they then are.
     pub async fn set_attributes(&self, id: FileId, changes: Changes) -> Result<Attributes> {
         let under_lock = if changes.size.is_some() { self.session().begin_change(id)? } else { None };
-        self.set_under(under_lock, id, changes, false).await
+        self.set_under(under_lock, id, changes, Through::Name).await
     }
 
     /// The same, but if it is under a lock, only until that lock passes on.
@@ -68,10 +78,10 @@ impl Client {
         under_lock: Option<Change>,
         id: FileId,
         changes: Changes,
-        open_for_writing: bool,
+        through: Through,
     ) -> Result<Attributes> {
         // This future is large, and each that wraps it would hold another copy.
-        let change = Box::pin(self.set_now(under_lock, id, changes, open_for_writing));
+        let change = Box::pin(self.set_now(under_lock, id, changes, through));
         let needs_writes_first = changes.size.is_some() || changes.mtime.is_some() || changes.atime.is_some();
         let change = change.inspect_ok(|_| {
             changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
@@ -84,7 +94,7 @@ impl Client {
         under_lock: Option<Change>,
         id: FileId,
         changes: Changes,
-        open_for_writing: bool,
+        through: Through,
     ) -> Result<Attributes> {
         // A chosen mtime must outrank every write so far, whatever the writers' clocks said.
         let is_chosen = matches!((changes.mtime, changes.size), (Some(SetTime::At(_)), _) | (Some(_), None));
@@ -98,8 +108,9 @@ impl Client {
             None => self.inspect(id).await?.1,
         };
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
+        let open_for_writing = through != Through::Name;
         let change = SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None };
-        let change = self.send_change(under_lock, change);
+        let change = self.send_change(under_lock, change, through);
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
             let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
             return Ok(combine(&inode, Some(measure)));
@@ -182,11 +193,15 @@ impl Client {
         &self,
         under_lock: Option<Change>,
         change: SetAttributes,
+        through: Through,
     ) -> Result<(Inode, Option<Committed<'_>>)> {
         let send = |bar| {
             let change = SetAttributes { lease: self.session().current_lease(), bar, ..change.clone() };
             let hold = under_lock.as_ref().map(Change::hold);
             async move {
+                if let (Through::DescriptorAtSameSize, Some(size)) = (through, change.changes.size) {
+                    self.check_barred_size(change.id, size).await?;
+                }
                 match hold {
                     Some(hold) => self.ask(SetUnderLock { hold, change }).await,
                     None => self.ask(change).await,
@@ -198,7 +213,7 @@ impl Client {
             Some(size) => self.under_bar(Truncate { id, size, open_for_writing }, send).await,
             None => send(None).await.map(|inode| (inode, None)),
         };
-        if matches!(outcome, Ok(_) | Err(Error::Refused(_))) {
+        if matches!(outcome, Ok(_) | Err(Error::Refused(_) | Error::Overtaken)) {
             under_lock.into_iter().for_each(Change::conclude);
         }
         outcome

@@ -10,6 +10,8 @@ mod publishing;
 mod tree;
 mod truncate;
 
+pub(crate) use attributes::Through;
+
 use std::sync::Arc;
 
 use host::{Host, Task};

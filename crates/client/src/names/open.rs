@@ -177,6 +177,12 @@ impl Client {
         }
     }
 
+    /// Waits for the writes that other clients have buffered, if the file is open here.
+    pub async fn await_others_buffers(&self, id: FileId) -> Result<()> {
+        let Some(reader) = Handle::reopen(self, id) else { return Ok(()) };
+        reader.declare_access(Access::READ).await
+    }
+
     async fn adopt(&self, committed: Committed<'_>, access: Access) -> Result<Option<Handle>> {
         let Committed { reservation, intent, reply: Opened { inode, grant, .. } } = committed;
         let id = inode.attributes.id;

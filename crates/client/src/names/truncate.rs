@@ -13,7 +13,7 @@ use super::Client;
 use super::open::Committed;
 use crate::{Error, Liveness, Result};
 
-/// How long to try to find out whether a file on full servers is empty already.
+/// How long to try to measure a file, where a truncate can go on in another way.
 const MEASURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a request truncates.
@@ -76,6 +76,21 @@ impl Client {
                 }
                 Err(refusal) => return Err(refusal.into()),
             }
+        }
+    }
+
+    /// Fails unless an open file, whose bar is complete, has this size for as long as that bar stands.
+    pub(super) async fn check_barred_size(&self, id: FileId, size: u64) -> Result<()> {
+        let file = self.session().file(id).ok_or(Refusal::NotFound)?;
+        let measuring = Box::pin(self.servers().barred_outline(id, &file.layout().groups));
+        // The bar may have been lifted meanwhile, and then no member would ever count.
+        let Ok(outline) = timeout(MEASURE_TIMEOUT, measuring).await else {
+            return Err(Refusal::Unbarred(id).into());
+        };
+        match outline?.size() {
+            None => Err(Refusal::Unbarred(id).into()),
+            Some(reach) if reach.end == size => Liveness::check(),
+            Some(_) => Err(Error::Overtaken),
         }
     }
 

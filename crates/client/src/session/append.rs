@@ -2,21 +2,26 @@
 
 use std::sync::Arc;
 
-use protocol::namespace::{Access, Lock, LockFamily, LockMode, LockOwner, Refusal};
+use protocol::namespace::{Access, LeaseId, Lock, LockFamily, LockMode, LockOwner, Refusal};
 
 use super::buffer::WHOLE_FILE;
 use super::{Change, Handle};
 use crate::file::Guard;
 use crate::{Liveness, Result};
 
+/// The right to append to a file, which no other append has until this is dropped.
+pub struct AppendTurn(Handle);
+
 impl Handle {
     /// Like [`Self::append`], but never buffered.
     pub async fn append_through(&self, bytes: &[u8]) -> Result<u64> {
-        self.drain().await?;
-        // An append reads the size, so other clients must stop buffering.
-        self.declare_access(Access::READ).await?;
-        // This is not kept while the append waits for its turn, because the append before it would wait for it.
-        let lease = self.0.watch.begin_change()?.map(|change| change.lease());
+        let lease = self.prepare_append().await?;
+        let written = self.await_append_turn().await?.write(lease, bytes, None).await?;
+        Ok(written.expect("no end was asked for"))
+    }
+
+    /// Waits for the turn, in order to append several pieces with no other append between them.
+    pub async fn await_append_turn(&self) -> Result<AppendTurn> {
         // With a descriptor of its own, a lapse in the middle fails this append and no other.
         let turn = Handle::reopen(&self.0.client, self.id()).ok_or(Refusal::NotFound)?;
         let owner = LockOwner(turn.0.watch.descriptor.0);
@@ -29,6 +34,44 @@ impl Handle {
             uid: 0,
         };
         self.0.watch.session.in_time(turn.lock(lock)).await??;
+        Ok(AppendTurn(turn))
+    }
+
+    /// Appends one piece, and returns where it went. If `only_at` is not the file's end, it writes nothing.
+    ///
+    /// A piece that fails or is given up may still be under way. So only success gives the turn back.
+    pub async fn append_in_turn(
+        &self,
+        turn: AppendTurn,
+        bytes: &[u8],
+        only_at: Option<u64>,
+    ) -> Result<Option<(u64, AppendTurn)>> {
+        let written = turn.write(self.prepare_append().await?, bytes, only_at).await?;
+        Ok(written.map(|offset| (offset, turn)))
+    }
+
+    /// Returns the lease of the caller's locks, if it has any.
+    async fn prepare_append(&self) -> Result<Option<LeaseId>> {
+        self.drain().await?;
+        // An append reads the size, so other clients must stop buffering.
+        self.declare_access(Access::READ).await?;
+        // This is not kept while the append waits for its turn, because the append before it would wait for it.
+        Ok(self.0.watch.begin_change()?.map(|change| change.lease()))
+    }
+
+    async fn write_at_end(
+        self,
+        bytes: &[u8],
+        only_at: Option<u64>,
+        _change: Option<Change>,
+    ) -> Result<Option<u64>> {
+        self.around_buffer(WHOLE_FILE, self.file().write_at_end(bytes, only_at)).await
+    }
+}
+
+impl AppendTurn {
+    async fn write(&self, lease: Option<LeaseId>, bytes: &[u8], only_at: Option<u64>) -> Result<Option<u64>> {
+        let turn = self.0.clone();
         let change = turn.0.watch.begin_change()?;
         if lease.is_some_and(|lease| change.as_ref().is_none_or(|change| change.lease() != lease)) {
             return Err(Refusal::Lapsed.into());
@@ -40,14 +83,10 @@ impl Handle {
         let waiting = Arc::new(());
         let waiter = Arc::downgrade(&waiting);
         let liveness = Liveness::current().and(move || waiter.strong_count() > 0);
-        self.0.client.host().detach(async move {
-            let end = liveness.scope(turn.write_at_end(&bytes, change)).await;
+        self.0.0.client.host().detach(async move {
+            let end = liveness.scope(turn.write_at_end(&bytes, only_at, change)).await;
             let _caller_is_gone = done.send(end);
         });
         result.await.unwrap_or(Err(Refusal::Lapsed.into()))
-    }
-
-    async fn write_at_end(self, bytes: &[u8], _change: Option<Change>) -> Result<u64> {
-        self.around_buffer(WHOLE_FILE, self.file().write_at_end(bytes)).await
     }
 }

@@ -12,6 +12,7 @@ use transport::Credential;
 
 use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Sample, Session, State};
 use crate::file::Guard;
+use crate::names::Through;
 use crate::{Client, File, Result};
 
 /// One descriptor on a regular file. Its reads, writes and sizes go through the file's write buffer, and for the rest
@@ -59,7 +60,28 @@ impl Handle {
 
     /// The same for a user who need not be the one who opened it. The handle must have been opened for writing.
     pub async fn set_attributes_as(&self, user: Credentials, changes: Changes) -> Result<Attributes> {
-        self.0.client.as_user(user).set_under(self.0.watch.begin_change()?, self.id(), changes, true).await
+        self.set_through(user, changes, Through::Descriptor).await
+    }
+
+    /// The same for a truncate that must not change the size. All that it does is to end writes that have failed.
+    /// If the file has another size, it does not even that, and only the other changes are made.
+    pub async fn set_attributes_at_same_size(
+        &self,
+        user: Credentials,
+        changes: Changes,
+    ) -> Result<Attributes> {
+        // A bar that is not used holds up writers until it is lifted.
+        if Some(self.measure().await?.size) == changes.size {
+            match self.set_through(user.clone(), changes, Through::DescriptorAtSameSize).await {
+                Err(crate::Error::Overtaken) => {}
+                outcome => return outcome,
+            }
+        }
+        self.set_attributes_as(user, Changes { size: None, ..changes }).await
+    }
+
+    async fn set_through(&self, user: Credentials, changes: Changes, through: Through) -> Result<Attributes> {
+        self.0.client.as_user(user).set_under(self.0.watch.begin_change()?, self.id(), changes, through).await
     }
 
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.

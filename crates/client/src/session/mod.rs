@@ -26,6 +26,7 @@ use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+pub use append::AppendTurn;
 pub use buffer::Buffering;
 use buffer::{Buffer, Bypass, Sample};
 use certainty::Moment;

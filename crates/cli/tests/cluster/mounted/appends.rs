@@ -5,13 +5,17 @@ use std::io::{IoSlice, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 use std::thread;
 
-use rustix::io::{ReadWriteFlags, pwritev2};
+use harness::{Node, wait_until};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2, retry_on_intr};
 
 use super::odd_mounts::OddMount;
 use super::syscalls::{self, AsyncWrite};
-use super::{HEALTHY, launch, noise, on_both, open, shell};
+use super::{HEALTHY, launch, noise, on_both, open, shell, succeed};
+
+const BUFFERS: usize = 1024;
 
 fn appender(path: &Path) -> File {
     File::options().create(true).append(true).open(path).unwrap()
@@ -110,15 +114,18 @@ fn a_large_asynchronous_append_lands_in_order() {
 }
 
 /// Each buffer straddles two pages, so that the call spans more than any request can.
-fn torn_lines(paths: [&Path; 2]) -> usize {
-    const BUFFERS: usize = 1024;
+pub(super) fn torn_lines(paths: [&Path; 2]) -> usize {
+    torn_lines_by(paths, |mut file, buffers| assert_eq!(file.write_vectored(buffers).unwrap(), 8 * BUFFERS))
+}
+
+fn torn_lines_by(paths: [&Path; 2], append: fn(&File, &[IoSlice])) -> usize {
     thread::scope(|scope| {
         for (path, letter) in paths.into_iter().zip(*b"ab") {
             scope.spawn(move || {
-                let (mut file, memory) = (appender(path), vec![letter; 3 * 4096]);
+                let (file, memory) = (appender(path), vec![letter; 3 * 4096]);
                 let across = memory.as_ptr().align_offset(4096) + 4096 - 4;
                 let buffers = [IoSlice::new(&memory[across..across + 8]); BUFFERS];
-                (0..30).for_each(|_| assert_eq!(file.write_vectored(&buffers).unwrap(), 8 * BUFFERS));
+                (0..30).for_each(|_| append(&file, &buffers));
             });
         }
     });
@@ -149,20 +156,162 @@ fn an_append_in_pieces_stops_at_the_limit_on_the_size_of_files() {
 }
 
 #[test]
-#[should_panic(expected = "D4: an append overwrote another node's bytes")]
-fn known_bug_d4_as_root_rwf_append_overwrites_if_the_mount_cannot_see_its_caller() {
-    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-append"));
-    let log = log_in_turn(&mount.join("blind-append"), &there, write_with);
-    assert_eq!(log, "aBBaBBaBBa", "D4: an append overwrote another node's bytes");
+fn an_append_of_many_buffers_through_io_uring_is_not_torn() {
+    let [here, there] = on_both(&HEALTHY, "ring-buffers");
+    let append =
+        |file: &File, buffers: &[IoSlice]| assert_eq!(syscalls::writev_by_ring(file, buffers), 8 * BUFFERS);
+    assert_eq!(torn_lines_by([&here, &there], append), 0);
 }
 
 #[test]
-#[should_panic(expected = "D5: an append was torn")]
-fn known_bug_d5_as_root_an_append_of_many_buffers_is_torn_if_the_mount_cannot_see_its_caller() {
+fn as_root_an_append_of_many_buffers_is_not_torn_if_the_mount_cannot_see_its_caller() {
     let mounts = [(); 2].map(|()| OddMount::blind(&HEALTHY));
-    let is_torn = |attempt| {
+    for attempt in 0..3 {
         let [here, there] = mounts.each_ref().map(|mount| mount.join(&format!("blind-buffers-{attempt}")));
-        torn_lines([&here, &there]) > 0
+        assert_eq!(torn_lines([&here, &there]), 0);
+    }
+}
+
+/// Runs `append` here while another mount appends single dots, and returns what lies between the dots.
+fn runs_beside_dots(name: &str, append: impl FnOnce(&File) + Send) -> Vec<usize> {
+    let [here, there] = on_both(&HEALTHY, name);
+    let (own, mut other) = (appender(&here), appender(&there));
+    thread::scope(|scope| {
+        let appending = scope.spawn(|| append(&own));
+        while !appending.is_finished() {
+            other.write_all(b".").unwrap();
+        }
+    });
+    fs::read(there).unwrap().split(|&byte| byte == b'.').map(<[u8]>::len).filter(|&run| run > 0).collect()
+}
+
+#[test]
+fn large_appends_of_one_submission_are_not_torn() {
+    let bytes = &vec![b'a'; 9 << 20];
+    let runs = runs_beside_dots("large-submission", |file| {
+        let writes = [(); 3].map(|()| AsyncWrite { file, bytes, offset: 0, flags: 0 });
+        assert_eq!(syscalls::write_asynchronously(&writes), [bytes.len() as i64; 3]);
+    });
+    assert!(runs.iter().all(|run| run % bytes.len() == 0), "{runs:?}");
+    assert_eq!(runs.iter().sum::<usize>(), 3 * bytes.len());
+}
+
+#[test]
+fn an_append_that_is_too_large_for_one_step_is_not_torn() {
+    let runs = runs_beside_dots("huge-append", |mut file| file.write_all(&vec![b'a'; 40 << 20]).unwrap());
+    assert_eq!(runs, [40 << 20]);
+}
+
+#[test]
+fn as_root_an_unseen_appender_that_keeps_its_file_open_holds_up_no_other() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "idle-appender"));
+    let (mut own, mut other) = (appender(&mount.join("idle-appender")), appender(&there));
+    for _ in 0..3 {
+        own.write_all(&[b'a'; 5000]).unwrap();
+        other.write_all(b"B").unwrap();
+    }
+    assert_eq!(fs::read(there).unwrap(), [&[b'a'; 5000][..], b"B"].concat().repeat(3));
+}
+
+/// The mount's thread is then waiting for the inode's lock, which the append holds while it waits for the mount.
+#[test]
+fn as_root_a_mount_can_be_killed_while_it_keeps_an_appends_turn() {
+    let cluster = launch(&[]);
+    let (mut file, bytes) = (appender(&on_both(&cluster, "file")[0]), vec![b'a'; 40 << 20]);
+    let mount = cluster.pid(Node::Mount(0)).unwrap();
+    let is_in_removal = |thread: fs::DirEntry| {
+        let call = fs::read_to_string(thread.path().join("syscall")).unwrap_or_default();
+        call.starts_with(&format!("{} ", libc::SYS_removexattr))
     };
-    assert!(!(0..20).any(is_torn), "D5: an append was torn");
+    let is_queued = || Ok(fs::read_dir(format!("/proc/{mount}/task")).unwrap().flatten().any(is_in_removal));
+    thread::scope(|scope| {
+        scope.spawn(|| while file.set_len(0).and_then(|()| file.write_all(&bytes)).is_ok() {});
+        let queued = wait_until("the mount to queue for the lock", is_queued);
+        cluster.kill(Node::Mount(0)).unwrap();
+        queued.unwrap();
+    });
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_32_bit_programs_flags_and_buffers_are_seen() {
+    const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mounted/appender32.c");
+    let workshop = tempfile::tempdir().unwrap();
+    let program = workshop.path().join("program");
+    succeed(
+        Command::new("cc")
+            .args(["-m32", "-O", "-static", "-nostdlib", "-fno-pie", SOURCE, "-o"])
+            .arg(&program),
+    );
+    for opening in [open, appender] {
+        let [here, there] = on_both(&HEALTHY, "32-bit");
+        fs::write(&there, "").unwrap();
+        let file = opening(&here);
+        fs::write(&there, "BBBB").unwrap();
+        assert!(Command::new(&program).stdout(file).status().unwrap().success());
+        assert_eq!(fs::read_to_string(there).unwrap(), "ntBBabcd");
+    }
+}
+
+fn write_until_done(file: &File, bytes: &[u8], offset: u64, flags: i32) {
+    let flags = ReadWriteFlags::from_bits_retain(flags as u32);
+    assert_eq!(retry_on_intr(|| pwritev2(file, &[IoSlice::new(bytes)], offset, flags)), Ok(bytes.len()));
+}
+
+#[test]
+fn as_root_an_unseen_callers_rwf_append_overwrites_no_write_that_has_returned() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-append"));
+    assert_eq!(log_in_turn(&mount.join("blind-append"), &there, write_until_done), "aBBaBBaBBa");
+}
+
+#[test]
+fn rwf_append_through_io_uring_overwrites_nothing_if_no_poll_comes_first() {
+    let [here, there] = on_both(&HEALTHY, "unpolled-append");
+    let write = |file: &File, bytes: &[u8], _, flags| {
+        let outcome = retry_on_intr(|| syscalls::write_unpolled(file, bytes, flags));
+        assert_eq!(outcome, Ok(bytes.len()));
+    };
+    assert_eq!(log_in_turn(&here, &there, write), "aBBaBBaBBa");
+}
+
+/// A rank's every write is at the kernel's size too.
+#[test]
+fn as_root_an_unseen_caller_is_not_interrupted_in_a_slab_or_in_bytes_that_it_knows_of() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-slabs"));
+    let (path, other) = (mount.join("blind-slabs"), open(&there));
+    let write_twice =
+        |file: &File, offset: u64| (0..2).for_each(|nth| write_with(file, b"a", offset + nth, 0));
+    let own = open(&path);
+    other.write_all_at(b"BB", 2).unwrap();
+    write_twice(&own, 0);
+    own.read_exact_at(&mut [0; 2], 2).unwrap();
+    write_twice(&own, 2);
+    other.write_all_at(b"BB", 4).unwrap();
+    own.metadata().unwrap();
+    write_twice(&own, 4);
+    drop(own);
+    other.write_all_at(b"BB", 6).unwrap();
+    write_twice(&open(&path), 6);
+    assert_eq!(fs::read_to_string(there).unwrap(), "aaaaaaaa");
+}
+
+#[test]
+fn as_root_an_unseen_callers_rwf_noappend_is_refused_where_its_offset_shows_it() {
+    let mount = OddMount::blind(&HEALTHY);
+    let mut own = appender(&mount.join("blind-noappend"));
+    own.write_all(b"aaaa").unwrap();
+    let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
+    assert_eq!(pwritev2(&own, &[IoSlice::new(b"c")], 0, flags), Err(Errno::OPNOTSUPP));
+    assert_eq!(own.metadata().unwrap().len(), 4);
+}
+
+/// The request is the same to the bit as that of a rank which begins its slab.
+#[test]
+#[should_panic(expected = "D4: an append did not go to the end")]
+fn known_bug_d4_as_root_rwf_append_goes_into_a_hole_if_the_mount_cannot_see_its_caller() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-hole"));
+    let own = open(&mount.join("blind-hole"));
+    open(&there).write_all_at(b"B", 3).unwrap();
+    write_until_done(&own, b"a", 0, libc::RWF_APPEND);
+    assert_eq!(fs::read(there).unwrap(), b"\0\0\0Ba", "D4: an append did not go to the end");
 }

@@ -11,6 +11,7 @@ mod hoarders;
 mod hostile_callers;
 mod locks;
 mod odd_mounts;
+mod own_mount;
 mod permissions;
 mod posix;
 mod read_ahead;

@@ -1,12 +1,16 @@
 //! The kernel truncates a file when an asynchronous write fails. Nothing but a program's own truncate may shorten it.
 
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 
-use rustix::fs::{FallocateFlags, fallocate, fgetxattr, fremovexattr, inotify};
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fgetxattr, fremovexattr, inotify};
 
 use super::odd_mounts::OddMount;
-use super::{HEALTHY, on_both, open, syscalls};
+use super::{HEALTHY, launch, on_both, open, syscalls};
 
 const SLAB: &[u8] = b"another node's slab";
 
@@ -67,12 +71,115 @@ fn a_write_through_io_uring_that_fails_as_its_thread_leaves_an_ftruncate_truncat
 }
 
 #[test]
-#[should_panic(expected = "D1: a failed write truncated the file")]
-fn known_bug_d1_as_root_a_spare_announcement_lets_an_unseen_callers_failed_write_truncate() {
+fn a_write_through_io_uring_that_fails_as_its_thread_leaves_an_ftruncate_does_not_repeat_that() {
+    let [here, there] = on_both(&HEALTHY, "repeated-truncate");
+    let (file, other, watcher) =
+        (open(&here), open(&there), inotify::init(inotify::CreateFlags::CLOEXEC).unwrap());
+    inotify::add_watch(&watcher, &here, inotify::WatchFlags::MODIFY).unwrap();
+    // The kernel then does not poll, which would raise its size.
+    rustix::fs::fcntl_setfl(&file, OFlags::NONBLOCK).unwrap();
+    let writes = [(&other, Some(SLAB), 0), (&file, None, 1000)];
+    assert_eq!(syscalls::writes_by_ring_after(&watcher, || file.set_len(0).unwrap(), &writes), -libc::EFAULT);
+    assert_eq!(fs::read(there).unwrap(), SLAB);
+}
+
+/// Root's own removal of a file's capabilities looks like the kernel's, but no change follows it.
+fn assert_spare_announcements_change_no_size(here: &Path, there: &Path) {
+    let preludes: [fn(&File); 2] =
+        [|_| {}, |file| assert!(fgetxattr(file, "security.capability", &mut [0; 0]).is_err())];
+    let rewrite = |bytes: &[u8]| fs::write(there, bytes).unwrap();
+    for (nth, prelude) in preludes.into_iter().enumerate() {
+        // What the other node leaves before the announcement and after it, and whether a `stat` comes in between.
+        for (before, has_stat, after) in
+            [(3, false, 19), (12, false, 19), (3, false, 3), (12, false, 12), (12, false, 2), (12, true, 19)]
+        {
+            rewrite(&SLAB[..7]);
+            let file = open(here);
+            rewrite(&SLAB[..before]);
+            prelude(&file);
+            fremovexattr(&file, "security.capability").unwrap_err();
+            if has_stat {
+                rewrite(&SLAB[..5]);
+                assert_eq!(file.metadata().unwrap().len(), 5);
+            }
+            rewrite(&SLAB[..after]);
+            syscalls::write_asynchronously_from_nowhere(&file, 1000).unwrap();
+            assert_eq!(fs::read(there).unwrap(), SLAB[..after], "prelude {nth}, from {before} bytes");
+        }
+    }
+}
+
+#[test]
+fn as_root_a_spare_announcement_lets_no_unseen_callers_failed_write_change_the_size() {
     let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "spare-announcement"));
-    let file = open(&mount.join("spare-announcement"));
-    fremovexattr(&file, "security.capability").unwrap_err();
+    assert_spare_announcements_change_no_size(&mount.join("spare-announcement"), &there);
+}
+
+#[test]
+fn as_root_removing_capabilities_lets_no_write_through_io_uring_truncate() {
+    let [here, there] = on_both(&HEALTHY, "ring-after-removal");
+    let (file, (exit, mut entrance)) = (open(&here), std::io::pipe().unwrap());
+    // The poll before each write through a ring would come between the two steps.
+    rustix::fs::fcntl_setfl(&file, OFlags::NONBLOCK).unwrap();
     fs::write(&there, SLAB).unwrap();
-    syscalls::write_asynchronously_from_nowhere(&file, 1000).unwrap();
-    assert!(fs::read(there).unwrap() == SLAB, "D1: a failed write truncated the file");
+    fremovexattr(&file, "security.capability").unwrap_err();
+    let trigger = || entrance.write_all(b"now").unwrap();
+    assert!(syscalls::write_by_ring_after(&exit, trigger, &file, None, 1000) < 0);
+    assert_eq!(fs::read(there).unwrap(), SLAB);
+}
+
+/// Those are the truncates that look like the kernel's.
+#[test]
+fn as_root_an_unseen_caller_can_truncate_to_the_size_that_the_kernel_keeps() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "kept-size"));
+    let file = open(&mount.join("kept-size"));
+    file.set_len(7).unwrap();
+    for length in [19, 2, 7] {
+        fs::write(&there, &SLAB[..length]).unwrap();
+        file.set_len(7).unwrap();
+        let mut expected = SLAB[..length].to_vec();
+        expected.resize(7, 0);
+        assert_eq!(fs::read(&there).unwrap(), expected);
+    }
+}
+
+#[test]
+fn as_root_an_unseen_callers_truncate_cuts_what_another_mount_has_buffered() {
+    let cluster = launch(&["--disjoint"]);
+    let mount =
+        OddMount::start(&cluster, r#"exec unshare --pid --fork --kill-child "$2" mount --disjoint "$1""#);
+    let [_, there] = on_both(&cluster, "file");
+    let (file, mut other) = (open(&mount.join("file")), open(&there));
+    other.write_all(SLAB).unwrap();
+    file.set_len(0).unwrap();
+    other.sync_all().unwrap();
+    assert_eq!(fs::read(there).unwrap(), b"");
+}
+
+#[test]
+fn as_root_an_unseen_callers_truncates_succeed_beside_truncating_opens_links_and_reads() {
+    let mount = OddMount::blind(&HEALTHY);
+    let (path, other_name) = (mount.join("raced"), mount.join("raced-link"));
+    let (file, done) = (open(&path), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                File::create(&path).unwrap();
+            }
+        });
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                file.read_at(&mut [0; 2], 0).unwrap();
+            }
+        });
+        // These hold the root's lock while they wait for the file's.
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                fs::hard_link(&path, &other_name).and_then(|()| fs::remove_file(&other_name)).unwrap();
+            }
+        });
+        let refused = (0..100).filter(|nth| file.set_len(nth % 3).is_err()).count();
+        done.store(true, Relaxed);
+        assert_eq!(refused, 0);
+    });
 }

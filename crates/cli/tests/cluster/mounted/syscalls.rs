@@ -85,6 +85,21 @@ pub fn write_by_ring(file: &File, bytes: &[u8], offset: u64, flags: i32) {
     assert_eq!(written.unwrap(), bytes.len());
 }
 
+/// The same with `O_NONBLOCK`, so that the kernel does not poll first.
+pub fn write_unpolled(file: &File, bytes: &[u8], flags: i32) -> rustix::io::Result<usize> {
+    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::DIRECT)?;
+    let write = opcode::Write::new(Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32).rw_flags(flags);
+    // SAFETY: the bytes outlive the write.
+    let written = unsafe { run_by_ring(&write.build()) };
+    written.map_err(|error| rustix::io::Errno::from_io_error(&error).unwrap())
+}
+
+pub fn writev_by_ring(file: &File, buffers: &[io::IoSlice]) -> usize {
+    let write = opcode::Writev::new(Fd(file.as_raw_fd()), buffers.as_ptr().cast(), buffers.len() as u32);
+    // SAFETY: an `IoSlice` is an `iovec`, and the buffers outlive the write.
+    unsafe { run_by_ring(&write.build()) }.unwrap()
+}
+
 /// Has `io_uring` make a write on this thread, on its way out of `call`, which must make `trigger` readable. With no
 /// bytes, it is from an address that is not mapped. Returns its result.
 pub fn write_by_ring_after(
@@ -94,18 +109,32 @@ pub fn write_by_ring_after(
     bytes: Option<&[u8]>,
     offset: u64,
 ) -> i32 {
-    // Any other write is left to a worker.
-    rustix::fs::fcntl_setfl(file, rustix::fs::fcntl_getfl(file).unwrap() | rustix::fs::OFlags::DIRECT)
-        .unwrap();
-    let (start, length) = bytes.map_or((ptr::dangling(), 100), |bytes| (bytes.as_ptr(), bytes.len() as u32));
-    let poll = opcode::PollAdd::new(Fd(trigger.as_raw_fd()), libc::POLLIN as u32).build();
-    let write = opcode::Write::new(Fd(file.as_raw_fd()), start, length).offset(offset).build();
-    let (mut ring, link) = (IoUring::new(2).unwrap(), io_uring::squeue::Flags::IO_LINK);
-    // SAFETY: the bytes outlive the write.
-    unsafe { ring.submission().push_multiple(&[poll.flags(link), write]) }.unwrap();
+    writes_by_ring_after(trigger, call, &[(file, bytes, offset)])
+}
+
+/// The same for several writes in a row. Returns the last one's result.
+pub fn writes_by_ring_after(
+    trigger: &impl AsRawFd,
+    call: impl FnOnce(),
+    writes: &[(&File, Option<&[u8]>, u64)],
+) -> i32 {
+    let mut steps = vec![opcode::PollAdd::new(Fd(trigger.as_raw_fd()), libc::POLLIN as u32).build()];
+    for &(file, bytes, offset) in writes {
+        // Any other write is left to a worker.
+        rustix::fs::fcntl_setfl(file, rustix::fs::fcntl_getfl(file).unwrap() | rustix::fs::OFlags::DIRECT)
+            .unwrap();
+        let (start, length) =
+            bytes.map_or((ptr::dangling(), 100), |bytes| (bytes.as_ptr(), bytes.len() as u32));
+        let before = steps.pop().unwrap().flags(io_uring::squeue::Flags::IO_LINK);
+        steps
+            .extend([before, opcode::Write::new(Fd(file.as_raw_fd()), start, length).offset(offset).build()]);
+    }
+    let mut ring = IoUring::new(steps.len() as u32).unwrap();
+    // SAFETY: the bytes outlive the writes.
+    unsafe { ring.submission().push_multiple(&steps) }.unwrap();
     ring.submit().unwrap();
     call();
-    ring.submit_and_wait(2).unwrap();
+    ring.submit_and_wait(steps.len()).unwrap();
     ring.completion().last().unwrap().result()
 }
 
@@ -260,6 +289,12 @@ pub fn as_user_in<T: Send>(user: u32, groups: &[u32], work: impl FnOnce() -> T +
         work()
     };
     std::thread::scope(|scope| scope.spawn(become_user).join().unwrap())
+}
+
+/// Gives this thread, and what it starts, a copy of the mount namespace.
+pub fn leave_mount_namespace() -> io::Result<()> {
+    // SAFETY: it takes no pointer, and affects only this thread.
+    check(unsafe { libc::unshare(libc::CLONE_NEWNS) })
 }
 
 /// Writes a whole file out, and waits for that.

@@ -58,10 +58,14 @@ fn confirms_buffered_write(flags: &[&str], sync: fn(&File) -> bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "C4: syncfs confirmed bytes that were only buffered")]
-fn known_bug_c4_syncfs_does_not_reach_a_mount_with_no_block_device() {
-    let is_confirmed = confirms_buffered_write(&["--no-block-device"], |file| syncfs(file).is_ok());
-    assert!(!is_confirmed, "C4: syncfs confirmed bytes that were only buffered");
+fn as_root_what_syncfs_confirms_on_a_mount_with_no_block_device_outlives_that_mount() {
+    let cluster = launch(&["--no-block-device", "--buffered"]);
+    let [here, there] = on_both(&cluster, "file");
+    let mut file = open(&here);
+    file.write_all(b"saved").unwrap();
+    syncfs(&file).unwrap();
+    cluster.kill(Node::Mount(0)).unwrap();
+    assert_eq!(fs::metadata(there).unwrap().len(), 5);
 }
 
 #[test]
