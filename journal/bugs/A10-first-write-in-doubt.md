@@ -23,7 +23,7 @@ None yet. No answer of a reader mends it afterwards. Zeros are L6. A short read 
 So the doubt must not arise: every write would have to stage its fragments before any member holds it.
 
 A trial did so, and `losses` then broke no promise with no operator, where it broke five if only overwrites were staged. It cost a small checkpoint about 30% (a debug build on a busy machine, four runs of each).
-It is not finished. A killed process's buffer was dropped if the process died between the two rounds, a test of shortening files on full disks failed, and the tests that need a write in doubt must make one in another way.
+It is not finished. A killed process's buffer was dropped if its first round was under way (to fall back on one round then did not help), a test of shortening files on full disks failed, and the tests that need a write in doubt must make one in another way.
 
 ## Test
 
