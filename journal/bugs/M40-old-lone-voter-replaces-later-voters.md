@@ -19,13 +19,15 @@ The voters speak for themselves. A node that is asked to enlist says whether its
 leader that meets such a voter, and does not have it as a sound member, stops for good before it replaces any (`Whip::recruit`). It serves no names alone until it has made one such round
 with most servers up. A greeting that lists several voters now stops it too, whatever the eras.
 
-The old copy asks only the nodes that it would seat. If none of those has a later voter, and no node that it hears from knows of one, it grows as a restore by hand does, and M6's rules apply.
+That was not enough if the old copy met none of its successors: it grew as a restore by hand does, and outranked them. So the grown group now answers nothing about names until half of the servers
+have stored a testament which says that it has grown. A lone voter neither serves nor grows until two more than half have registered, and stops when one shows it such a testament.
 
 ## Test
 
-`an_old_disk_of_the_recovered_voter_yields_to_voters_whose_nodes_never_heard_of_them`, in the cluster tests. The rule for greetings has no test of its own.
+`an_old_disk_of_the_recovered_voter_yields_to_voters_whose_nodes_never_heard_of_them`, in the cluster tests, and
+`an_old_copy_of_the_recovered_voter_that_meets_none_of_its_successors_does_not_outrank_them` in those of `node`. The rule for greetings has no test of its own.
 
 ## Cost
 
-One more flag in the reply to `Enlist`. A leader replaces voters only once all the nodes of a round have answered or timed out, 3 s at most. The old copy may still begin an era before it
+After a `recover`, each leader's first answer about names waits for a sync on half of the servers. One more flag in the reply to `Enlist`. A leader replaces voters only once all the nodes of a round have answered or timed out, 3 s at most. The old copy may still begin an era before it
 stops, and then the true service begins another, as after a restore that lost nothing.

@@ -152,7 +152,12 @@ fn as_service(tape: &mut Tape, ask: Ask) -> Option<Message> {
         version: 1,
         voters,
     });
-    Some(Message::new(wire::encode(&meta::Answer { directory, verdict: Verdict::Leading, reply })))
+    Some(Message::new(wire::encode(&meta::Answer {
+        directory,
+        stamp: None,
+        verdict: Verdict::Leading,
+        reply,
+    })))
 }
 
 fn about_groups(tape: &mut Tape, request: cluster::Request) -> Option<Bytes> {

@@ -79,8 +79,9 @@ pub(crate) fn to_the_service(tape: &mut Tape) {
         let links = site.links(Service::Meta);
         for sequence in 1.. {
             let id = RequestId { client: 1, slot: sequence as u32, sequence };
-            let call =
-                |request: meta::Request| (0, Ask { knows: None, question: Question::Call(id, request) });
+            let call = |request: meta::Request| {
+                (0, Ask { knows: None, seen: None, question: Question::Call(id, request) })
+            };
             let ask = match tape.below(8) {
                 _ if tape.is_spent() => break,
                 0 => tape.forge().map(|ask| (tape.below(NAMES.len()), ask)),

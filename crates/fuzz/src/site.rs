@@ -162,7 +162,7 @@ impl Site {
 }
 
 async fn voter_id(link: &Link) -> Option<u64> {
-    let ask = Ask { knows: None, question: Question::Enlist };
+    let ask = Ask { knows: None, seen: None, question: Question::Enlist };
     let reply = link.call(Message::new(wire::encode(&ask))).await.ok()?;
     let answer: meta::Answer = wire::decode(&reply.head).ok()?;
     wire::decode::<(meta::Voter, u64, bool, bool)>(&answer.reply).ok().map(|(_, id, ..)| id)

@@ -15,7 +15,8 @@ use crate::context;
 /// The process that answers at `address`, if any does.
 async fn identify(host: &Host, key: &ClusterKey, address: &str) -> Option<Process> {
     let link = Link::new(host, address, Service::Meta, key.clone().into());
-    let answer = context::ask(&link, Ask { knows: None, question: Question::Identify }).await.ok()?;
+    let answer =
+        context::ask(&link, Ask { knows: None, seen: None, question: Question::Identify }).await.ok()?;
     wire::decode(&answer.reply).ok().filter(|_| answer.verdict == Verdict::Answered)
 }
 

@@ -80,7 +80,8 @@ impl Context {
 
     /// Asks one node, which need not lead.
     pub async fn ask(&self, link: &Link, question: Question) -> Result<Answer, NoAnswer> {
-        ask(link, Ask { knows: self.directory().as_ref().map(Directory::edition), question }).await
+        ask(link, Ask { knows: self.directory().as_ref().map(Directory::edition), seen: None, question })
+            .await
     }
 }
 

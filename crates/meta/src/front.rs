@@ -9,6 +9,7 @@ use bytes::Bytes;
 use consensus::{Replica, VoterId};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
+use protocol::history::Stamp;
 use protocol::meta::{
     Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, MIN_DOMAINS, NodeReport, Question,
     Request, RequestId, Verdict, Voter, Waiting,
@@ -23,7 +24,7 @@ use crate::context::Context;
 use crate::lobby::Lobby;
 use crate::office::Office;
 use crate::voters::Recruit;
-use crate::{format, history};
+use crate::{Deposed, format, history};
 
 /// The largest request. With its envelope it must fit in one of Raft's messages.
 const MAX_REQUEST: usize = 2 << 20;
@@ -97,8 +98,8 @@ impl Front {
     }
 
     async fn answer(&self, ask: Result<Ask, String>) -> Answer {
-        let refusal = |verdict| Answer { directory: None, verdict, reply: Bytes::new() };
-        let Ask { knows, question } = match ask {
+        let refusal = |verdict| Answer { directory: None, stamp: None, verdict, reply: Bytes::new() };
+        let Ask { knows, seen, question } = match ask {
             Ok(ask) => ask,
             Err(reason) => return refusal(Verdict::Rejected(reason)),
         };
@@ -110,6 +111,7 @@ impl Front {
         // Nodes on different sides of a `stripeline recover` do nothing for each other until the one behind has heard of it.
         let recovery = directory.borrow().as_ref().map(|own| own.recovery);
         let order = knows.zip(recovery).map_or(Ordering::Equal, |(theirs, own)| theirs.recovery.cmp(&own));
+        let mut stamp = None;
         let reply = match question {
             Question::Locate | Question::Call(..) if order.is_gt() => None,
             Question::Enlist | Question::Renew { .. } | Question::KeepBackup(_) if order.is_ne() => None,
@@ -130,7 +132,10 @@ impl Front {
                 Some((Verdict::Answered, wire::encode(&self.replica.addresses())))
             }
             Question::Format(format) => self.format(format).await,
-            Question::Call(id, request) => self.call(id, request).await,
+            Question::Call(id, request) => self.call(id, request, seen).await.map(|(reply, at)| {
+                stamp = at;
+                (Verdict::Leading, reply)
+            }),
             Question::LastStamp => Some((Verdict::Answered, wire::encode(&self.context.link.stamp()))),
             Question::Inspect => Some((Verdict::Answered, wire::encode(&self.report().await))),
             Question::KeepBackup(view) => {
@@ -144,7 +149,7 @@ impl Front {
         let (verdict, reply) = reply.unwrap_or_else(|| (self.redirect(), Bytes::new()));
         let is_news = |own: &&Directory| knows.is_none_or(|theirs| theirs.is_before(own.edition()));
         let directory = directory.borrow().as_ref().filter(is_news).cloned();
-        Answer { directory, verdict, reply }
+        Answer { directory, stamp, verdict, reply }
     }
 
     fn office(&self) -> Option<Arc<Office>> {
@@ -213,11 +218,21 @@ impl Front {
         format!("{} holds another file system's log", self.context.node.address)
     }
 
-    async fn call(&self, id: RequestId, request: Request) -> Option<Reply> {
-        let office = self.office()?;
+    async fn call(
+        &self,
+        id: RequestId,
+        request: Request,
+        seen: Option<Stamp>,
+    ) -> Option<(Bytes, Option<Stamp>)> {
+        let (office, is_about_names) = (self.office()?, matches!(request, Request::Namespace(..)));
+        let serve = async {
+            office.check(seen).await?;
+            let reply = office.serve(id, request).await?;
+            Ok::<_, Deposed>((reply, is_about_names.then(|| office.leader.peek(history::stamp)).transpose()?))
+        };
         tokio::select! {
             biased;
-            reply = office.serve(id, request) => Some((Verdict::Leading, reply.ok()?)),
+            reply = serve => reply.ok(),
             () = office.leader.tenure.ended() => None,
         }
     }

@@ -109,13 +109,23 @@ pub(crate) fn apply(tables: &mut Tables, command: Command) -> Result<Stamp, Erro
             tables.put(PRESENT, &(), &Present { stamp: Stamp { leadership, ..before.stamp }, recovery });
             move_past(tables, forgotten)?;
         }
-        Command::Establish(era) => tables.put(ESTABLISHED, &(), &era),
-        Command::Remind(Remind { seen, groups, graves }) => {
+        Command::Establish(era) => {
+            tables.put(ESTABLISHED, &(), &era);
+            if is_established(tables)? {
+                cluster::forget_hearsay(tables)?;
+            }
+        }
+        Command::Remind(Remind { seen, groups, graves, testament }) => {
             let forgotten = forgotten_era(tables, seen.as_slice())?;
             move_past(tables, forgotten.max(cluster::forgotten_era(tables, &groups)?))?;
             count_groups(tables, seen.map_or(0, |seen| seen.groups))?;
             if cluster::in_use_again(tables, seen, &graves)?.is_none() {
                 cluster::learn(tables, groups, &graves)?;
+            }
+            if let Some(testament) = testament
+                && !is_established(tables)?
+            {
+                cluster::hear_of(tables, &testament.servers)?;
             }
         }
     }

@@ -97,7 +97,12 @@ impl Leader {
 
     /// Whether this is the only voter, as it is just after `stripeline recover`.
     pub fn is_alone(&self) -> bool {
-        self.present.recovery != Default::default() && self.voters().len() == 1
+        self.is_recovered() && self.voters().len() == 1
+    }
+
+    /// Whether `stripeline recover` founded this group of voters.
+    pub fn is_recovered(&self) -> bool {
+        self.present.recovery != Default::default()
     }
 
     /// Has this voter stopped for good, because it is an old copy of the lone voter of a group that has grown.

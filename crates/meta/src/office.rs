@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join};
+use protocol::history::Stamp;
 use protocol::meta::{Format, Request, RequestId, ServiceRequest};
-use protocol::status::{Health, Status};
+use protocol::status::Status;
 use protocol::wire;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep};
@@ -19,7 +20,7 @@ use crate::context::Context;
 use crate::format::{self, Charter};
 use crate::voters::{Standing, Volunteers, Whip};
 use crate::witnesses::Witnesses;
-use crate::{Deposed, Leader, cluster, namespace};
+use crate::{Deposed, Leader, cluster, history, namespace};
 
 /// How often the leader greets the servers that are silent.
 const SUMMONS: Duration = Duration::from_secs(5);
@@ -75,6 +76,18 @@ impl Office {
         *self.formatted.borrow()
     }
 
+    /// Begins an era, and so ends this tenure, if a client was told something in this one that the service has forgotten.
+    /// The storage servers' stamps are up to a second old, and do not show such a restore.
+    pub async fn check(&self, seen: Option<Stamp>) -> Result<(), Deposed> {
+        match seen.filter(|seen| seen.era == self.leader.era()) {
+            Some(seen) if !self.leader.peek(|tables| history::covers(tables, seen))? => {
+                self.cluster.show_stamp(seen).await?;
+                Err(Deposed)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Serves one request, and encodes the reply.
     pub async fn serve(&self, id: RequestId, request: Request) -> Result<Bytes, Deposed> {
         match request {
@@ -100,10 +113,7 @@ impl Office {
             Request::Cluster(protocol::cluster::Request::GetStatus(_)) => {
                 self.count("GetStatus");
                 let mut status = self.cluster.status().await?;
-                if let Some(finding) = self.witnesses.finding()? {
-                    status.findings.insert(0, finding);
-                    status.health = status.health.max(Health::Unavailable);
-                }
+                self.witnesses.explain(&mut status)?;
                 Ok(wire::encode(&Status { backup: self.backups.status(&self.leader)?, ..status }))
             }
             Request::Cluster(request) => {
@@ -121,6 +131,7 @@ impl Office {
                 let began = Instant::now();
                 let (reply, ()) =
                     try_join(namespace.handle(id, caller, request), self.witnesses.confirm()).await?;
+                self.witnesses.outgrow().await?;
                 // A lock may be granted long after it was asked for.
                 if began.elapsed() > LONG_WAIT {
                     self.witnesses.confirm().await?;
@@ -189,10 +200,13 @@ impl Office {
             self.lay_foundations(format).await?;
         }
         let mut whip = Whip::new(self.leader.clone(), self.volunteers.clone());
+        // Once it has other voters, an old copy of the lone one can no longer be told from its successors.
+        if self.leader.is_alone() {
+            self.namespace.wait().await;
+        }
         loop {
-            let has_witnesses = self.namespace.initialized();
             let right = whip.step(self.cluster.candidates()).await?;
-            self.has_canvassed.store(has_witnesses, SeqCst);
+            self.has_canvassed.store(true, SeqCst);
             self.context.link.adopt(self.leader.directory());
             if right && !self.is_formatted() {
                 self.leader.propose(None, format::Command::Finish).await?;

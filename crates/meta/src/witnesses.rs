@@ -7,25 +7,29 @@
 //! - Any leader answers a request only once **at least half** of its *witnesses* have shown, after the request arrived, a
 //!   stamp that is in its own history or of an earlier era. They are the servers that its groups name, so one that died
 //!   and was rebuilt elsewhere does not count.
-//! - A restored service serves no names until **more of those witnesses** have stored a stamp of its era **than there are
-//!   silent servers**. It counts a server as a witness only if it knows the latest members of one of that server's groups.
+//! - A restored service serves no names until **three more of those witnesses** have stored a stamp of its era **than
+//!   there are silent servers**, or none is silent. It counts a server as a witness only if it knows the latest members of one of that server's groups.
 //!
-//! The old history then has fewer than half, so from the first answer of the new one it gives none. No clock is involved.
+//! The old history then has fewer than half, even with one old disk, so from the first answer of the new one it gives none.
+//! No clock is involved. The restored service hears of servers that are newer than its copy from `cluster::testaments`.
+//! `model/witnesses.cc` checks these rules.
+//!
 //! A service that has never been restored needs the rule most: it is the old history, and cannot tell that there is a new one.
 //! Servers that an operator has removed do not count, and removing them needs no names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use protocol::history::Stamp;
 use protocol::meta::{Question, Verdict};
+use protocol::status::{Health, Status};
 use protocol::wire;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::time::{sleep, timeout};
 use transport::Link;
 
@@ -47,6 +51,9 @@ pub(crate) struct Witnesses {
     leader: Leader,
     context: Arc<Context>,
     cluster: Arc<cluster::Service>,
+    /// Whether [`Self::establish`] has returned.
+    has_turnout: AtomicBool,
+    has_outgrown: OnceCell<()>,
     begun: AtomicU64,
     /// The number of the last roll call that succeeded.
     passed: watch::Sender<u64>,
@@ -58,21 +65,34 @@ pub(crate) struct Witnesses {
 
 impl Witnesses {
     pub fn new(leader: Leader, context: Arc<Context>, cluster: Arc<cluster::Service>) -> Self {
-        let (begun, passed, is_stalled, links) = Default::default();
-        Self { leader, context, cluster, begun, passed, is_stalled, links }
+        let (has_turnout, has_outgrown, begun, passed, is_stalled, links) = Default::default();
+        Self { leader, context, cluster, has_turnout, has_outgrown, begun, passed, is_stalled, links }
     }
 
-    /// Waits until this era may serve at all.
+    /// Waits until this era may serve at all. A lone voter waits likewise in every tenure, for it may be an old copy.
     pub async fn establish(&self) -> Result<(), Deposed> {
-        while !self.leader.peek(history::is_established)? {
-            let turnout = self.cluster.turnout()?;
-            if turnout.seated > turnout.silent.len()
-                || turnout.silent.is_empty() && self.cluster.has_a_server_up()
-            {
-                self.leader.propose(None, history::Command::Establish(self.leader.era())).await?;
-            } else {
+        if !self.is_established()? {
+            let suffices = |it: cluster::Turnout| it.seated >= it.needed() && self.cluster.has_a_server_up();
+            while !suffices(self.cluster.turnout()?) {
                 sleep(RETRY).await;
             }
+            self.leader.propose(None, history::Command::Establish(self.leader.era())).await?;
+        }
+        self.has_turnout.store(true, SeqCst);
+        Ok(())
+    }
+
+    fn is_established(&self) -> Result<bool, Deposed> {
+        Ok(self.has_turnout.load(SeqCst)
+            || !self.leader.is_alone() && self.leader.peek(history::is_established)?)
+    }
+
+    /// Returns once an old copy of the voter that this group was recovered from could not take its place.
+    pub async fn outgrow(&self) -> Result<(), Deposed> {
+        if self.leader.is_recovered() && !self.leader.is_alone() {
+            self.has_outgrown
+                .get_or_try_init(|| self.cluster.testify(cluster::Quorum::Half, "names"))
+                .await?;
         }
         Ok(())
     }
@@ -107,28 +127,42 @@ impl Witnesses {
         Err(Deposed)
     }
 
-    /// What `status` says while names wait.
-    pub fn finding(&self) -> Result<Option<String>, Deposed> {
-        let is_established = self.leader.peek(history::is_established)?;
+    /// Says in `status` why names wait, if they do.
+    pub fn explain(&self, status: &mut Status) -> Result<(), Deposed> {
+        let (finding, awaited) = self.finding()?.unzip();
+        if let Some(finding) = finding.or_else(|| self.cluster.stalled_testament()) {
+            status.findings.insert(0, finding);
+            status.health = status.health.max(Health::Unavailable);
+        }
+        for server in &mut status.servers {
+            server.awaited |= awaited.as_ref().is_some_and(|it| it.contains(&server.address));
+        }
+        Ok(())
+    }
+
+    /// Also gives the addresses that a restored service waits for.
+    fn finding(&self) -> Result<Option<(String, Vec<String>)>, Deposed> {
+        let is_established = self.is_established()?;
         if is_established && !*self.is_stalled.borrow() {
             return Ok(None);
         }
         let turnout = self.cluster.turnout()?;
-        let mut silent = turnout.silent;
+        let mut silent = turnout.silent.clone();
         let (all, needed, reason) = if is_established {
             let witnesses = self.cluster.witnesses()?;
             silent.retain(|address| witnesses.contains(address));
             (witnesses.len(), witnesses.len().div_ceil(2), "the others might follow a restored service")
         } else {
             let all = turnout.seated + silent.len();
-            (all, all / 2 + 1, "the metadata was restored, and the old voters might still be serving")
+            (all, turnout.needed(), "the metadata was restored, and the old voters might still be serving")
         };
         Ok((!silent.is_empty() && all - silent.len() < needed).then(|| {
-            format!(
+            let finding = format!(
                 "names wait until {needed} of the {all} storage servers answer, because {reason}; start {}, or \
                  `stripeline server remove --force` those that are gone for good",
                 silent.join(", ")
-            )
+            );
+            (finding, if is_established { Vec::new() } else { silent })
         }))
     }
 

@@ -156,8 +156,7 @@ impl Recovery {
             .iter()
             .map(|(it, _)| it.progress.recovery)
             .chain(others.directory.iter().map(|it| it.recovery));
-        let now = Duration::from_nanos(host.wall_nanos()).as_secs();
-        let id = recoveries.fold(copy.progress.recovery, Ord::max).next(now, host.random() as u32);
+        let id = next_id(host, recoveries.fold(copy.progress.recovery, Ord::max));
         let is_silent = |voter| {
             !others.is_running(voter)
                 && !known.iter().any(|it| matches!(it.1, Source::Voter(own) if own == voter))
@@ -207,13 +206,7 @@ impl Recovery {
         }
         fs::rename(&new, &voter).map_err(at(&voter))?;
         self.disk.sync().map_err(at(&self.dir))?;
-        let edition = Edition {
-            cluster: self.copy.cluster,
-            recovery: self.id,
-            era: self.copy.progress.era,
-            version: 0,
-        };
-        identity::note_recovery(&*self.disk, edition).map_err(at(&self.dir))?;
+        note_recovery(&*self.disk, &self.copy, self.id).map_err(at(&self.dir))?;
         Ok(kept)
     }
 
@@ -227,10 +220,46 @@ impl Recovery {
             Source::File(file) => load_backup(file, vault, path).await?,
             Source::Server(_) => load_backup(&self.dir.join(FETCHED), vault, path).await?,
         }
-        let last = (self.copy.progress.term, self.copy.progress.index);
-        consensus::recovery::found(&mut vault.lock(), VoterId(self.host.random()), self.id, last);
+        found(&self.host, vault, &self.copy, self.id);
         Ok(())
     }
+}
+
+/// Does what [`Recovery::run`] does with a backup, in a stopped node's directory that has no `voter` folder. It uses only
+/// the host's disks, so it also runs on a simulated machine. Returns the recovery's id, which is above `latest`.
+pub async fn install_backup(
+    host: &Host,
+    dir: &Path,
+    backup: &[u8],
+    latest: RecoveryId,
+) -> Result<RecoveryId, Refusal> {
+    let (disk, path) = (host.open_disk(dir).map_err(at(dir))?, dir.join(VOTER));
+    let (reader, copy) = Reader::open(backup).map_err(in_backup(dir))?;
+    let node = identity::last(&*disk).map_err(at(dir))?.map(|identity| identity.server);
+    let owner = Owner { folder: VOTER.into(), node, cluster: Some(copy.cluster) };
+    disk.folder(VOTER).and_then(|folder| owner.claim(&*folder)).map_err(at(&path))?;
+    let (vault, id) = (open(host, &path).await?, next_id(host, latest.max(copy.progress.recovery)));
+    load_pages(reader, dir, &vault, &path).await?;
+    found(host, &vault, &copy, id);
+    vault.close().await.map_err(in_vault(&path))?;
+    note_recovery(&*disk, &copy, id).map_err(at(dir))?;
+    Ok(id)
+}
+
+fn next_id(host: &Host, latest: RecoveryId) -> RecoveryId {
+    latest.next(Duration::from_nanos(host.wall_nanos()).as_secs(), host.random() as u32)
+}
+
+fn found(host: &Host, vault: &Vault, copy: &CopyInfo, id: RecoveryId) {
+    let last = (copy.progress.term, copy.progress.index);
+    consensus::recovery::found(&mut vault.lock(), VoterId(host.random()), id, last);
+}
+
+fn note_recovery(disk: &dyn Disk, copy: &CopyInfo, recovery: RecoveryId) -> io::Result<()> {
+    identity::note_recovery(
+        disk,
+        Edition { cluster: copy.cluster, recovery, era: copy.progress.era, version: 0 },
+    )
 }
 
 /// The copies that a stopped node holds, and the addresses that its records lead to.
@@ -353,7 +382,15 @@ fn open_backup(path: &Path) -> Result<(Reader<BufReader<File>>, CopyInfo), Backu
 }
 
 async fn load_backup(file: &Path, vault: &Vault, vault_path: &Path) -> Result<(), Refusal> {
-    let (mut reader, _) = open_backup(file).map_err(in_backup(file))?;
+    load_pages(open_backup(file).map_err(in_backup(file))?.0, file, vault, vault_path).await
+}
+
+async fn load_pages(
+    mut reader: Reader<impl io::Read>,
+    file: &Path,
+    vault: &Vault,
+    vault_path: &Path,
+) -> Result<(), Refusal> {
     while let Some(rows) = reader.page().map_err(in_backup(file))? {
         consensus::recovery::put_rows(vault, &rows).await.map_err(in_vault(vault_path))?;
     }

@@ -119,6 +119,8 @@ pub struct Remind {
     pub groups: Vec<Group>,
     /// Its tombstones.
     pub graves: Vec<Grave>,
+    /// The last that it was given.
+    pub testament: Option<crate::history::Testament>,
 }
 
 /// Asks which groups there are. Their ids have gaps after a restore.
@@ -179,6 +181,8 @@ pub struct Heartbeat {
     pub exhausted: bool,
     /// The last stamp that it was given.
     pub seen: Stamp,
+    /// The last testament that this run has put on disk.
+    pub stored: crate::history::TestamentId,
     /// Some of the bars that stand here, so that the service can end those that it has forgotten.
     pub bars: Vec<(crate::FileId, crate::Generation)>,
     /// Other leaders' stamps, from the peers that it has caught up from. They may show a restore that its own does not.
@@ -319,6 +323,8 @@ pub struct Orders {
     pub free: Vec<At>,
     /// The latest roll call. Its next report repeats the number, which shows that it was made after that call.
     pub roll_call: u64,
+    /// For it to put on disk at once, unless it has this one already.
+    pub testament: Option<crate::history::Testament>,
 }
 
 /// The tombstones of a run of file ids.

@@ -10,7 +10,7 @@ use layout::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::GraveCursor;
-use crate::{Epoch, Generation};
+use crate::{Epoch, Generation, ServerId};
 
 /// Counts the times that the service has gone back. (PostgreSQL calls this a timeline.)
 ///
@@ -117,6 +117,27 @@ impl Stamp {
     pub fn has_leader_of(&self, other: &Self) -> bool {
         (self.era, self.leadership) == (other.era, other.leadership)
     }
+}
+
+/// What a leader has each storage server put on disk, with its stamp, before it does something that a restored service
+/// must not be ignorant of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testament {
+    /// Which one it is.
+    pub id: TestamentId,
+    /// Every storage server that has joined or is joining, with its address.
+    pub servers: Vec<(ServerId, String)>,
+    /// The recovery that founded the voters' group, once that is more than its one first voter.
+    pub outgrown: Option<RecoveryId>,
+}
+
+/// Names a [`Testament`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TestamentId {
+    /// As in [`Stamp`].
+    pub leadership: u64,
+    /// Rises with each that this leader gives out.
+    pub number: u64,
 }
 
 /// Which changes of members a group's descriptor descends from: the epoch of the last one in each era.

@@ -99,6 +99,8 @@ impl Edition {
 pub struct Ask {
     /// The directory that the asker has. A node of another cluster does nothing that it asks.
     pub knows: Option<Edition>,
+    /// The last stamp that came with an answer about names. A service that lacks it has forgotten what it told the asker.
+    pub seen: Option<crate::history::Stamp>,
     /// What it wants.
     pub question: Question,
 }
@@ -223,6 +225,8 @@ impl From<namespace::Request> for Request {
 pub struct Answer {
     /// The node's directory, unless the asker has it or a later one.
     pub directory: Option<Directory>,
+    /// Where the service was in its history, if it has answered a request about names.
+    pub stamp: Option<crate::history::Stamp>,
     /// What became of the question.
     pub verdict: Verdict,
     /// The encoded reply, if the verdict says that one follows.

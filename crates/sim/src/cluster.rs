@@ -61,6 +61,8 @@ pub(crate) struct Cluster {
     pub(crate) scrapped: RefCell<Vec<String>>,
     /// The servers whose disks are intact, but not mounted.
     pub(crate) unmounted: RefCell<Vec<ServerId>>,
+    /// The last run of `stripeline recover`.
+    pub(crate) recovery: Cell<protocol::history::RecoveryId>,
     /// Whether [`crate::operator`] acts.
     pub(crate) has_operator: Cell<bool>,
 }
@@ -79,6 +81,7 @@ impl Cluster {
             made,
             scrapped,
             unmounted: RefCell::default(),
+            recovery: Cell::default(),
             has_operator,
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
@@ -162,6 +165,11 @@ impl Cluster {
 
     /// Keeps the supervisor from restarting a daemon for a while.
     pub(crate) async fn hold_down(&self, daemon: &Daemon, time: Duration) {
+        self.hold_down_while(daemon, sleep(time)).await;
+    }
+
+    /// Keeps the supervisor from restarting a daemon until `work` is done.
+    pub(crate) async fn hold_down_while(&self, daemon: &Daemon, work: impl Future<Output = ()>) {
         /// A scenario that ends in the middle of this must not keep the daemon down for good.
         struct Hold<'a>(&'a Daemon);
         impl Drop for Hold<'_> {
@@ -171,7 +179,7 @@ impl Cluster {
         }
         daemon.holds.update(|holds| holds + 1);
         let hold = Hold(daemon);
-        sleep(time).await;
+        work.await;
         drop(hold);
         self.restart_if_stopped(daemon);
     }

@@ -50,7 +50,7 @@ fn a_replaced_leader_does_not_call_a_truncate_complete_that_it_never_heard_of() 
         let question = Question::Call(RequestId { client: 1, slot: 0, sequence: 1 }, call.into());
         let address = format!("{}:1", old[0].name());
         let link = Link::new(&cluster.console, &address, Service::Meta, cluster.key.clone().into());
-        let reply = link.call(Message::new(wire::encode(&Ask { knows: None, question }))).await;
+        let reply = link.call(Message::new(wire::encode(&Ask { knows: None, seen: None, question }))).await;
         let answer: Answer = wire::decode(&reply.expect("it is in reach").head).expect("it is honest");
         assert!(matches!(answer.verdict, Verdict::Elsewhere { .. }), "{:?}", answer.verdict);
         set_paths(cluster, true, &old, &others);

@@ -1,4 +1,5 @@
-//! An operator puts old copies of every voter's directory in place, and tells the service nothing.
+//! Both kinds of restore. An operator runs `stripeline recover` on a backup, or puts old copies of every voter's directory
+//! in place and tells the service nothing.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +8,7 @@ use protocol::FileId;
 use simhost::{Dice, Image};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, DIR, Role};
+use crate::cluster::{Cluster, DIR, Daemon, Role};
 use crate::faults::Fault;
 use crate::plan::KILL_SHARES;
 use crate::scenario::demand;
@@ -37,6 +38,35 @@ pub(crate) async fn make_files(cluster: &Cluster, workload: &Workload) -> Result
     }
     worker.client.shutdown().await;
     Ok(())
+}
+
+/// What `stripeline backup` would write, unless the service is out of reach or changes its leader.
+pub(crate) async fn take_backup(cluster: &Cluster) -> Option<Vec<u8>> {
+    let (link, mut file) = (cluster.service(), Vec::new());
+    let view = link.call(protocol::backup::BeginBackup).await.ok()?;
+    let mut download = meta::backup::Download::new(link, &view);
+    while let Some(bytes) = download.next().await.ok()? {
+        file.extend(bytes);
+    }
+    Some(file)
+}
+
+/// Stops a daemon, runs `stripeline recover --from` on its directory, and starts it again.
+pub(crate) async fn recover(cluster: &Cluster, daemon: &Daemon, backup: &[u8]) {
+    tracing::debug!(rare = "recovered from a backup", "recovers on {}", daemon.node.name());
+    let work = async {
+        daemon.node.power_off();
+        // The disk is taken to a machine that no fault strikes.
+        let bench = cluster.world.node("workshop");
+        bench.restore(daemon.node.snapshot());
+        bench.restore_directory(&Image::default(), &format!("{DIR}/voter"));
+        let (host, latest) = (bench.boot(), cluster.recovery.get());
+        let recovery = node::recovery::install_backup(&host, DIR.as_ref(), backup, latest).await;
+        cluster.recovery.set(recovery.expect("the backup is sound"));
+        bench.power_off();
+        daemon.node.restore(bench.snapshot());
+    };
+    cluster.hold_down_while(daemon, work).await;
 }
 
 pub(crate) fn plan(dice: &Dice) -> Plan {

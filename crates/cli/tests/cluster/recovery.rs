@@ -255,7 +255,7 @@ fn files_of_codes_that_are_newer_than_the_backup_are_found_whole() {
 
 #[test]
 fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
-    let cluster = launch(plan(11, "2+2", "1h"));
+    let cluster = launch(plan(13, "2+2", "1h"));
     let voters = await_voters(&cluster).0;
     write(&cluster, "old", 0, &bytes(1, 9 * MIB));
     let backup = back_up(&cluster);
@@ -293,7 +293,7 @@ fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
     wait_until("the old voters to stand down", || Ok(voters.iter().all(is_superseded))).unwrap();
     assert!(voters.iter().all(|&node| !cluster.log(node).contains("was restored; run")));
     cluster.start(META).unwrap();
-    await_groups(&cluster, 11);
+    await_groups(&cluster, 13);
     await_voters(&cluster);
 
     json(&cluster, "fsck");
@@ -370,6 +370,35 @@ fn an_old_disk_of_the_recovered_voter_yields_to_voters_whose_nodes_never_heard_o
     await_voters(&cluster);
     assert!(cluster.log(META).contains("the superseded one's files are kept"));
     assert!((0..5).all(|server| !cluster.log(Node::Store(server)).contains("the forgotten one's files")));
+}
+
+#[test]
+fn a_recovery_with_four_servers_of_six_waits_until_the_others_are_removed_as_status_says() {
+    let cluster = launch(plan(6, "2+2", "1h"));
+    write(&cluster, "old", 0, &bytes(1, MIB));
+    await_groups(&cluster, 6);
+    let backup = back_up(&cluster);
+    cluster.kill_all(daemons(6)).unwrap();
+    succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
+    start_all(&cluster, daemons(4));
+
+    let awaited = |status: &Value| {
+        let servers = status["servers"].as_array().into_iter().flatten();
+        Vec::from_iter(servers.filter(|it| it["awaited"] == true).map(|it| it["address"].clone()))
+    };
+    let lost = [4, 5].map(|server| cluster.address(Node::Store(server)));
+    let status = await_status(&cluster, "two servers to be awaited", |it| {
+        awaited(it).len() == 2 && lost.iter().all(|address| awaited(it).contains(&json!(address)))
+    });
+    let finding = status["findings"][0].as_str().unwrap();
+    assert!(
+        finding.starts_with("names wait until 5 of the 6") && finding.contains("remove --force"),
+        "{finding}"
+    );
+    for address in lost {
+        succeed(&mut command(&cluster, &format!("server remove --force {address}")));
+    }
+    assert_holds(&cluster, "old", &bytes(1, MIB));
 }
 
 #[test]

@@ -165,7 +165,7 @@ impl MetaLink {
 
 /// The error says why, if the node will never answer.
 async fn ask(link: &Link, question: Question) -> Result<Bytes, Option<String>> {
-    let call = link.call(Message::new(wire::encode(&Ask { knows: None, question })));
+    let call = link.call(Message::new(wire::encode(&Ask { knows: None, seen: None, question })));
     let silent = |reason: &dyn std::fmt::Debug| {
         tracing::debug!(address = link.address(), ?reason, "a node gave no answer");
         None

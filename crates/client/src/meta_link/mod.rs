@@ -78,6 +78,8 @@ struct Shared {
     directory: watch::Sender<Option<Directory>>,
     /// See [`MetaLink::stamp`].
     stamp: Mutex<Option<Stamp>>,
+    /// See [`Ask::seen`].
+    seen: Mutex<Option<Stamp>>,
     /// See [`MetaLink::peers`].
     peers: Mutex<BTreeSet<String>>,
     /// Held by whoever is looking for the leader, so that one search serves every call.
@@ -95,6 +97,7 @@ impl MetaLink {
             map: Mutex::new(Map::new(addresses)),
             directory: watch::Sender::new(None),
             stamp: Mutex::default(),
+            seen: Mutex::default(),
             peers: Mutex::default(),
             searching: tokio::sync::Mutex::new(()),
         };
@@ -269,12 +272,22 @@ impl Shared {
 
     /// Asks one node, and learns from its answer where the voters are.
     async fn ask(&self, link: &Link, question: Question) -> Result<(Verdict, Bytes), transport::Error> {
-        let head = wire::encode(&Ask { knows: self.edition(), question });
+        let seen = *self.seen.lock();
+        let head = wire::encode(&Ask { knows: self.edition(), seen, question });
         let message = link.call(Message::new(head)).await?;
-        let Answer { directory, verdict, reply } = match wire::decode(&message.head) {
+        let Answer { directory, stamp, verdict, reply } = match wire::decode(&message.head) {
             Ok(answer) => answer,
             Err(error) => return Ok((Verdict::Rejected(error.to_string()), Bytes::new())),
         };
+        if let Some(new) = stamp {
+            // Another leader's stamp takes the place of one that it has been shown, and of no other.
+            let mut own = self.seen.lock();
+            if own.is_none_or(
+                |it| if it.has_leader_of(&new) { it.position < new.position } else { *own == seen },
+            ) {
+                *own = stamp;
+            }
+        }
         match directory {
             Some(directory) if verdict == Verdict::Leading => self.adopt(directory),
             Some(directory) => self.hear_of(directory),

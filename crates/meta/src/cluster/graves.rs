@@ -44,6 +44,12 @@ pub fn is_buried(tables: &Tables, file: FileId) -> Result<bool, Error> {
     covers(tables, Grave { first: file, last: file })
 }
 
+/// Whether any id of a run has a tombstone.
+pub fn has_grave(tables: &Tables, first: FileId, last: FileId) -> Result<bool, Error> {
+    let below = tables.range(GRAVES, ..=last.0).next_back().transpose()?;
+    Ok(below.is_some_and(|(_, (end, _))| end >= first.0))
+}
+
 /// Those of these runs that have an id with no tombstone here.
 pub fn unknown(tables: &Tables, graves: &[Grave]) -> Result<Vec<Grave>, Error> {
     let unless_covered =

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::cluster::{Heartbeat, Orders, Register, Registered, Remind, SeatReport};
+use protocol::cluster::{Heartbeat, Orders, Register, Registered, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
 use protocol::quorum::Standing;
 use protocol::{At, Group, Seats, ServerId};
@@ -110,6 +110,8 @@ impl Service {
         if let Err(error) = self.check_address(&request).await? {
             return Ok(Err(error));
         }
+        self.introduce(&request).await?;
+        let address = request.address.clone();
         tracing::info!(rare = "registration", %server, address = request.address, "a storage server registers");
         {
             let mut attendance = self.attendance.lock();
@@ -122,6 +124,7 @@ impl Service {
             |group: &Group| (group.id, survey.settler(group, Seats::from_iter(group.seat_of(server))));
         let settlers = survey.roster.groups_of(server).map(settler).collect();
         self.propose(Some(id), Command::Register { request, settlers }).await?;
+        self.end_introduction(&address);
 
         let roster = self.roster()?;
         let held = held.into_iter().filter_map(|id| roster.group(id));
@@ -156,7 +159,7 @@ impl Service {
         for &seen in report.peer_stamps.iter().filter(|it| it.era >= self.leader.era()) {
             if !self.leader.peek(|tables| history::covers(tables, seen))? {
                 // That begins a new era, and so ends this leadership.
-                _ = self.remind(Remind { seen: Some(seen), groups: Vec::new(), graves: Vec::new() }).await?;
+                self.show_stamp(seen).await?;
                 return Ok(None);
             }
         }
@@ -174,13 +177,16 @@ impl Service {
             !self.leader.peek(history::stamp)?.has_leader_of(&report.seen) || !report.peer_stamps.is_empty();
         loop {
             let groups = news_for(&*self.roster()?, &report);
-            let reply = self.attendance.lock().may_reply(report.server, &groups, overdue);
+            let testament = self.testament_after(report.stored)?;
+            let reply =
+                self.attendance.lock().may_reply(report.server, &groups, overdue || testament.is_some());
             if let Some(roll_call) = reply {
                 let free = self.steward.lock().dispensable(&report.former_seats);
                 return Ok(Some(Orders {
                     groups,
                     free,
                     roll_call,
+                    testament,
                     capabilities_off: self.roster()?.capabilities_off,
                     ..self.leader.peek(|tables| graves::after(tables, report.graves))?
                 }));

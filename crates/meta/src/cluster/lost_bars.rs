@@ -78,7 +78,10 @@ impl Service {
             return Ok(());
         }
         let roster = self.roster()?;
-        let groups = match self.leader.peek(|tables| namespace::groups_of(tables, file))? {
+        let predates_layout = Era::of_generation(bar) < self.leader.era()
+            && self.leader.peek(|tables| namespace::is_salvaged(tables, file))?;
+        let known = self.leader.peek(|tables| namespace::groups_of(tables, file))?;
+        let groups = match known.filter(|_| !predates_layout) {
             Some(groups) => groups,
             // The file is newer than the restored metadata, so it may be in any group.
             None if roster.unreported == 0 => roster.groups.iter().map(|group| group.id).collect(),

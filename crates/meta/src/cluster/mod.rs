@@ -40,6 +40,7 @@ mod status;
 mod steward;
 mod survey;
 mod tables;
+mod testaments;
 #[cfg(test)]
 pub(crate) mod tests;
 mod users;
@@ -50,11 +51,13 @@ use std::time::Duration;
 pub use capacity::Capacity;
 pub use command::{Command, apply};
 pub use cuts::{generation, replaces_last_cut, shared_cut, truncate, under_way as truncate_under_way};
-pub use graves::{bury, is_buried};
+pub use graves::{bury, has_grave, is_buried};
 pub use layouts::{choose_layout, groups_fit_layout};
-pub use restore::{addresses, begin_era, forgotten_era, in_use_again, learn};
+pub use restore::{addresses, begin_era, forget_hearsay, forgotten_era, hear_of, in_use_again, learn};
 pub use service::Service;
 pub use tables::most_parity;
+pub use testaments::Quorum;
+pub use witnesses::Turnout;
 
 /// Settings that take effect while this node leads.
 #[derive(Clone, Debug)]

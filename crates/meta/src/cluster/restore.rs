@@ -26,8 +26,20 @@ use super::{Command, Service, graves};
 use crate::{Deposed, history, namespace};
 
 impl Service {
+    /// Takes in a stamp that the tables may lack.
+    pub async fn show_stamp(&self, seen: Stamp) -> Result<(), Deposed> {
+        let (groups, graves, testament) = Default::default();
+        self.remind(Remind { seen: Some(seen), groups, graves, testament }).await.map(drop)
+    }
+
     /// Takes in what a server remembers. If that begins an era, this leadership ends and the server asks the next.
     pub(super) async fn remind(&self, mut request: Remind) -> Result<Result<Stamp, FileId>, Deposed> {
+        let recovery = self.leader.peek(history::present)?.recovery;
+        if self.leader.is_alone()
+            && request.testament.as_ref().is_some_and(|it| it.outgrown == Some(recovery))
+        {
+            return Err(self.leader.stand_down());
+        }
         // Every server sends much the same tombstones, and the log need not hold them all.
         request.graves = self.leader.peek(|tables| graves::unknown(tables, &request.graves))?;
         let (seen, graves) = (request.seen, request.graves.clone());
@@ -122,6 +134,27 @@ pub fn learn(tables: &mut Tables, reported: Vec<Group>, buried: &[Grave]) -> Res
         {
             adopt(tables, group, own.map(|own| own.epoch).unwrap_or_default())?;
         }
+    }
+    tables::touch(tables)
+}
+
+/// Lists the servers that joined after the copy was made, so that they count as silent until they register or are removed.
+pub fn hear_of(tables: &mut Tables, servers: &[(ServerId, String)]) -> Result<(), Error> {
+    let known = tables::all_servers(tables)?;
+    for (id, address) in servers {
+        if !known.iter().any(|it| super::witnesses::place(it) == Some(address)) {
+            known_or_added(tables, *id, address)?;
+        }
+    }
+    tables::touch(tables)
+}
+
+/// Deletes the servers that have never registered and that no group names. Once the old voters cannot serve, it no longer
+/// matters whom they follow.
+pub fn forget_hearsay(tables: &mut Tables) -> Result<(), Error> {
+    let roster = super::roster::Roster::load(tables)?;
+    for server in roster.servers.values().filter(|it| it.boot == Boot::default() && !roster.needs(it.id)) {
+        tables.delete(SERVERS, &server.id.0);
     }
     tables::touch(tables)
 }

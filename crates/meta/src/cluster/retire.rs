@@ -42,7 +42,7 @@ impl Service {
             Err(objection) => tracing::info!(server = %request.server, %objection, "a server keeps its duty"),
         }
         let objection = self.leader.propose(Some(id), command.unwrap_or_else(Command::Object)).await?;
-        self.summons.send_replace(());
+        self.renew_testament()?;
         self.steward_bell.notify_one();
         Ok(objection.map_or(Ok(()), Err))
     }

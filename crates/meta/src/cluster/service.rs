@@ -53,6 +53,7 @@ pub struct Service {
     /// Sent after bars, cuts and lifts become complete.
     pub(super) deliveries: watch::Sender<()>,
     pub(super) bars: Mutex<super::bars::Bars>,
+    pub(super) testaments: Mutex<super::testaments::Testaments>,
     /// Keeps each user's proposals of bars as few as that user's other requests.
     pub(super) raising: client::PerUser,
     /// Held by each truncate that must go slowly, because a server is full.
@@ -80,6 +81,7 @@ impl Service {
             reports: watch::Sender::new(()),
             deliveries: watch::Sender::new(()),
             bars: Mutex::default(),
+            testaments: Mutex::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
             steward_bell: Notify::new(),

@@ -20,6 +20,15 @@ pub struct Turnout {
     pub silent: Vec<String>,
 }
 
+impl Turnout {
+    /// How many must be seated, of so many in all. The old history then has less than half, even if one of them gets an old or
+    /// an empty disk and goes over to it.
+    pub fn needed(&self) -> usize {
+        let all = self.seated + self.silent.len();
+        (all / 2 + 2).min(all)
+    }
+}
+
 impl Service {
     /// The addresses of the servers that some group names, unless they have been removed.
     pub fn witnesses(&self) -> Result<BTreeSet<String>, Deposed> {
@@ -36,8 +45,7 @@ impl Service {
             |it: &&Server| roster.groups_of(it.id).any(|group| has_latest_members(&survey, group));
         let seated = BTreeSet::from_iter(servers.clone().filter(is_seated).filter_map(place));
         // One that has no seat here may have been given one since the copy was made.
-        let is_drained = |it: &Server| it.duty == Duty::Drain && !roster.needs(it.id);
-        let known = servers.filter(|it| !is_drained(it) && !it.is_displaced()).filter_map(place);
+        let known = servers.filter(|it| !it.is_displaced()).filter_map(place);
         Ok(Turnout {
             seated: seated.intersection(&heard).count(),
             silent: BTreeSet::from_iter(known).difference(&heard).map(|&it| it.clone()).collect(),
@@ -46,7 +54,7 @@ impl Service {
 }
 
 /// Where to ask for a server's word, unless it has been removed.
-fn place(server: &Server) -> Option<&String> {
+pub(super) fn place(server: &Server) -> Option<&String> {
     let address = server.displaced_from.as_ref().unwrap_or(&server.address);
     (server.duty != Duty::Gone && !address.is_empty()).then_some(address)
 }

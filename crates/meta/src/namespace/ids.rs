@@ -1,12 +1,12 @@
 //! File ids and lease ids, which must not come twice even if the service goes back in time.
 //!
-//! A counter would go back with the service, and a clock can be wrong. So each leadership counts from a random place
-//! of its own. A restored service always begins with a new leadership, so the same backup can be restored any number
-//! of times, noticed or not. Ids are consecutive within a leadership, so tombstones still merge into few runs.
+//! The top bits of a file id are the era. Below that, each leadership counts through blocks of its own, and takes a block in
+//! three steps: it commits a *reservation*, has most storage servers store a stamp that reveals it, and commits its use.
+//! A restored service either has the reservation and avoids the block, or lacks it. Then its own first reservation meets
+//! one of those stamps, and it begins an era. Ids are consecutive within a block, so tombstones merge into few runs.
 //!
-//! The top four bits of a file id are the era, so after a restore no forgotten id comes again, whatever is drawn, until
-//! sixteen more restores have passed. An id that the tables know, live or buried, is skipped. That leaves chance to cover a
-//! restore which no storage server reveals. It forgets at most the last second's ids, and two runs must overlap in 2^48.
+//! Blocks lie at random places. That is slack, for when every server that had the stamp has lost it or is left out.
+//! Leases count from a random place in their era.
 
 use protocol::history::Era;
 use protocol::namespace::{LeaseId, ROOT, Refusal};
@@ -15,17 +15,48 @@ use vault::{Error, Tables};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Stop;
-use super::schema::{self, COUNTS, Counts, INODES, LEASES};
+use super::schema::{self, COUNTS, Counts, INODES, LEASES, RESERVED};
 use crate::{cluster, history};
 
 /// A leadership's leases start in the lower half of its era's range, so that they never run out of it.
 const LEASE_START_MASK: u64 = (1 << 39) - 1;
 
 /// The bits of a file id below its era.
-const RANDOM_BITS: u32 = FileId::BITS - 4;
+const RANDOM_BITS: u32 = FileId::BITS - Era::MAX.0.count_ones();
 
-/// Only false tombstones, which cover nearly every id, could defeat this many random draws.
-const DRAWS_MAX: usize = 64;
+/// How many ids a block has.
+pub const BLOCK: u64 = 1 << 20;
+
+/// Only false tombstones, which cover nearly every id, could defeat this many attempts.
+const ATTEMPTS_MAX: usize = 64;
+
+/// Reserves a block in which the tables know of no id, and gives its first.
+pub fn reserve(tables: &mut Tables, mut draw: u64) -> Result<u64, Stop> {
+    let mut era = history::era(tables)?;
+    if sabotaged(Sabotage::CountFileIds) {
+        (era, draw) = Default::default();
+    }
+    for _ in 0..ATTEMPTS_MAX {
+        let first = (u64::from(era.0) << RANDOM_BITS) + BLOCK + draw % ((1 << RANDOM_BITS) - 2 * BLOCK);
+        let last = first + BLOCK - 1;
+        if tables.range(RESERVED, first + 1 - BLOCK..=last).next().transpose()?.is_none()
+            && tables.range(INODES, first..=last).next().transpose()?.is_none()
+            && !cluster::has_grave(tables, FileId(first), FileId(last))?
+        {
+            tables.put(RESERVED, &first, &());
+            return Ok(first);
+        }
+        draw = xxh3_64(&draw.to_le_bytes());
+    }
+    tracing::error!("no file id is free");
+    Err(Refusal::Invalid.into())
+}
+
+/// Has this leadership's new inodes take their ids from a block that it has reserved.
+pub fn use_block(tables: &mut Tables, first: u64) -> Result<(), Stop> {
+    let after = Counts { next_inode: first, block_end: first.saturating_add(BLOCK), ..counts(tables)? };
+    Ok(schema::count(tables, |counts| *counts = after).map(drop)?)
+}
 
 /// The id that the next new inode will have.
 pub fn next_file(tables: &Tables) -> Result<FileId, Stop> {
@@ -33,30 +64,21 @@ pub fn next_file(tables: &Tables) -> Result<FileId, Stop> {
     if counts.live_inodes == 0 {
         return Ok(ROOT);
     }
-    let (mut id, mut draw) = (counts.last_inode.saturating_add(1), counts.last_inode);
-    for _ in 0..DRAWS_MAX {
-        if id != 0 && id >> FileId::BITS == 0 && !is_known(tables, FileId(id))? {
-            return Ok(FileId(id));
+    for id in (counts.next_inode..counts.block_end).map(FileId).take(ATTEMPTS_MAX) {
+        if !is_known(tables, id)? {
+            return Ok(id);
         }
-        draw = xxh3_64(&(draw ^ counts.leadership).to_le_bytes());
-        id = start(history::era(tables)?, draw);
     }
-    tracing::error!("no file id is free");
     Err(Refusal::Invalid.into())
-}
-
-/// A random place in an era's range of file ids.
-fn start(era: Era, draw: u64) -> u64 {
-    (u64::from(era.0) << RANDOM_BITS | draw >> (u64::BITS - RANDOM_BITS)) % (1 << FileId::BITS)
 }
 
 /// Takes [`next_file`] for a new inode.
 pub fn take_file(tables: &mut Tables) -> Result<FileId, Stop> {
     let (id, before) = (next_file(tables)?, counts(tables)?);
     let live_inodes = before.live_inodes.saturating_add(1);
-    // The root's id is fixed, so it starts no run.
-    let last_inode = if id == ROOT { before.last_inode.max(id.0) } else { id.0 };
-    schema::count(tables, |counts| *counts = Counts { last_inode, live_inodes, ..before })?;
+    // The root's id is fixed, and in no block.
+    let next_inode = if id == ROOT { before.next_inode } else { id.0 + 1 };
+    schema::count(tables, |counts| *counts = Counts { next_inode, live_inodes, ..before })?;
     Ok(id)
 }
 
@@ -76,15 +98,13 @@ pub fn is_known(tables: &Tables, id: FileId) -> Result<bool, Error> {
     Ok(tables.get(INODES, &id.0)?.is_some() || cluster::is_buried(tables, id)?)
 }
 
-/// The counts, moved to this leadership's random place if they are an earlier one's.
+/// The counts, begun afresh if they are an earlier leadership's.
 fn counts(tables: &Tables) -> Result<Counts, Error> {
     let (mut counts, stamp) = (tables.get(COUNTS, &())?.unwrap_or_default(), history::stamp(tables)?);
     if counts.leadership != stamp.leadership {
         counts.leadership = stamp.leadership;
         counts.last_lease = stamp.era.base() + (stamp.leadership & LEASE_START_MASK);
-        if !sabotaged(Sabotage::CountFileIds) {
-            counts.last_inode = start(stamp.era, stamp.leadership);
-        }
+        (counts.next_inode, counts.block_end) = (0, 0);
     }
     Ok(counts)
 }

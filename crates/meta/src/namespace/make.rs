@@ -90,7 +90,8 @@ pub fn link(edit: &mut Edit, call: Link) -> Result<Inode, Stop> {
 
 /// A layout for the next file to be made, whose id seeds it.
 pub fn choose_layout(tables: &Tables, striping: Striping) -> Result<Layout, Stop> {
-    let seed = super::ids::next_file(tables)?.0;
+    // A directory's striping is checked here too, perhaps before this leader has any ids.
+    let seed = super::answer(super::ids::next_file(tables))?.map_or(0, |id| id.0);
     let layout = cluster::choose_layout(tables, seed, striping)?;
     Ok(layout.map_err(|reason| Refusal::BadStriping(reason.to_string()))?)
 }

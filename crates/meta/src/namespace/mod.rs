@@ -87,6 +87,10 @@ enum Change {
         settled: BTreeSet<FileId>,
         kept: BTreeSet<FileId>,
     },
+    /// Reserves a block of file ids, at a place that this random number chooses.
+    ReserveIds(u64),
+    /// Takes file ids from the block that starts here.
+    UseIds(u64),
 }
 
 impl Change {
@@ -114,6 +118,11 @@ impl Change {
         }
     }
 
+    /// Whether it can take a file id. None takes more than one.
+    fn can_take_an_id(&self) -> bool {
+        matches!(self, Self::Make(_) | Self::Create(_) | Self::LinkOrphan(_))
+    }
+
     /// What to propose in its place when there is no room. A create may only open a file, and a rename may replace one.
     fn without_room(self) -> Self {
         if matches!(self, Self::Create(_) | Self::Rename(_)) { self } else { Self::NoSpace }
@@ -135,6 +144,11 @@ pub fn count_files(tables: &Tables) -> Result<u64, vault::Error> {
 /// The groups of a regular file, if the tables have it.
 pub fn groups_of(tables: &Tables, file: FileId) -> Result<Option<Vec<layout::GroupId>>, vault::Error> {
     Ok(tables.get(schema::INODES, &file.0)?.and_then(|node| Some(node.layout().ok()?.groups.clone())))
+}
+
+/// Whether a file's layout was inferred after a restore, so that it may have had other groups before.
+pub fn is_salvaged(tables: &Tables, file: FileId) -> Result<bool, vault::Error> {
+    Ok(tables.get(schema::SALVAGED, &file.0)?.is_some())
 }
 
 /// Applies a committed command.
@@ -173,6 +187,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
             encode(holds::lapse_in_part(edit, lease, &settled, &kept))
         }
         Change::BuryAbandoned(file, lapsing) => encode(holds::bury_abandoned(edit, file, &lapsing)),
+        Change::ReserveIds(draw) => encode(ids::reserve(edit.tables, draw)),
+        Change::UseIds(first) => encode(ids::use_block(edit.tables, first)),
         Change::NoSpace => encode::<()>(Err(Refusal::NoSpace.into())),
         Change::LinkOrphan(call) => encode(salvage::link(edit, call)),
         Change::UnlinkDeleted(call) => encode(salvage::unlink_deleted(edit, &call.0)),

@@ -56,6 +56,9 @@ pub fn bury_if_dead(tables: &mut Tables, id: FileId) -> Result<(), Stop> {
     if tables.get(REOPENED, &id.0)?.is_some() {
         tables.delete(REOPENED, &id.0);
     }
+    if tables.get(schema::SALVAGED, &id.0)?.is_some() {
+        tables.delete(schema::SALVAGED, &id.0);
+    }
     schema::count(tables, |counts| counts.live_inodes -= 1)?;
     Ok(cluster::bury(tables, id)?)
 }

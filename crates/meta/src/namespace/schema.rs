@@ -37,12 +37,17 @@ pub const PERMITS: Table<(u64, u64, u64), (PermitId, Permit)> = Table::new(57);
 pub const ABANDONED: Table<u64, bool> = Table::new(61);
 /// By inode: the latest era in which it was opened, unless that is the first. See `reopened`.
 pub const REOPENED: Table<u64, Era> = Table::new(60);
+/// By inode: the files that `fsck` has linked into `lost+found`, with a layout that it inferred.
+pub const SALVAGED: Table<u64, ()> = Table::new(93);
+/// By first id: the blocks of file ids that any leadership has reserved. See `ids`.
+pub const RESERVED: Table<u64, ()> = Table::new(94);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
-    /// The leadership that the next two count for: see `ids`.
+    /// The leadership that the next three count for: see `ids`.
     pub leadership: u64,
-    pub last_inode: u64,
+    pub next_inode: u64,
+    pub block_end: u64,
     pub last_lease: u64,
     pub live_inodes: u64,
 }

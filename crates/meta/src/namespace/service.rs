@@ -23,7 +23,7 @@ use vault::Tables;
 use super::leases::Leases;
 use super::recalls::Recalls;
 use super::schema::COUNTS;
-use super::{Change, Command, Stop, answer, attributes, find, limbo, xattr};
+use super::{Change, Command, Stop, answer, attributes, find, ids, limbo, xattr};
 use crate::{Deposed, Leader, cluster};
 
 /// Serves the namespace for one term.
@@ -33,6 +33,8 @@ pub struct Service {
     leases: Arc<Leases>,
     recalls: Arc<Recalls>,
     in_progress: PerUser,
+    /// How many more changes that can take a file id may be proposed, before a new block is needed.
+    ids_left: tokio::sync::Mutex<u64>,
     _timekeeper: Task<Result<(), Deposed>>,
 }
 
@@ -54,7 +56,15 @@ impl Service {
         let recalls = Arc::new(Recalls::new(leader.clone())?);
         let _timekeeper = leader.host().spawn(keep_time(leader.clone(), leases.clone(), recalls.clone()));
         let in_progress = PerUser::new(MAX_REQUESTS_PER_USER);
-        Ok(Arc::new(Self { leader, cluster, leases, recalls, in_progress, _timekeeper }))
+        Ok(Arc::new(Self {
+            leader,
+            cluster,
+            leases,
+            recalls,
+            in_progress,
+            ids_left: Default::default(),
+            _timekeeper,
+        }))
     }
 
     /// Makes the root directory, unless there is one.
@@ -194,6 +204,9 @@ impl Service {
     }
 
     async fn commit(&self, id: RequestId, caller: Credentials, change: Change) -> Result<Bytes, Deposed> {
+        if change.can_take_an_id() {
+            self.provide_an_id().await?;
+        }
         let must_ask = change.can_grow() && !sabotaged(Sabotage::GrowWithoutRoom);
         let grant = if must_ask { self.cluster.admit(wire::encode(&change).len()).await? } else { None };
         let may_grow = !must_ask || grant.is_some();
@@ -201,6 +214,23 @@ impl Service {
         self.leader
             .propose(Some(id), Command { caller, may_grow, ..Command::new(&self.leader, change) })
             .await
+    }
+
+    /// Sees to it that the block in use has an id for one more change.
+    async fn provide_an_id(&self) -> Result<(), Deposed> {
+        let mut left = self.ids_left.lock().await;
+        if *left == 0 || self.leader.peek(|tables| answer(ids::next_file(tables)))?.is_err() {
+            let propose = |change| self.leader.propose(None, Command::new(&self.leader, change));
+            let reserved = propose(Change::ReserveIds(self.leader.host().random())).await?;
+            // If no block is free, the change is refused.
+            let Ok(Answer::Ok(first)) = wire::decode(&reserved) else { return Ok(()) };
+            self.cluster.testify(cluster::Quorum::Most, "new files").await?;
+            propose(Change::UseIds(first)).await?;
+            // The other half is for the changes that were counted against the last block, and are still on their way.
+            *left = ids::BLOCK / 2;
+        }
+        *left -= 1;
+        Ok(())
     }
 
     /// The cut goes out as soon as it is committed, even if the caller has died and this call is dropped. Otherwise

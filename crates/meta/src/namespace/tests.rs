@@ -54,7 +54,14 @@ impl Tree {
         cluster::apply(&mut vault.lock(), found).unwrap();
         let mut tree = Self { vault, clock: 0, caller: Credentials::ROOT, _directory: directory };
         tree.change::<()>(Change::MakeRoot).unwrap();
+        tree.take_block();
         tree
+    }
+
+    /// Always with the same draw.
+    fn take_block(&mut self) {
+        let first = self.change(Change::ReserveIds(u64::MAX / 3)).unwrap();
+        self.change::<()>(Change::UseIds(first)).unwrap();
     }
 
     /// Also checks that a refusal changes nothing.
@@ -478,36 +485,22 @@ async fn a_truncate_under_a_lock_is_refused_once_it_is_cancelled_or_its_lease_ha
 
 #[tokio::test]
 async fn a_restored_leader_repeats_no_file_id_even_if_it_draws_the_same_number() {
-    use protocol::history::{Era, RecoveryId};
-    let first_id = async |recovery| {
-        let tree = Tree::new().await;
-        let command = crate::history::Command::TakeOver {
-            leadership: u64::MAX / 3,
-            recovery,
-            stamps: Vec::new(),
-            announced: Era(0),
-        };
-        crate::history::apply(&mut tree.vault.lock(), command).unwrap();
-        super::ids::next_file(&tree.vault.lock()).ok().unwrap()
-    };
-    let (forgotten, restored) = (first_id(RecoveryId(0)).await, first_id(RecoveryId(1)).await);
-    assert!(forgotten.0.abs_diff(restored.0) >= 1 << 48, "{forgotten} and {restored}");
-}
-
-/// No stamp reveals the restore, so it begins no era.
-#[tokio::test]
-#[should_panic(expected = "M12: a file id came twice")]
-async fn known_bug_m12_an_unnoticed_restore_repeats_a_file_id_if_its_leader_draws_the_same_number() {
-    let first_id = async || {
-        let tree = Tree::new().await;
-        let command = crate::history::Command::TakeOver {
-            leadership: u64::MAX / 3,
-            recovery: Default::default(),
-            stamps: Vec::new(),
-            announced: Default::default(),
-        };
-        crate::history::apply(&mut tree.vault.lock(), command).unwrap();
-        super::ids::next_file(&tree.vault.lock()).ok().unwrap()
-    };
-    assert!(first_id().await != first_id().await, "M12: a file id came twice");
+    use protocol::history::Era;
+    let mut firsts = Vec::new();
+    for (era, leaderships) in [(0, 3), (1, 1), (16, 1), (Era::MAX.0 - 1, 1)] {
+        // Each era begins from the same copy. Within one, a leader's copy has the last leader's reservation.
+        let mut tree = Tree::new().await;
+        for leadership in 1..=leaderships {
+            let (recovery, stamps) = Default::default();
+            let command =
+                crate::history::Command::TakeOver { leadership, recovery, stamps, announced: Era(era) };
+            crate::history::apply(&mut tree.vault.lock(), command).unwrap();
+            assert_eq!(tree.make(at(ROOT, "early"), Blueprint::Directory), Err(Refusal::Invalid));
+            tree.take_block();
+            firsts.push(super::ids::next_file(&tree.vault.lock()).ok().unwrap().0);
+        }
+    }
+    firsts.sort();
+    assert!(firsts.windows(2).all(|pair| pair[1] - pair[0] >= super::ids::BLOCK), "{firsts:?}");
+    assert!(firsts.iter().all(|first| first >> FileId::BITS == 0));
 }

@@ -175,3 +175,30 @@ fn a_truncate_that_waits_for_a_forgotten_bar_holds_up_no_other_files() {
         }
     });
 }
+
+/// A small file's chunks do not show all of its groups, so `fsck` may link it with others than those that have its bar.
+#[test]
+fn a_file_that_is_linked_into_lost_and_found_keeps_no_forgotten_bar() {
+    scenario(async |site| {
+        let mut scene = Scene::set(site).await;
+        let copies = copy_voters(site);
+        scene.dying = scene.client.create_path("newer", Default::default()).await.unwrap();
+        scene.dying.write(0, OLD).await.unwrap();
+        let (id, mut layout) = (scene.dying.id(), scene.dying.layout().clone());
+        scene.kill_with_request_held_up(site, 0).await;
+        site.power_off("a");
+        put_back(site, &copies, "m0 s0 s1 s2 s3").await;
+        sleep(seconds(30)).await;
+
+        let link = site.link("m0");
+        layout.groups = vec![layout.first_group()];
+        let path = link.call(protocol::namespace::LinkOrphan { id, layout }).await.unwrap().unwrap();
+        // By then the attempt that was under way has been given up.
+        sleep(seconds(60)).await;
+        site.start("s4").await;
+        let file = site.client("c").await.open_path(&path).await.unwrap();
+        assert_eq!(write_and_watch(&file).await.len(), OLD.len());
+        let findings = link.call(protocol::cluster::GetStatus).await.unwrap().findings;
+        assert!(!findings.iter().any(|it| it.contains("a truncate was under way")), "{findings:?}");
+    });
+}

@@ -57,7 +57,6 @@ async fn restore_beside_an_old_majority(
     for name in &old_side {
         site.world.cut(&site.world.node("client3"), &site.world.node(name));
     }
-    make(&new_link, 1).await;
     (old_voters, old_link.with_deadline(None), new_link)
 }
 
@@ -66,6 +65,7 @@ fn an_old_majority_answers_nothing_once_a_restored_service_has() {
     for old_side_restarts in [false, true] {
         scenario(async |site| {
             let (old_voters, old_link, new_link) = restore_beside_an_old_majority(site, 0, |_| {}).await;
+            make(&new_link, 1).await;
             if old_side_restarts {
                 for name in &old_voters {
                     site.power_off(name);
@@ -83,24 +83,199 @@ fn an_old_majority_answers_nothing_once_a_restored_service_has() {
     }
 }
 
-/// Seven servers of twelve have followed the restored service. One of them gets an old disk, and changes sides.
+/// Seven or eight servers of twelve follow the restored service. One of them gets an old disk, and changes sides.
 #[test]
-#[should_panic(expected = "M6: the old side answered")]
-fn known_bug_m6_an_old_disk_gives_the_old_majority_its_half() {
+fn an_old_disk_does_not_give_the_old_majority_its_half() {
+    (0..2).for_each(|bystanders| {
+        scenario(async |site| {
+            let mut old_disk = None;
+            let copy = |site: &Site| old_disk = Some(site.world.node("s1").snapshot());
+            let (mut old_side, old_link, new_link) =
+                restore_beside_an_old_majority(site, bystanders, copy).await;
+            let has_begun = timeout(seconds(60), make(&new_link, 1)).await.is_ok();
+            site.power_off("s1");
+            site.world.node("s1").restore(old_disk.unwrap());
+            old_side.push("client2".into());
+            partition(site, &old_side, World::mend);
+            old_side.push("s1".into());
+            partition(site, &old_side, World::cut);
+            site.world.cut(&site.world.node("client3"), &site.world.node("s1"));
+            site.start("s1").await;
+            assert!(
+                !has_begun || timeout(seconds(60), count(&old_link)).await.is_err(),
+                "both sides answered"
+            );
+            assert_eq!(has_begun, bystanders == 0);
+        })
+    });
+}
+
+/// The copies list five servers. Seven more have joined since, and have been given seats. They are cut off with the voters.
+#[test]
+fn a_restored_service_waits_for_servers_that_joined_after_its_copy_was_made() {
     scenario(async |site| {
-        let mut old_disk = None;
-        let (mut old_side, old_link, _) =
-            restore_beside_an_old_majority(site, 1, |site| old_disk = Some(site.world.node("s1").snapshot()))
-                .await;
-        site.power_off("s1");
-        site.world.node("s1").restore(old_disk.unwrap());
-        old_side.push("client2".into());
-        partition(site, &old_side, World::mend);
-        old_side.push("s1".into());
-        partition(site, &old_side, World::cut);
-        site.world.cut(&site.world.node("client3"), &site.world.node("s1"));
-        site.start("s1").await;
-        assert!(timeout(seconds(60), count(&old_link)).await.is_err(), "M6: the old side answered");
+        site.start("m0 s0 s1 s2 s3 s4").await;
+        let link = site.link("m0").with_deadline(None);
+        link.format(5, Some("1+2".parse().unwrap()), |_| {}).await.unwrap();
+        let founders = everyone(site);
+        let copies = cold_copies(site, &founders);
+        site.start(&founders.join(" ")).await;
+        await_health(&link).await;
+        // The founders' groups never get to hear of the newcomers.
+        let newcomers = Vec::from_iter((5..12).map(|number| format!("s{number}")));
+        site.start(&newcomers.join(" ")).await;
+        while link.call(GetStatus).await.unwrap().servers.len() < 12 {
+            sleep(seconds(1) / 10).await;
+        }
+
+        restore(site, &copies).await;
+        assert!(timeout(seconds(60), count(&link)).await.is_err(), "five of twelve were enough");
+        let status = link.call(GetStatus).await.unwrap();
+        assert!(status.findings[0].starts_with("names wait until 8 of the 12"), "{:?}", status.findings);
+        let awaited = Vec::from_iter(status.servers.iter().filter(|it| it.awaited));
+        assert_eq!(awaited.len(), 7);
+        for server in &awaited[..5] {
+            link.call(Retire { server: server.id, how: Retirement::Force }).await.unwrap().unwrap();
+        }
+        assert_eq!(timeout(seconds(10), count(&link)).await, Ok(0));
+        await_health(&link).await;
+    });
+}
+
+/// Otherwise the old side of a restore could make up its half from new servers.
+#[test]
+fn no_server_joins_while_most_of_those_with_seats_are_silent() {
+    scenario(async |site| {
+        let link = site.cluster(16).await.with_deadline(None);
+        await_health(&link).await;
+        let seated = voters(&link).await;
+        let silent = without(&everyone(site), &Vec::from_iter(seated.iter().map(String::as_str))).join(" ");
+        site.power_off(&silent);
+        site.start("s16").await;
+        sleep(seconds(30)).await;
+        let status = link.call(GetStatus).await.unwrap();
+        assert_eq!(status.servers.len(), 16);
+        assert!(
+            status.findings[0].starts_with("new storage servers wait until 8 of"),
+            "{:?}",
+            status.findings
+        );
+        site.start(&silent).await;
+        sleep(seconds(30)).await;
+        assert_eq!(link.call(GetStatus).await.unwrap().servers.len(), 17);
+    });
+}
+
+fn era(link: &MetaLink) -> u16 {
+    link.directory().borrow().as_ref().unwrap().era.0
+}
+
+/// The power fails as the create returns, before any heartbeat, and its client is gone too.
+#[test]
+fn a_restore_that_forgets_where_file_ids_came_from_is_noticed_before_it_gives_out_any() {
+    scenario(async |site| {
+        let link = site.cluster(6).await;
+        await_health(&link).await;
+        sleep(seconds(5)).await;
+        let copies = everyone(site).into_iter().map(|name| (name.clone(), site.world.node(&name).snapshot()));
+        let copies = Vec::from_iter(copies);
+        make(&link, 0).await;
+        restore(site, &copies).await;
+        let link = site.link("m0").with_deadline(None);
+        make(&link, 0).await;
+        assert_eq!(era(&link), 1);
+    });
+}
+
+/// Opens a file, and puts back copies from just before that. No storage server's stamp shows it.
+async fn forget_an_open(site: &mut Site, options: OpenOptions) -> (Client, client::Handle) {
+    let link = site.cluster(6).await;
+    await_health(&link).await;
+    let opener = site.client("opener").await;
+    drop(opener.create_path("f", options).await.unwrap());
+    sleep(seconds(5)).await;
+    let copies = everyone(site).into_iter().map(|name| (name.clone(), site.world.node(&name).snapshot()));
+    let copies = Vec::from_iter(copies);
+    let file = opener.open_path("f").await.unwrap();
+    site.world.node("opener").pause();
+    restore(site, &copies).await;
+    (opener, file)
+}
+
+#[test]
+fn a_restore_that_only_a_client_can_show_does_not_let_its_open_file_be_freed() {
+    scenario(async |site| {
+        let (_opener, file) = forget_an_open(site, OpenOptions::default()).await;
+        site.world.node("opener").resume();
+        file.write(0, b"kept").await.unwrap();
+        sleep(seconds(30)).await;
+        site.client("remover").await.remove_path("f").await.unwrap();
+        sleep(seconds(60)).await;
+        assert_eq!(file.read(0, 4).await.unwrap(), "kept");
+    });
+}
+
+#[test]
+#[should_panic(expected = "M60: a forgotten opener missed a write")]
+fn known_bug_m60_a_node_buffers_behind_the_back_of_an_opener_that_is_paused_through_an_unnoticed_restore() {
+    scenario(async |site| {
+        let striping = Striping { buffered: Some(true), ..Default::default() };
+        let _opener = forget_an_open(site, OpenOptions { striping, ..Default::default() }).await;
+        sleep(seconds(60)).await;
+        let file = site.client("writer").await.open_path("f").await.unwrap();
+        assert!(file.buffering() != client::Buffering::Exclusive, "M60: a forgotten opener missed a write");
+    });
+}
+
+/// Does what `stripeline recover` does with a new backup. Every old voter loses its folder.
+async fn recover_on_m0(site: &mut Site, link: &MetaLink) {
+    let (view, mut backup) = (link.call(protocol::backup::BeginBackup).await.unwrap(), Vec::new());
+    let mut download = meta::backup::Download::new(link.clone(), &view);
+    while let Some(bytes) = download.next().await.unwrap() {
+        backup.extend(bytes);
+    }
+    for name in everyone(site) {
+        site.world.node(&name).restore_directory(&Default::default(), "/node/voter");
+    }
+    let m0 = site.world.node("m0");
+    let host = m0.boot();
+    stripeline_node::recovery::install_backup(&host, "/node".as_ref(), &backup, Default::default())
+        .await
+        .unwrap();
+    m0.kill();
+}
+
+/// The old copy reaches only servers that have no voter, and whose directories are from before the group grew.
+#[test]
+fn an_old_copy_of_the_recovered_voter_that_meets_none_of_its_successors_does_not_outrank_them() {
+    scenario(async |site| {
+        let link = site.cluster(20).await.with_deadline(None);
+        recover_on_m0(site, &link).await;
+        let (all, lone) = (everyone(site), site.world.node("m0").snapshot());
+        let identities =
+            Vec::from_iter(all.iter().map(|it| site.world.node(it).contents("/node/identity").unwrap()));
+        site.start(&all.join(" ")).await;
+        await_voters(&link, |voters| voters.len() == 8).await;
+        make(&link, 0).await;
+        let seated = voters(&link).await;
+        let others = without(&all, &Vec::from_iter(seated.iter().map(String::as_str)));
+
+        site.power_off(&all.join(" "));
+        site.world.node("m0").restore(lone);
+        for (name, identity) in all.iter().zip(identities).filter(|(name, _)| others.contains(name)) {
+            let node = site.world.node(name);
+            let disk = node.boot().open_disk("/node".as_ref()).unwrap();
+            for copy in ["identity", "identity.spare"] {
+                let file = disk.open(copy, host::Access::Cached).unwrap();
+                file.set_length(0).and(file.write_at(0, &identity)).and(file.sync()).unwrap();
+            }
+            node.kill();
+        }
+        site.start(&format!("m0 {}", others.join(" "))).await;
+        let stranger = site.link("m0").with_deadline(None);
+        assert!(timeout(seconds(90), count(&stranger)).await.is_err(), "the old copy served");
+        site.start(&seated[1..].join(" ")).await;
+        assert_eq!(timeout(seconds(60), count(&link)).await, Ok(1));
     });
 }
 
@@ -192,9 +367,14 @@ fn a_restored_service_serves_names_once_most_servers_have_registered_or_been_rem
         restore(site, &copies).await;
         assert!(timeout(seconds(60), count(&link)).await.is_err(), "seven of fourteen were enough");
         let finding = link.call(GetStatus).await.unwrap().findings.remove(0);
-        assert!(finding.starts_with("names wait until 8 of the 14 storage servers"), "{finding}");
-        let lost = all.iter().find(|name| !seated.contains(name)).unwrap();
-        link.call(Retire { server: site.nodes[lost].id(), how: Retirement::Force }).await.unwrap().unwrap();
+        assert!(finding.starts_with("names wait until 9 of the 14 storage servers"), "{finding}");
+        for lost in all.iter().filter(|name| !seated.contains(name)).take(3) {
+            assert!(timeout(seconds(10), count(&link)).await.is_err(), "one old disk would be too many");
+            link.call(Retire { server: site.nodes[lost].id(), how: Retirement::Force })
+                .await
+                .unwrap()
+                .unwrap();
+        }
         assert_eq!(timeout(seconds(10), count(&link)).await, Ok(1));
     });
 }

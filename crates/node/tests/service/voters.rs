@@ -196,7 +196,7 @@ fn a_voter_whose_copy_still_exists_is_not_given_up_without_force() {
             assert!(timeout(seconds(60), count(&link)).await.is_err());
             if site.world.dice().chance(0.3) {
                 link.give_up_voters_by_force(&missing).await.unwrap();
-                assert_eq!(timeout(seconds(30), count(&link)).await, Ok(10));
+                timeout(seconds(30), link.call(GetStatus)).await.expect("a leader is elected").unwrap();
                 return;
             }
             s0.fail_writes(0.0);

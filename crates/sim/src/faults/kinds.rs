@@ -47,7 +47,8 @@ pub(crate) enum Fault {
     Rot,
     /// A storage server runs for a while without its disk. What it stores meanwhile is a loss.
     Unmounted,
-    /// A loss: old copies of every voter are put back, perhaps with one server's whole disk. See [`crate::restores`].
+    /// A loss: `recover` is run, or old copies of every voter are put back. One server's whole disk may go back too.
+    /// See [`crate::restores`].
     Restore,
 }
 

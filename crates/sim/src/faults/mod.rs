@@ -23,7 +23,7 @@ pub(crate) use self::kinds::Fault;
 use crate::cluster::{Cluster, DIR, Daemon, Role};
 use crate::excuses::{Disturbance, Target};
 use crate::workload::Workload;
-use crate::{Failure, bent, inspection, operator, voters};
+use crate::{Failure, bent, inspection, operator, restores, voters};
 
 /// The rare paths at which faults like to strike.
 const CUES: [&str; 15] = [
@@ -59,12 +59,15 @@ pub(crate) struct Faults<'a> {
     backup: RefCell<Option<(Rc<Daemon>, Image)>>,
     /// Earlier copies of all of them, taken at one instant.
     copies: RefCell<Vec<(Rc<Daemon>, Image)>>,
+    /// The last backup of the metadata that was taken for `recover`.
+    metadata: RefCell<Option<Rc<[u8]>>>,
 }
 
 impl<'a> Faults<'a> {
     pub(crate) fn new(cluster: &'a Cluster, workload: &'a Workload) -> Self {
-        let (loss_unhealed, rotting, backup, copies) = Default::default();
-        Self { cluster, workload, dice: cluster.world.dice().fork(), loss_unhealed, rotting, backup, copies }
+        let (loss_unhealed, rotting, backup, copies, metadata) = Default::default();
+        let dice = cluster.world.dice().fork();
+        Self { cluster, workload, dice, loss_unhealed, rotting, backup, copies, metadata }
     }
 
     /// One episode, from beginning to end.
@@ -231,6 +234,7 @@ impl<'a> Faults<'a> {
                 join_all(victims.iter().map(|victim| self.wipe(victim))).await;
             }
             Fault::Rot => self.rot(),
+            Fault::Restore if self.dice.chance(0.5) => self.recover().await,
             Fault::Restore => self.put_voters_back().await,
             Fault::Unmounted => self.cluster.unmount_while(&self.server(), sleep(time + NOTICE * 2)).await,
         }
@@ -368,18 +372,50 @@ impl<'a> Faults<'a> {
         self.copies.replace(self.cluster.daemons().into_iter().map(copy).collect());
     }
 
+    async fn await_truncate(&self) {
+        self.workload.burst();
+        let _or_none_came = timeout(AMBUSH, self.cluster.world.next_rare("bar complete")).await;
+        sleep(self.dice.millis(0..=self.dice.pick(&[10, 50, 200]))).await;
+    }
+
+    /// As [`Self::put_voters_back`], from a backup that may be as old as the first recovery. The old voters lose their
+    /// folders, or keep them and may be the first to start.
+    async fn recover(&self) {
+        self.await_truncate().await;
+        let old_disk = self.dice.chance(0.3).then(|| self.server()).map(|it| (it.node.snapshot(), it));
+        if (self.metadata.borrow().is_none() || self.dice.chance(0.4))
+            && let Some(backup) = restores::take_backup(self.cluster).await
+        {
+            self.metadata.replace(Some(backup.into()));
+        }
+        let Some(backup) = self.metadata.borrow().clone() else { return };
+        for _ in 0..self.dice.range(0..=2) {
+            self.await_truncate().await;
+        }
+        // No voter of an earlier recovery runs again.
+        self.copies.take();
+        let (daemons, lost) = (self.cluster.daemons(), self.dice.pick(&[0.0, 0.5, 1.0]));
+        if let Some((image, server)) = old_disk {
+            announce(Fault::OldDisk, &server.node).restore(image);
+        }
+        for daemon in &daemons {
+            match self.dice.chance(lost) {
+                true => daemon.node.restore_directory(&Image::default(), &format!("{DIR}/voter")),
+                false => daemon.node.power_off(),
+            }
+        }
+        let late = daemons.iter().filter(|_| self.dice.chance(0.25));
+        let delays = join_all(late.map(|daemon| self.cluster.hold_down(daemon, self.time())));
+        join(delays, restores::recover(self.cluster, &self.daemon(), &backup)).await;
+    }
+
     /// Both the copy and the restore lie in wait for a truncate. Some servers come back late.
     async fn put_voters_back(&self) {
-        let await_truncate = async || {
-            self.workload.burst();
-            let _or_none_came = timeout(AMBUSH, self.cluster.world.next_rare("bar complete")).await;
-            sleep(self.dice.millis(0..=self.dice.pick(&[10, 50, 200]))).await;
-        };
-        await_truncate().await;
+        self.await_truncate().await;
         if self.copies.borrow().is_empty() || self.dice.chance(0.4) {
             self.copy_all();
             match self.dice.chance(0.5) {
-                true => await_truncate().await,
+                true => self.await_truncate().await,
                 false => sleep(self.dice.millis(0..=50)).await,
             }
         }

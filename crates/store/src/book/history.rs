@@ -1,12 +1,12 @@
 //! What a server remembers for the metadata service, in case the service is restored from an old copy.
 
 use protocol::cluster::Grave;
-use protocol::history::Stamp;
+use protocol::history::{Stamp, Testament};
 use protocol::{FileId, Group};
 use vault::Tables;
 
 use super::Result;
-use super::schema::{GRAVES, GROUPS, STAMP};
+use super::schema::{GRAVES, GROUPS, STAMP, TESTAMENT};
 
 /// The latest descriptor of each group that the server is in or has left.
 pub(crate) fn descriptors(tables: &Tables) -> Result<Vec<Group>> {
@@ -29,6 +29,16 @@ pub(crate) fn keep_stamp(tables: &mut Tables, new: Stamp) -> Result<Stamp> {
         tables.put(STAMP, &(), &new);
     }
     Ok(own.unwrap_or(new))
+}
+
+pub(crate) fn testament(tables: &Tables) -> Result<Option<Testament>> {
+    tables.get(TESTAMENT, &())
+}
+
+/// Returns how far the disk must get for it to be stored.
+pub(crate) fn keep_testament(tables: &mut Tables, testament: &Testament) -> vault::Lsn {
+    tables.put(TESTAMENT, &(), testament);
+    tables.lsn()
 }
 
 /// Up to `limit` runs of tombstones, from the first that starts at or after `from`.

@@ -30,7 +30,9 @@ pub(crate) use bars::standing_bars;
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, graves, has_garbage, is_buried};
 pub(crate) use heal_turns::HealTurns;
-pub(crate) use history::{descriptors, keep_descriptor, keep_stamp, stamp, tombstones};
+pub(crate) use history::{
+    descriptors, keep_descriptor, keep_stamp, keep_testament, stamp, testament, tombstones,
+};
 pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};

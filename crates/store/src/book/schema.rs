@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use layout::{Chunk, Code};
 use protocol::cluster::GraveCursor;
-use protocol::history::Stamp;
+use protocol::history::{Stamp, Testament};
 use protocol::size::Outline;
 use protocol::store::{Cursor, News};
 use protocol::{
@@ -52,6 +52,8 @@ pub(super) const UNCUT: Table<ObjectKey, ()> = Table::new(17);
 pub(super) const GROUPS: Table<u32, Group> = Table::new(40);
 /// The last stamp that the metadata service gave it.
 pub(super) const STAMP: Table<(), Stamp> = Table::new(41);
+/// The last testament that the metadata service gave it.
+pub(super) const TESTAMENT: Table<(), Testament> = Table::new(42);
 /// The bar that stands on an object, by era, and its place in the log.
 pub(super) const BARS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::new(50);
 /// Likewise the latest lift, until a later bar or a cut takes its place. It keeps a late message from raising the bar again.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use protocol::FileId;
 use protocol::cluster::{Heartbeat, Orders, Register, Remind, SeatReport};
-use protocol::history::Stamp;
+use protocol::history::{Stamp, TestamentId};
 use tokio::time::{sleep, timeout};
 use vault::{Lsn, Tables};
 
@@ -94,7 +94,8 @@ async fn remind(server: &Server) -> Result<Option<Stamp>> {
         let graves = book::tombstones(&server.vault.lock(), from, REMIND_PAGE)?;
         let next = graves.get(REMIND_PAGE - 1).and_then(|grave| grave.last.0.checked_add(1));
         let groups = book::descriptors(&server.vault.lock())?;
-        match (meta.call(Remind { seen: meta.stamp(), groups, graves }).await, next) {
+        let testament = book::testament(&server.vault.lock())?;
+        match (meta.call(Remind { seen: meta.stamp(), groups, graves, testament }).await, next) {
             (Ok(Ok(_)), Some(next)) => from = FileId(next),
             (Ok(Ok(stamp)), None) => return Ok(Some(stamp)),
             (Ok(Err(file)), _) => {
@@ -123,8 +124,15 @@ fn keep_stamp(server: &Server, stamp: Stamp) -> Result<()> {
 /// wants another report, so it sets the pace.
 async fn report(server: &Arc<Server>) -> Result<()> {
     let mut roll_call = 0;
+    let (mut stored, mut storing) = (TestamentId::default(), None);
     loop {
-        let heartbeat = Heartbeat { roll_call, ..vouch(server).await? };
+        if let Some((id, lsn)) = storing
+            && let Ok(outcome) = timeout(DISK_PATIENCE, server.vault.durable(lsn)).await
+        {
+            outcome?;
+            (stored, storing) = (id, None);
+        }
+        let heartbeat = Heartbeat { roll_call, stored, ..vouch(server).await? };
         tracing::trace!(seats = ?heartbeat.seats);
         if heartbeat.disk_hung {
             // The service may answer at once, with tombstones that cannot be stored.
@@ -140,7 +148,12 @@ async fn report(server: &Arc<Server>) -> Result<()> {
             Ok(Some(orders))
                 if !orders.stamp.has_leader_of(&shown)
                     && server.config.meta.stamp().is_some_and(|own| own != shown) => {}
-            Ok(Some(orders)) => {
+            Ok(Some(mut orders)) => {
+                keep_stamp(server, orders.stamp)?;
+                if let Some(testament) = orders.testament.take().filter(|_| storing.is_none()) {
+                    storing =
+                        Some((testament.id, book::keep_testament(&mut server.vault.lock(), &testament)));
+                }
                 obey(server, orders).await?;
                 for member in server.seats.lock().members_mut() {
                     member.peer_stamps.retain(|stamp| !peer_stamps.contains(stamp));
@@ -156,7 +169,6 @@ async fn report(server: &Arc<Server>) -> Result<()> {
 }
 
 async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
-    keep_stamp(server, orders.stamp)?;
     server.capabilities_off.store(orders.capabilities_off, Relaxed);
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
     orders.free.iter().for_each(|&at| server.free_shard(at));
@@ -210,6 +222,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         clients: server.clients.lock().take(),
         users: server.shares.take_loads(),
         seen: server.config.meta.stamp().unwrap_or_default(),
+        stored: TestamentId::default(),
         peer_stamps: seats.members().flat_map(|member| member.peer_stamps.iter().copied()).collect(),
         bars: book::standing_bars(&tables, || server.host.random())?,
     };

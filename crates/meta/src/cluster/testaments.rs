@@ -1,0 +1,141 @@
+//! Has the storage servers put on disk what a restored service must not be ignorant of.
+//!
+//! Stamps reach the servers within a second, which is too late for three steps. Each therefore waits until enough of the
+//! [witnesses](crate::witnesses) have stored a new [`Testament`], and with it the leader's stamp.
+//!
+//! | step | waits for | so that |
+//! |---|---|---|
+//! | A server joins at a new address. | half | a restored service counts it among those that may follow the old voters |
+//! | The voters that grew from a recovered one answer about names. | half | an old copy of that voter finds that it is one |
+//! | File ids are taken from a new block. | most | a service that lacks the block begins an era before it takes any |
+//!
+//! Half is enough for the first two, because a restored service hears from more than the other half, and one more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use protocol::ServerId;
+use protocol::cluster::Register;
+use protocol::history::{Testament, TestamentId};
+use tokio::time::{Instant, timeout};
+
+use super::witnesses::place;
+use super::{Service, tables};
+use crate::{Deposed, history};
+
+/// How often a wait looks again though no server has reported, for one may have been removed.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
+/// How long a wait lasts before `status` shows it.
+const SHOWN_AFTER: Duration = Duration::from_secs(4);
+
+/// How many of the witnesses must store a testament.
+#[derive(Clone, Copy)]
+pub enum Quorum {
+    Half,
+    Most,
+}
+
+impl Quorum {
+    fn of(self, all: usize) -> usize {
+        match self {
+            Self::Half => all.div_ceil(2),
+            Self::Most => (all / 2 + 1).min(all),
+        }
+    }
+}
+
+/// This leader's testaments.
+#[derive(Default)]
+pub struct Testaments {
+    /// That of the latest. Each server gets one from each leader, so it counts from that.
+    number: u64,
+    /// The servers that wait to join, by address.
+    applicants: BTreeMap<String, ServerId>,
+    /// What `status` says of a wait, and when that was last true.
+    stall: Option<(String, Instant)>,
+}
+
+impl Service {
+    /// Returns once enough witnesses have on disk a testament that was made during the call. `waiters` is for `status`.
+    pub async fn testify(&self, quorum: Quorum, waiters: &str) -> Result<(), Deposed> {
+        let (mut reports, began) = (self.reports.subscribe(), Instant::now());
+        let wanted = self.renew_testament()?;
+        loop {
+            let (mut silent, roster) = (self.witnesses()?, self.roster()?);
+            let all = silent.len();
+            for (id, pulse) in &self.attendance.lock().pulses {
+                if is_as_late(pulse.report.stored, wanted) {
+                    roster.servers.get(id).and_then(place).map(|address| silent.remove(address));
+                }
+            }
+            let needed = quorum.of(all);
+            if all - silent.len() >= needed {
+                return Ok(());
+            }
+            if began.elapsed() >= SHOWN_AFTER {
+                let finding = format!(
+                    "{waiters} wait until {needed} of the {all} storage servers answer, because the metadata might have \
+                     been restored elsewhere; start {}, or `stripeline server remove --force` those that are gone for good",
+                    Vec::from_iter(silent).join(", ")
+                );
+                self.testaments.lock().stall = Some((finding, Instant::now()));
+            }
+            _ = timeout(LOOK_PERIOD, reports.changed()).await;
+        }
+    }
+
+    /// What `status` says while a testament cannot be stored.
+    pub fn stalled_testament(&self) -> Option<String> {
+        let stall = self.testaments.lock().stall.clone();
+        stall.filter(|(_, at)| at.elapsed() < LOOK_PERIOD * 2).map(|(finding, _)| finding)
+    }
+
+    /// Sends the servers a new testament.
+    pub(super) fn renew_testament(&self) -> Result<TestamentId, Deposed> {
+        self.testaments.lock().number += 1;
+        self.summons.send_replace(());
+        self.testament_id()
+    }
+
+    /// Makes a server known to the others before it may register, and so before it can have a seat.
+    pub(super) async fn introduce(&self, request: &Register) -> Result<(), Deposed> {
+        let (roster, address) = (self.roster()?, &request.address);
+        let is_known =
+            |it: &tables::Server| place(it).is_some_and(|at| it.id == request.server || at == address);
+        // A restored service has no witnesses until those that are newer than its copy have registered.
+        let is_returning = request.seen.is_some() && !self.leader.peek(history::is_established)?;
+        if is_returning || roster.charter.is_none() || roster.servers.values().any(is_known) {
+            return Ok(());
+        }
+        self.testaments.lock().applicants.insert(address.clone(), request.server);
+        self.testify(Quorum::Half, "new storage servers").await
+    }
+
+    /// Notes that the tables have a server that was introduced.
+    pub(super) fn end_introduction(&self, address: &str) {
+        self.testaments.lock().applicants.remove(address);
+    }
+
+    /// The testament for a server that has stored this one, unless that is the latest.
+    pub(super) fn testament_after(&self, stored: TestamentId) -> Result<Option<Testament>, Deposed> {
+        let id = self.testament_id()?;
+        if is_as_late(stored, id) {
+            return Ok(None);
+        }
+        let applicants = self.testaments.lock().applicants.clone();
+        let mut servers = BTreeSet::from_iter(applicants.into_iter().map(|(address, id)| (id, address)));
+        servers.extend(self.roster()?.servers.values().filter_map(|it| Some((it.id, place(it)?.clone()))));
+        let recovery = self.leader.peek(history::present)?.recovery;
+        let outgrown = (!self.leader.is_alone()).then_some(recovery);
+        Ok(Some(Testament { id, servers: Vec::from_iter(servers), outgrown }))
+    }
+
+    fn testament_id(&self) -> Result<TestamentId, Deposed> {
+        let leadership = self.leader.peek(history::stamp)?.leadership;
+        Ok(TestamentId { leadership, number: self.testaments.lock().number })
+    }
+}
+
+fn is_as_late(stored: TestamentId, wanted: TestamentId) -> bool {
+    stored.leadership == wanted.leadership && stored.number >= wanted.number
+}
