@@ -21,6 +21,7 @@ mod meta_link;
 mod names;
 mod peer;
 mod per_user;
+mod principals;
 mod read;
 mod read_ahead;
 mod round;
@@ -40,6 +41,7 @@ pub use meta_link::{GiveUpError, Inspection, MetaError, MetaLink, Outage, VoterS
 pub use names::{Client, Created, Stripes};
 pub use peer::Miss;
 pub use per_user::PerUser;
+pub use principals::Principals;
 pub use protocol::namespace;
 pub use servers::{Options, Servers};
 pub use session::{AppendTurn, Buffering, Closing, Handle};

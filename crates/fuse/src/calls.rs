@@ -292,12 +292,16 @@ pub(crate) fn can_trace_everyone() -> bool {
     *CAN
 }
 
-fn shown(thread: Thread) -> Option<String> {
-    /// If `/proc` is of another process namespace than the mount, a caller's id leads to a stranger there.
+/// If `/proc` is of another process namespace than the mount, a caller's id leads to a stranger there.
+pub(crate) fn is_our_proc() -> bool {
     static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
         std::fs::read_link("/proc/self").is_ok_and(|own| own == Path::new(&std::process::id().to_string()))
     });
-    IS_OUR_PROC.then(|| std::fs::read_to_string(format!("/proc/{}/syscall", thread.0)).ok())?
+    *IS_OUR_PROC
+}
+
+fn shown(thread: Thread) -> Option<String> {
+    is_our_proc().then(|| std::fs::read_to_string(format!("/proc/{}/syscall", thread.0)).ok())?
 }
 
 #[cfg(test)]

@@ -137,11 +137,7 @@ impl Descriptor {
             return Ok(());
         }
         finish(apart(move || {
-            let status = self.thread.status()?;
-            let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
-            let process = process.and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidData)?;
-            let process = rustix::process::pidfd_open(process, PidfdFlags::empty())?;
-            let file = rustix::process::pidfd_getfd(process, self.number, PidfdGetfdFlags::empty())?;
+            let file = borrow_descriptor(self.thread, self.number)?;
             Ok(rustix::fs::fcntl_setfl(&file, rustix::fs::fcntl_getfl(&file)? | OFlags::DIRECT)?)
         })?)
     }
@@ -264,6 +260,15 @@ pub(crate) fn run_apart<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     finish(apart(work)?)
+}
+
+/// A copy of a thread's descriptor. Closing it waits for this very mount: see [`run_apart`].
+pub(crate) fn borrow_descriptor(thread: Thread, number: RawFd) -> io::Result<OwnedFd> {
+    let status = thread.status()?;
+    let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
+    let process = process.and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidData)?;
+    let process = rustix::process::pidfd_open(process, PidfdFlags::empty())?;
+    Ok(rustix::process::pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
 }
 
 fn link(thread: Thread, number: RawFd) -> PathBuf {

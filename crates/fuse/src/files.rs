@@ -146,7 +146,9 @@ impl Volume {
     pub(crate) async fn open(&self, caller: &Caller, node: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
         let slot = self.files.reserve(caller.uid)?;
         let place = self.lanes.enter(node, caller.uid, caller.thread, self.wants_own_lane(flags))?;
-        let (client, file) = (self.client_for(caller), file_of(node));
+        let may_change = flags.acc_mode() != OpenAccMode::O_RDONLY || has(flags, libc::O_TRUNC);
+        let client = if may_change { self.writer_for(caller).await } else { self.client_for(caller) };
+        let file = file_of(node);
         let in_use = self.begin_use(file, use_of(flags)).await?;
         let opened = if has(flags, libc::O_TRUNC) {
             client.open_truncated_for(file, access(flags)).await
@@ -172,7 +174,7 @@ impl Volume {
         flags: OpenFlags,
     ) -> Result<(Found, FileHandle)> {
         let slot = self.files.reserve(caller.uid)?;
-        let (client, exclusive) = (self.client_for(caller), has(flags, libc::O_EXCL));
+        let (client, exclusive) = (self.writer_for(caller).await, has(flags, libc::O_EXCL));
         let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
         let created = client.create(file_of(parent), name, permissions, options).await;
         let created = created.map_err(|error| match error.into() {

@@ -10,6 +10,7 @@ use protocol::{Group, GroupId, wire};
 use transport::Credential;
 
 use crate::files::OpenFile;
+use crate::principals::ASK_OPENER;
 use crate::seeks::can_see_positions;
 use crate::trails::{Caller, Step};
 use crate::volume::{Result, Volume};
@@ -22,6 +23,7 @@ pub(crate) struct Ioctl {
     node: INodeNo,
     file: Option<FileHandle>,
     question: Option<Question>,
+    asks_opener: bool,
     room: usize,
 }
 
@@ -38,6 +40,7 @@ impl Ioctl {
         Self {
             node,
             file: (!flags.contains(IoctlFlags::FUSE_IOCTL_DIR)).then_some(file),
+            asks_opener: command == ASK_OPENER,
             room: input.len(),
             question: is_ours.then(|| postcard::from_bytes(input).ok()).flatten(),
         }
@@ -46,6 +49,9 @@ impl Ioctl {
 
 impl Volume {
     pub(crate) async fn answer_guest(&self, caller: &Caller, ioctl: Ioctl) -> Result<Vec<u8>> {
+        if ioctl.asks_opener {
+            return Ok(self.files.get(ioctl.file.ok_or(Errno::ENOTTY)?)?.user.to_ne_bytes().into());
+        }
         let question = ioctl.question.ok_or(Errno::ENOTTY)?;
         if matches!(question, Question::SyncAll) {
             self.client.sync_all().await?;

@@ -129,7 +129,7 @@ impl Filesystem for Door {
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(request, reply, async move |volume, caller| {
-            let client = volume.client_for(&caller);
+            let client = volume.changer_for(&caller).await;
             let made = client.mknod(file_of(parent), &name, kind(file_type), permissions, device);
             Ok(volume.found(made.await?))
         });
@@ -141,7 +141,7 @@ impl Filesystem for Door {
     ) {
         let (name, permissions) = (self.changing(parent, name), permissions(mode, owner));
         self.answer(request, reply, async move |volume, caller| {
-            let client = volume.client_for(&caller);
+            let client = volume.changer_for(&caller).await;
             let made = client.mkdir(file_of(parent), &name, permissions).await?;
             volume.directories.note(Place::new(file_of(parent), &name), &made);
             Ok(volume.found(made))
@@ -155,7 +155,7 @@ impl Filesystem for Door {
         let (name, target) = (self.changing(parent, name), owned(target.as_os_str()));
         let permissions = permissions(Mode::from_bits_retain(0o777), owner);
         self.answer(request, reply, async move |volume, caller| {
-            let client = volume.client_for(&caller);
+            let client = volume.changer_for(&caller).await;
             let made = client.symlink(file_of(parent), &name, &target, permissions);
             Ok(volume.found(made.await?))
         });
@@ -164,7 +164,7 @@ impl Filesystem for Door {
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, came) = (self.changing(parent, name), Instant::now());
         self.answer(request, reply, async move |volume, caller| {
-            let linked = volume.client_for(&caller).link(file_of(node), file_of(parent), &name).await?;
+            let linked = volume.changer_for(&caller).await.link(file_of(node), file_of(parent), &name).await?;
             Ok(volume.introduce(volume.found(linked), came))
         });
     }
@@ -172,14 +172,14 @@ impl Filesystem for Door {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = self.changing(parent, name);
         self.answer(request, reply, async move |volume, caller| {
-            Ok(volume.client_for(&caller).unlink(file_of(parent), &name).await?)
+            Ok(volume.changer_for(&caller).await.unlink(file_of(parent), &name).await?)
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = self.changing(parent, name);
         self.answer(request, reply, async move |volume, caller| {
-            Ok(volume.client_for(&caller).rmdir(file_of(parent), &name).await?)
+            Ok(volume.changer_for(&caller).await.rmdir(file_of(parent), &name).await?)
         });
     }
 
@@ -189,7 +189,7 @@ impl Filesystem for Door {
     ) {
         let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
         self.answer(request, reply, async move |volume, caller| {
-            let (client, mode) = (volume.client_for(&caller), rename_mode(flags)?);
+            let (client, mode) = (volume.changer_for(&caller).await, rename_mode(flags)?);
             Ok(client.rename(file_of(parent), &name, file_of(new_parent), &new_name, mode).await?)
         });
     }

@@ -60,7 +60,8 @@ impl Volume {
             XattrFlags::XATTR_REPLACE => XattrMode::Replace,
             _ => XattrMode::Any,
         };
-        self.client_for(caller)
+        self.changer_for(caller)
+            .await
             .set_xattr(file_of(node), stored(name)?, value, mode)
             .await
             .map_err(Failure::of_inode)
@@ -73,7 +74,11 @@ impl Volume {
         if name == CAPABILITIES {
             self.note_removal_of_capabilities(caller, node).await;
         }
-        self.client_for(caller).remove_xattr(file_of(node), stored(name)?).await.map_err(Failure::of_inode)
+        self.changer_for(caller)
+            .await
+            .remove_xattr(file_of(node), stored(name)?)
+            .await
+            .map_err(Failure::of_inode)
     }
 }
 

@@ -12,10 +12,12 @@ mod truncate;
 
 pub(crate) use attributes::Through;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use host::{Host, Task};
 use parking_lot::Mutex;
+use protocol::FileId;
 use protocol::namespace::{Answer, Credentials, Request};
 use protocol::wire::Call;
 use transport::{ClusterKey, Credential};
@@ -24,11 +26,11 @@ pub use attributes::Stripes;
 pub use open::Created;
 
 use crate::session::Session;
-use crate::{Liveness, MetaLink, Options, Result, Servers};
+use crate::{Liveness, MetaLink, Options, Principals, Result, Servers};
 
 /// A cheap handle on a file system. Its lease lasts for as long as any clone or open file does.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>, Arc<Credentials>);
+pub struct Client(Arc<Shared>, Arc<Credentials>, Arc<Principals>);
 
 struct Shared {
     host: Host,
@@ -60,12 +62,27 @@ impl Client {
         Ok(Self(
             Arc::new(Shared { host: host.clone(), patron, meta, servers, session, keeper }),
             Arc::default(),
+            Arc::default(),
         ))
     }
 
     /// The same client, with the same lease and open files, acting for this user.
     pub fn as_user(&self, credentials: Credentials) -> Self {
-        Self(self.0.clone(), Arc::new(credentials))
+        Self(self.0.clone(), Arc::new(credentials), self.2.clone())
+    }
+
+    /// The same view, for a caller whose changes the locks of these users guard too. So they do for the files that it opens.
+    pub fn working_for(self, principals: Principals) -> Self {
+        Self(self.0, self.1, Arc::new(principals))
+    }
+
+    /// Each user, other than root and this one, who holds or has lost a lock that may guard other files, and the locked file.
+    pub fn guarding_locks_of_others(&self, user: u32) -> BTreeSet<(u32, FileId)> {
+        self.0.session.guarding_locks_of_others(user)
+    }
+
+    pub(crate) fn principals(&self) -> &Principals {
+        &self.2
     }
 
     /// The user that this view acts for.
@@ -119,7 +136,7 @@ impl Client {
     }
 
     async fn ask<T>(&self, call: impl Call<Request = Request, Reply = Answer<T>>) -> Result<T> {
-        let locks_under = self.0.session.locks_under(self.1.uid);
+        let locks_under = self.0.session.locks_under(self.1.uid, &self.2);
         Ok(self.0.meta.call_as(&Credentials { locks_under, ..self.credentials().clone() }, call).await??)
     }
 }

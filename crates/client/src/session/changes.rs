@@ -24,9 +24,10 @@ use protocol::namespace::{Close, Fence, Hold, HoldId, LeaseId, Refusal};
 use protocol::{FileId, GroupId, Sabotage, sabotaged};
 use tokio::time::sleep;
 
+use super::handle::Watch;
 use super::holdings::Holdings;
 use super::keeper::{MAX_HOLDS, PAUSE};
-use super::{Descriptor, Session, State};
+use super::{Session, State};
 use crate::Result;
 
 /// The changes to one file that were made under a lock, and have no outcome yet.
@@ -148,12 +149,12 @@ impl Session {
     pub(super) fn begin_change_through(
         self: &Arc<Self>,
         file: FileId,
-        descriptor: Option<(Descriptor, u32)>,
+        through: Option<&Watch>,
     ) -> Result<Option<Change>> {
         let state = &mut *self.state.lock();
-        let guarding = descriptor.map_or(Ok(None), |(_, user)| state.lease_guarding(user, file))?;
+        let guarding = through.map_or(Ok(None), |watch| watch.lease_guarding(state))?;
         let Some(open) = state.files.get_mut(&file) else { return Ok(None) };
-        let is_under_lock = open.holdings.covers_change(descriptor.map(|(descriptor, _)| descriptor))?;
+        let is_under_lock = open.holdings.covers_change(through.map(|watch| watch.descriptor))?;
         let Some(lease) = state.lease.filter(|_| is_under_lock) else {
             return Ok(guarding.map(|lease| Change::under_lease(self, file, lease)));
         };

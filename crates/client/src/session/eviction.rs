@@ -12,7 +12,7 @@
 //! is not one of them: it guards only that append.
 //!
 //! Root's locks guard every user's changes, because root can run a command as anyone. Another user's must not, or any
-//! user could stop the rest.
+//! user could stop the rest. They guard that user's changes, and those of callers who have that user among their [`Principals`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +21,7 @@ use protocol::namespace::{LeaseId, Refusal};
 use protocol::users::ROOT;
 
 use super::{Descriptor, Session, State};
+use crate::Principals;
 
 #[derive(Default)]
 pub(super) struct Evictions {
@@ -35,10 +36,26 @@ impl Evictions {
         self.holders.insert((user, file));
     }
 
-    /// The lost locks that may have guarded this user's changes.
-    fn lost_by(&self, user: u32) -> impl Iterator<Item = (FileId, LeaseId)> {
-        let of = |holder| self.lost.range((holder, Descriptor(0))..=(holder, Descriptor(u64::MAX)));
-        of(user).chain(of(ROOT)).map(|(_, &lost)| lost)
+    /// Every user who may hold such a lock, or has lost one, with its file.
+    fn all(&self) -> impl Iterator<Item = (u32, FileId)> {
+        self.holders.iter().copied().chain(self.lost.iter().map(|(&(user, _), &(file, _))| (user, file)))
+    }
+
+    /// The users whose locks guard a caller's changes.
+    fn guardians(&self, user: u32, principals: &Principals) -> BTreeSet<u32> {
+        if self.holders.is_empty() && self.lost.is_empty() {
+            return BTreeSet::new();
+        }
+        match principals.is_incomplete() {
+            true => self.all().map(|(holder, _)| holder).collect(),
+            false => principals.known().chain([user, ROOT]).collect(),
+        }
+    }
+
+    /// The locks that these users have lost.
+    fn lost_by(&self, users: &BTreeSet<u32>) -> impl Iterator<Item = (FileId, LeaseId)> {
+        let of = |&holder| self.lost.range((holder, Descriptor(0))..=(holder, Descriptor(u64::MAX)));
+        users.iter().flat_map(of).map(|(_, &lost)| lost)
     }
 }
 
@@ -47,11 +64,17 @@ impl State {
     ///
     /// A lock that was lost on `file` itself is left to [`super::Holdings::covers_change`], which lets a descriptor write
     /// that has locked the file again.
-    pub(super) fn lease_guarding(&mut self, user: u32, file: FileId) -> Result<Option<LeaseId>, Refusal> {
-        if self.evictions.lost_by(user).any(|(locked, _)| locked != file) {
+    pub(super) fn lease_guarding(
+        &mut self,
+        user: u32,
+        principals: &Principals,
+        file: FileId,
+    ) -> Result<Option<LeaseId>, Refusal> {
+        let guardians = self.evictions.guardians(user, principals);
+        if self.evictions.lost_by(&guardians).any(|(locked, _)| locked != file) {
             return Err(Refusal::LockLost);
         }
-        Ok(self.lease.filter(|_| self.is_guarded(user)))
+        Ok(self.lease.filter(|_| self.is_guarded(&guardians)))
     }
 
     /// Call it as the lease is lost, before the holdings forget their locks.
@@ -59,7 +82,7 @@ impl State {
         let Some(lease) = self.lease else { return };
         for (&file, open) in &self.files {
             for (user, descriptor) in open.holdings.guarding_locks() {
-                tracing::warn!(user, %file, "this user (if it is root, every user) can change nothing here until the program that held this lock closes it");
+                tracing::warn!(user, %file, "this user and the commands that it has started (if it is root, all users) can change nothing here until the program that held this lock closes it");
                 self.evictions.lost.insert((user, descriptor), (file, lease));
             }
         }
@@ -73,8 +96,8 @@ impl State {
         }
     }
 
-    fn is_guarded(&mut self, user: u32) -> bool {
-        self.has_guarding_lock(user) || self.has_guarding_lock(ROOT)
+    fn is_guarded(&mut self, guardians: &BTreeSet<u32>) -> bool {
+        guardians.iter().any(|&user| self.has_guarding_lock(user))
     }
 
     fn has_guarding_lock(&mut self, user: u32) -> bool {
@@ -97,9 +120,15 @@ impl State {
 
 impl Session {
     /// See [`protocol::namespace::Credentials::locks_under`].
-    pub fn locks_under(&self, user: u32) -> Option<LeaseId> {
+    pub fn locks_under(&self, user: u32, principals: &Principals) -> Option<LeaseId> {
         let state = &mut *self.state.lock();
-        let lost = state.evictions.lost_by(user).next().map(|(_, lease)| lease);
-        lost.or_else(|| state.lease.filter(|_| state.is_guarded(user)))
+        let guardians = state.evictions.guardians(user, principals);
+        let lost = state.evictions.lost_by(&guardians).next().map(|(_, lease)| lease);
+        lost.or_else(|| state.lease.filter(|_| state.is_guarded(&guardians)))
+    }
+
+    /// It may also list a file that is still open, and has been unlocked.
+    pub fn guarding_locks_of_others(&self, user: u32) -> BTreeSet<(u32, FileId)> {
+        self.state.lock().evictions.all().filter(|&(holder, _)| holder != user && holder != ROOT).collect()
     }
 }

@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
 use protocol::namespace::{Attributes, Body, Changes, Contents, Credentials, Inode, LeaseId, Refusal};
 use protocol::users::ROOT;
@@ -13,7 +14,7 @@ use transport::Credential;
 use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Sample, Session, State};
 use crate::file::Guard;
 use crate::names::Through;
-use crate::{Client, File, Result};
+use crate::{Client, File, Principals, Result};
 
 /// One descriptor on a regular file. Its reads, writes and sizes go through the file's write buffer, and for the rest
 /// it dereferences to the [`File`].
@@ -37,6 +38,8 @@ pub(super) struct Watch {
     pub descriptor: Descriptor,
     /// Who opened it.
     pub user: u32,
+    /// Those of whoever opened it, and every other user who has changed the file through it. It is locked last.
+    pub principals: Mutex<Principals>,
     pub buffer: Arc<Buffer>,
     /// The buffer's losses when it was opened.
     pub opened: Sample,
@@ -51,6 +54,14 @@ impl Handle {
     /// The file's data path, without the write buffer.
     pub fn file(&self) -> &File {
         &self.0.file
+    }
+
+    /// Call it before a user changes the file through a descriptor that another may have opened, as in
+    /// `sudo -u bob flock LOCKFILE command > file`. From then on that user's locks guard the descriptor too.
+    pub fn note_writer(&self, user: u32) {
+        if user != self.0.watch.user {
+            self.0.watch.principals.lock().add(user);
+        }
     }
 
     /// Changes the inode, as `ftruncate` does. Like a write, that fails once this descriptor has lost a lock.
@@ -81,6 +92,7 @@ impl Handle {
     }
 
     async fn set_through(&self, user: Credentials, changes: Changes, through: Through) -> Result<Attributes> {
+        self.note_writer(user.uid);
         self.0.client.as_user(user).set_under(self.0.watch.begin_change()?, self.id(), changes, through).await
     }
 
@@ -94,6 +106,9 @@ impl Handle {
         let Opened { client, watch, file, only_owner } = &*self.0;
         if right == Right::Read && user != ROOT && only_owner.get() != Some(&user) {
             return None;
+        }
+        if right == Right::Write {
+            self.note_writer(user);
         }
         let is_allowed =
             || watch.allows_guests(right) && watch.buffer.is_empty() && !watch.buffer.is_spoilt();
@@ -167,7 +182,8 @@ impl Handle {
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
-        let watch = Arc::new(Watch { session, id, descriptor, user, buffer, opened });
+        let principals = Mutex::new(client.principals().clone());
+        let watch = Arc::new(Watch { session, id, descriptor, user, principals, buffer, opened });
         let file = file.guarded(watch.clone()).for_user(user);
         Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
     }
@@ -199,10 +215,15 @@ impl Drop for Opened {
 }
 
 impl Watch {
+    /// See [`State::lease_guarding`].
+    pub fn lease_guarding(&self, state: &mut State) -> std::result::Result<Option<LeaseId>, Refusal> {
+        state.lease_guarding(self.user, &self.principals.lock(), self.id)
+    }
+
     /// Whether a process may go straight to the servers, where nothing would stop it once a lock has passed on.
     fn allows_guests(&self, right: Right) -> bool {
         let mut state = self.session.state.lock();
-        if right == Right::Write && state.lease_guarding(self.user, self.id) != Ok(None) {
+        if right == Right::Write && self.lease_guarding(&mut state) != Ok(None) {
             return false;
         }
         let Some(OpenFile { holdings, permit, .. }) = state.files.get_mut(&self.id) else { return true };
@@ -226,7 +247,7 @@ impl Watch {
 
 impl Guard for Watch {
     fn begin_change(&self) -> Result<Option<Change>> {
-        self.session.begin_change_through(self.id, Some((self.descriptor, self.user)))
+        self.session.begin_change_through(self.id, Some(self))
     }
 
     fn admit_read(&self) -> BoxFuture<'_, Result<()>> {

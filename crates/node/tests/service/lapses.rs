@@ -8,7 +8,7 @@ use client::namespace::{
     Access, Changes, Credentials, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT,
     RenameMode,
 };
-use client::{Buffering, Client, Handle, Options};
+use client::{Buffering, Client, Handle, Options, Principals};
 use futures::future::join;
 use protocol::guest::Right;
 use tokio::time::{sleep, timeout};
@@ -261,10 +261,11 @@ async fn share_files(client: &Client) {
 }
 
 /// As in `flock LOCKFILE sudo -u USER command`. Returns whether the command changed the data after the lock had passed on.
-async fn outlives_the_lock(site: &mut Site, holder: u32, command: u32) -> bool {
+async fn outlives_the_lock(site: &mut Site, holder: u32, command: u32, principals: Principals) -> bool {
     let (a, b) = clients(site, false).await;
     share_files(&a).await;
     let [holder, command] = [holder, command].map(|uid| a.as_user(Credentials::new(uid, uid, [])));
+    let command = command.working_for(principals);
     let (_lock, data) = (overwrite(&holder, "lock").await, open(&command, "data").await);
     let late = async { join(data.write(0, b"stale"), command.truncate(data.id(), 1)).await };
     let (written, truncated) = halt(site, Halt::Suspend, take_over(&b), late).await;
@@ -273,16 +274,17 @@ async fn outlives_the_lock(site: &mut Site, holder: u32, command: u32) -> bool {
 
 #[test]
 fn a_lock_of_roots_guards_a_command_that_runs_as_any_user() {
-    scenario(async |site| assert!(!outlives_the_lock(site, 0, 1000).await));
+    scenario(async |site| assert!(!outlives_the_lock(site, 0, 1000, Principals::default()).await));
 }
 
 #[test]
-#[should_panic(expected = "C30: a command changed the data after its lock had passed on")]
-fn known_bug_c30_a_users_lock_guards_a_command_that_runs_as_somebody_else() {
-    scenario(async |site| {
-        let has_changed = outlives_the_lock(site, 1000, 0).await;
-        assert!(!has_changed, "C30: a command changed the data after its lock had passed on");
-    });
+fn a_users_lock_guards_a_command_that_this_user_runs_as_somebody_else() {
+    let (mut known, mut unknown) = (Principals::default(), Principals::default());
+    known.add(1000);
+    unknown.add_unknown();
+    for principals in [known, unknown] {
+        scenario(async |site| assert!(!outlives_the_lock(site, 1000, 0, principals.clone()).await));
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod capi;
 mod guests;
 mod interrupted;
+mod lock_files;
 mod mpi;
 mod package;
 mod permits;
