@@ -1,10 +1,10 @@
 # C12. A flock outlived the last close
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
-With no fault, `LOCK_NB` on another node failed about one time in four just after the holder's `close` had returned. HDF5 fails to open a file then.
+With no fault, `LOCK_NB` on another node failed about one time in four just after the holder's `close` had returned. HDF5 fails to open a file then. The same was true after `munmap`, and of open file description locks.
 
 ## Cause
 
@@ -12,19 +12,20 @@ With no fault, `LOCK_NB` on another node failed about one time in four just afte
 
 ## Fix
 
-At each FLUSH of a descriptor that holds a `flock`, the mount tells the service that the lock is *closing* before it replies. The service holds back a try that meets such a
-lock until the lock goes, or the mount withdraws the mark. The mount does so after half a second of its own running time, or that long after an exiting caller is gone.
+At each FLUSH of a descriptor that still holds locks, the mount tells the service that they are *closing* before it replies. The mark stays for as long as the lock does, because a mapping
+may keep the file open, and `munmap` sends no FLUSH. The leader refuses a try that meets such a lock only after it has asked the holder, and the holder has declared its claim again (`client/src/session/doubts.rs`).
 
-The kernel never says that a close was not the last. So if it took longer than that to deliver RELEASE, the try would still be refused. So would one just after
-`munmap` has dropped the last reference, which sends no FLUSH. Neither can give the lock to two holders. Both stay open. Closing them would take a question to the
-holder's mount for every try that is refused, which then would wait for as long as that node is silent. That was not tried.
+Before it answers, the mount must have seen every RELEASE that the kernel has queued. It opens and closes its own root directory, whose RELEASEDIR goes through the same background queue in order. It then
+probes until each of its reader threads has come back for another request (`fuse/src/backlog.rs`). A mount that has been detached or covered cannot reach its root, and answers by what it has read so far.
+
+A first fix withdrew the mark after half a second, which missed `munmap` and slow nodes. That timer is gone. The mark could go too, but then every try against a dead node's lock would wait for its lease.
 
 ## Test
 
-`locks::a_flock_is_free_on_another_node_once_its_last_close_has_returned_and_not_before` in `crates/cli/tests/cluster`, and
-`a_try_waits_for_the_outcome_of_a_close_that_came_before_it` in `meta/src/namespace/locks.rs`. What remains is `known_bug_c12_a_flock_outlives_the_unmapping_of_its_file`.
+In `crates/cli/tests/cluster`, `locks::a_flock_is_free_on_another_node_once_its_last_close_has_returned_and_not_before` and the two tests after it. In `meta/src/namespace/locks.rs`, the two tests of `try_closing_lock`.
 
 ## Cost
 
-Each such close costs a round trip, and waits for up to 2 s if the service is down. A `LOCK_NB` that will fail may wait for half a second, or for the holder's lease if its node
-has died just then. `Claim` gains a field.
+- Each close of a descriptor that holds locks costs a round trip, and waits for up to 2 s if the service is down.
+- A try that will fail against a closing lock costs a few more round trips. If the holder's node is silent, it waits until that lease has lapsed, about 17 s.
+- A mount that has a closing lock keeps one more request waiting at the leader. `AwaitDoubts` is new on the wire, and `Claim` has a list of owners.

@@ -44,7 +44,7 @@ pub use per_user::PerUser;
 pub use principals::Principals;
 pub use protocol::namespace;
 pub use servers::{Options, Servers};
-pub use session::{AppendTurn, Buffering, Closing, Handle};
+pub use session::{AppendTurn, Buffering, Handle};
 pub use survey::Proxy;
 pub use wallet::Wallet;
 pub use write_order::{Turn, WriteOrder};

@@ -251,7 +251,7 @@ fn open_by_handle(top: &File, node: INodeNo) -> io::Result<OwnedFd> {
     }
 }
 
-fn path_of(file: &OwnedFd) -> PathBuf {
+pub(crate) fn path_of(file: &OwnedFd) -> PathBuf {
     format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into()
 }
 

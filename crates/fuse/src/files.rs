@@ -205,12 +205,12 @@ impl Volume {
     pub(crate) async fn flush(&self, caller: &Caller, file: FileHandle, owner: LockOwner) -> Result<()> {
         let unlocked = self.unlock_on_close(file, owner).await;
         let handle = &self.files.get(file)?.handle;
+        announce_close(handle).await;
         let drained = tokio::select! {
             biased;
             drained = handle.drain() => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
-        announce_close(caller, handle).await;
         drained.and(unlocked)
     }
 

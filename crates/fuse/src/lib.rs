@@ -14,6 +14,7 @@
 //! - `programs` gives `ETXTBSY`, which the kernel then does not;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
 //! - `appends` sees the flags and the whole length of the call behind a write, and `turns` does without the length;
+//! - `backlog` waits for the last closes that the kernel has yet to report;
 //! - `block_device` has the kernel pass `syncfs` on;
 //! - `moves` tells the kernel where another node has moved a directory;
 //! - `rollbacks` keeps the kernel from truncating a file after a failed write;
@@ -31,6 +32,7 @@
 mod aliases;
 mod appends;
 mod attributes;
+mod backlog;
 mod block_device;
 mod budget;
 mod calls;

@@ -7,39 +7,18 @@ use client::Handle;
 use client::namespace::{Lock, LockFamily, LockMode, LockOwner};
 use fuser::{FileHandle, LockType};
 
-use crate::isolation::{self, JOB_TIMEOUT};
-use crate::trails::Caller;
 use crate::volume::{Result, Volume};
 
 /// How long a `close` waits for its locks to pass on. The kernel sends no signal to a process that is already exiting,
 /// so nothing else could end that wait. The locks then pass on in the background.
 const CLOSE_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// The kernel has this many pauses of [`RELEASE_PAUSE`] to say that a close was the last. There are several, so that a mount
-/// that was stopped for longer than all of them still reads its queue first.
-const RELEASE_PAUSES: u32 = 10;
-const RELEASE_PAUSE: Duration = Duration::from_millis(50);
-
-/// A `flock` goes with the last close, which the kernel reports only after that call has returned. So before any close of
-/// a descriptor that holds one returns, the service is told to hold back its answers to `LOCK_NB`.
-pub(crate) async fn announce_close(caller: &Caller, handle: &Handle) {
-    let Some(closing) = handle.begin_close() else { return };
-    if !matches!(tokio::time::timeout(CLOSE_WAIT_MAX, closing.announce()).await, Ok(Ok(()))) {
+/// A `flock`, or a lock of an open file description, goes with the last close, which the kernel reports only after that call
+/// has returned. So before any close returns, the service is told to ask this mount before it refuses a try for such a lock.
+pub(crate) async fn announce_close(handle: &Handle) {
+    if !matches!(tokio::time::timeout(CLOSE_WAIT_MAX, handle.announce_close()).await, Ok(Ok(()))) {
         tracing::debug!(file = %handle.id(), "a close returns before the service has been told of it");
     }
-    let Caller { uid, thread, .. } = *caller;
-    tokio::spawn(async move {
-        // An exiting process flushes all its files before it releases any.
-        while let Some(thread) = thread
-            && isolation::run(uid, JOB_TIMEOUT, move || thread.is_dying()).await == Some(true)
-        {
-            tokio::time::sleep(RELEASE_PAUSE).await;
-        }
-        for _ in 0..RELEASE_PAUSES {
-            tokio::time::sleep(RELEASE_PAUSE).await;
-        }
-        drop(closing);
-    });
 }
 
 /// A request about a lock, in the kernel's terms.

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 use client::Client;
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use rustix::fs::Dev;
 use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
@@ -60,6 +62,7 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
         (config.acl == SessionACL::All && !options.no_block_device).then(|| block_device::mount(directory));
     let refused = |error: &_| tracing::warn!("the mount has no loop device: {error}");
     let connection = on_device.and_then(|mounted| mounted.inspect_err(refused).ok());
+    let readers = config.n_threads.unwrap_or(1);
     let is_on_device = connection.is_some();
     if !*volume.may_buffer.get_or_init(|| is_on_device || options.ignore_syncfs) {
         tracing::warn!(
@@ -78,6 +81,11 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let connection = Arc::new(session.as_fd().try_clone_to_owned().map_err(failed)?);
     volume.connection.get_or_init(|| connection.clone());
     volume.client.watch_callers(move || is_connected(&connection));
+    let watched = Arc::downgrade(&volume);
+    volume.client.watch_releases(move || {
+        let releases = OptionFuture::from(watched.upgrade().map(|volume| volume.await_releases(readers)));
+        releases.map(drop).boxed()
+    });
 
     let unmounter = (!is_on_device).then(|| session.unmount_callable());
     let (alive, serving) = watch::channel(());

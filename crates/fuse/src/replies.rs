@@ -12,6 +12,7 @@ use fuser::{
 };
 
 use crate::aliases::HIDDEN_DIRECTORY;
+use crate::backlog::OpenDirectory;
 use crate::data::Loaned;
 use crate::names::Found;
 
@@ -56,7 +57,7 @@ reply!(ReplyCopyFileRange, u64, |reply, length| reply.copied(length));
 reply!(ReplyLseek, u64, |reply, position| reply.offset(position));
 reply!(ReplyPoll, PollEvents, |reply, ready| reply.poll(ready));
 reply!(ReplyOpen, FileHandle, |reply, file| reply.opened(file, OPEN_FLAGS));
-reply!(ReplyOpen, (), |reply, ()| reply.opened(FileHandle(0), FopenFlags::empty()));
+reply!(ReplyOpen, OpenDirectory, |reply, OpenDirectory(handle)| reply.opened(handle, FopenFlags::empty()));
 reply!(ReplyAttr, Attributes, |reply, attributes| reply.attr(NEVER, &kernel_attributes(&attributes)));
 
 reply!(ReplyEntry, Found, |reply, found| {

@@ -12,6 +12,7 @@ use fuser::*;
 
 use crate::aliases::{HIDDEN_DIRECTORY, hidden_attributes};
 use crate::appends::Placement;
+use crate::backlog::PROBE;
 use crate::calls::can_trace_everyone;
 use crate::data::Write;
 use crate::door::Door;
@@ -106,8 +107,14 @@ impl Filesystem for Door {
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.answer_here(request, reply, async move |volume, caller| {
-            volume.client_for(&caller).check_access(file_of(node), Access::READ).await.map_err(Failure::of_inode)
+            volume.client_for(&caller).check_access(file_of(node), Access::READ).await.map_err(Failure::of_inode)?;
+            Ok(volume.backlog.open_directory())
         });
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, directory: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.volume.backlog.release_directory(directory);
+        reply.ok();
     }
 
     fn readdir(&self, request: &Request, node: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
@@ -351,6 +358,10 @@ impl Filesystem for Door {
         &self, request: &Request, node: INodeNo, file: FileHandle, flags: IoctlFlags, command: u32,
         input: &[u8], _: u32, reply: ReplyIoctl,
     ) {
+        if command == PROBE {
+            self.volume.backlog.note_probe();
+            return reply.ioctl(0, &[]);
+        }
         let ioctl = Ioctl::new(node, file, flags, command, input);
         self.answer_here(request, reply, async move |volume, caller| volume.answer_guest(&caller, ioctl).await);
     }

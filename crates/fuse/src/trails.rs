@@ -52,14 +52,6 @@ impl Thread {
         self.stat_field(6).is_none_or(|flags| flags & PF_EXITING != 0)
     }
 
-    /// Whether it is exiting, and has not finished: a zombie has. This can block too.
-    pub(crate) fn is_dying(self) -> bool {
-        let status = fs::read(format!("/proc/{}/status", self.0)).unwrap_or_default();
-        let status = String::from_utf8_lossy(&status);
-        let state = status.lines().find_map(|line| line.strip_prefix("State:\t"));
-        state.is_some_and(|state| !state.starts_with(['Z', 'X'])) && self.is_exiting()
-    }
-
     /// A number from its `stat` file, counted from the field after its name.
     fn stat_field(self, place: usize) -> Option<u64> {
         let shown = fs::read(format!("/proc/{0}/task/{0}/stat", self.0)).ok()?;

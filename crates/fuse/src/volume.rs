@@ -11,6 +11,7 @@ use rustix::fs::Dev;
 use crate::Options;
 use crate::aliases::Aliases;
 use crate::appends::WHOLE_APPEND_MAX;
+use crate::backlog::Backlog;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::gate::Gate;
@@ -59,6 +60,7 @@ pub(crate) struct Volume {
     pub files: OpenFiles,
     pub gate: Gate,
     pub uses: Uses,
+    pub backlog: Backlog,
     pub lanes: Lanes,
     pub raises: Raises,
     pub aliases: Aliases,
@@ -95,6 +97,7 @@ impl Volume {
             gate: Gate::default(),
             uses: Uses::default(),
             raises: Raises::default(),
+            backlog: Backlog::default(),
             lanes: Lanes::default(),
             aliases: Aliases::default(),
             kept_sizes: KeptSizes::default(),

@@ -79,10 +79,13 @@ fn decode(request: &[u8]) -> Result<Ask, String> {
 /// Whether this is one of the large requests that can wait for another client, or for the storage servers.
 /// A client's limits on locks and open files bound what they hold.
 fn waits_for_others(ask: &Ask) -> bool {
-    use protocol::namespace::Request::{AwaitNotices, Declare, Fence, RenewLease};
+    use protocol::namespace::Request::{AwaitDoubts, AwaitNotices, Declare, Fence, RenewLease};
     matches!(
         ask.question,
-        Question::Call(_, Request::Namespace(_, RenewLease(_) | Declare(_) | Fence(_) | AwaitNotices(_)))
+        Question::Call(
+            _,
+            Request::Namespace(_, RenewLease(_) | Declare(_) | Fence(_) | AwaitNotices(_) | AwaitDoubts(_))
+        )
     )
 }
 

@@ -15,6 +15,7 @@ pub(crate) use attributes::Through;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::FileId;
@@ -105,6 +106,11 @@ impl Client {
     /// that were buffered beside other nodes then overwrite nothing: see [`crate::Handle::leave_buffered_writes`].
     pub fn watch_callers(&self, are_there: impl Fn() -> bool + Send + Sync + 'static) {
         self.0.session.callers.get_or_init(|| Liveness::new(are_there));
+    }
+
+    /// Gives the client a way to wait until it has dropped the handle of every file whose last close has returned.
+    pub fn watch_releases(&self, wait: impl Fn() -> BoxFuture<'static, ()> + Send + Sync + 'static) {
+        self.0.session.releases.get_or_init(|| Box::new(wait));
     }
 
     /// The same caller, who also counts as gone once [all are](Self::watch_callers).

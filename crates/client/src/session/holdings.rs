@@ -2,7 +2,7 @@
 //!
 //! An owner's locks of one family never overlap.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::ops::RangeInclusive;
 
@@ -24,7 +24,7 @@ pub struct Holdings {
     /// Descriptors that had a lock when a lease lapsed, and whether an application held it exclusively.
     lost: BTreeMap<Descriptor, bool>,
     /// See [`protocol::namespace::Claim::closing`].
-    pub(super) closing: BTreeMap<Descriptor, (LockOwner, u64)>,
+    pub(super) closing: BTreeSet<(Descriptor, LockOwner)>,
     pub(super) changes: Outstanding,
     /// Locks that have been released, oldest first, each with how many changes had begun by then. They stay in the
     /// claim until those changes have an outcome: see [`super::changes`].
@@ -59,10 +59,11 @@ impl Holdings {
         self.held.iter().filter(|(lock, _)| lock.guards_others()).map(|(lock, through)| (lock.uid, *through))
     }
 
-    /// The owner of the `flock` that was taken through a descriptor.
-    pub fn flock_owner(&self, descriptor: Descriptor) -> Option<LockOwner> {
-        let mut own = self.held.iter().filter(|&&(_, through)| through == descriptor);
-        own.find(|(lock, _)| lock.family == LockFamily::Whole).map(|(lock, _)| lock.owner)
+    /// Lists the locks that were taken through a descriptor as closing. Returns whether there are any.
+    pub fn begin_close(&mut self, descriptor: Descriptor) -> bool {
+        let own = self.held.iter().filter(|&&(_, through)| through == descriptor);
+        self.closing.extend(own.map(|(lock, _)| (descriptor, lock.owner)));
+        self.is_locked_through(descriptor)
     }
 
     pub fn is_lost(&self, descriptor: Descriptor) -> bool {
@@ -158,6 +159,9 @@ impl Holdings {
     /// Cuts a range out of an owner's locks. Returns whether it had any of it.
     pub fn release(&mut self, family: LockFamily, owner: LockOwner, range: &RangeInclusive<u64>) -> bool {
         let released = self.cut_out(family, owner, range);
+        if self.held.iter().all(|(lock, _)| lock.owner != owner) {
+            self.closing.retain(|&(_, closing)| closing != owner);
+        }
         self.give_up(released)
     }
 
@@ -192,7 +196,7 @@ impl Holdings {
     /// Forgets a descriptor. Returns whether it had any lock.
     pub fn close(&mut self, descriptor: Descriptor) -> bool {
         self.lost.remove(&descriptor);
-        self.closing.remove(&descriptor);
+        self.closing.retain(|&(through, _)| through != descriptor);
         let released = self.held.extract_if(.., |(_, through)| *through == descriptor);
         let released = released.map(|(lock, _)| lock).collect();
         self.give_up(released)
@@ -203,7 +207,7 @@ impl Holdings {
         for (lock, descriptor) in mem::take(&mut self.held) {
             *self.lost.entry(descriptor).or_default() |= lock.guards_others();
         }
-        (self.changes, self.leaving, self.is_leaving_attended) = Default::default();
+        (self.closing, self.changes, self.leaving, self.is_leaving_attended) = Default::default();
     }
 
     fn of_owner(&self, family: LockFamily, owner: LockOwner) -> impl Iterator<Item = &Lock> {

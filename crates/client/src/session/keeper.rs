@@ -37,6 +37,7 @@ impl Session {
             self.send_confirmations(),
             self.send_closes(),
             self.send_claims(),
+            self.answer_doubts(),
             self.follow_notices()
         );
     }

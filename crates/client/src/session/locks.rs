@@ -5,7 +5,6 @@
 //! that were made under it: see [`super::changes`].
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use futures::FutureExt;
 use protocol::namespace::{
@@ -74,40 +73,18 @@ impl Handle {
         if watch.release(family, owner, &range)? { watch.declare().await } else { Ok(()) }
     }
 
-    /// For a close that may be the last. `None` if the descriptor holds no `flock`.
-    pub fn begin_close(&self) -> Option<Closing> {
-        let watch = &self.0.watch;
-        let state = &mut *watch.session.state.lock();
-        let number = state.next();
-        let holdings = watch.holdings(state).ok()?;
-        let mark = (holdings.flock_owner(watch.descriptor)?, number);
-        holdings.closing.insert(watch.descriptor, mark);
-        Some(Closing { watch: watch.clone(), mark })
-    }
-}
-
-/// Marks a `flock` as about to go. Once that is announced, a try for the lock waits until the handle or this is dropped.
-pub struct Closing {
-    watch: Arc<Watch>,
-    mark: (LockOwner, u64),
-}
-
-impl Closing {
-    /// Tells the service.
-    pub async fn announce(&self) -> Result<()> {
-        self.watch.session.declare(&self.watch.session.meta, self.watch.id).await
-    }
-}
-
-impl Drop for Closing {
-    fn drop(&mut self) {
-        let Watch { session, id, descriptor, .. } = &*self.watch;
-        let state = &mut *session.state.lock();
-        let Ok(holdings) = self.watch.holdings(state) else { return };
-        if holdings.closing.get(descriptor) == Some(&self.mark) {
-            holdings.closing.remove(descriptor);
-            session.declare_later(state, *id);
+    /// For a close that may be the last. If the descriptor still holds locks, the service learns that they may go at any
+    /// time: see [`super::doubts`]. If the caller stops waiting, the keeper tells it.
+    pub async fn announce_close(&self) -> Result<()> {
+        let Watch { session, id, descriptor, .. } = &*self.0.watch;
+        if !self.0.watch.holdings(&mut session.state.lock())?.begin_close(*descriptor) {
+            return Ok(());
         }
+        session.doubts_due.notify_one();
+        let mut owed = Owed(Some(&self.0.watch));
+        session.declare(&session.meta, *id).await?;
+        owed.0 = None;
+        Ok(())
     }
 }
 

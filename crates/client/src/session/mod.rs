@@ -7,6 +7,7 @@ mod append;
 mod buffer;
 mod certainty;
 mod changes;
+mod doubts;
 mod eviction;
 mod handle;
 mod holdings;
@@ -34,7 +35,6 @@ pub(crate) use changes::Change;
 use eviction::Evictions;
 pub use handle::Handle;
 use holdings::Holdings;
-pub use locks::Closing;
 pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 
@@ -58,6 +58,9 @@ pub(crate) struct Session {
     /// Ends the delay with which closes are gathered.
     closes_urgent: Notify,
     claims_due: Notify,
+    /// Raised when a lock begins to close: see [`doubts`].
+    doubts_due: Notify,
+    pub releases: OnceLock<doubts::AwaitReleases>,
     buffer_memory: Arc<buffer::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
@@ -116,7 +119,8 @@ impl State {
     fn claim(&mut self, file: FileId) -> Claim {
         let serial = self.next();
         let (held, wishes) = self.files.get(&file).map(|open| open.holdings.lists()).unwrap_or_default();
-        let closing = self.files.get(&file).map(|open| open.holdings.closing.values().copied().collect());
+        let closing =
+            self.files.get(&file).map(|open| open.holdings.closing.iter().map(|&(_, owner)| owner).collect());
         Claim { file, serial, held, wishes, closing: closing.unwrap_or_default() }
     }
 
@@ -157,6 +161,8 @@ impl Session {
             closes_due: Notify::new(),
             closes_urgent: Notify::new(),
             claims_due: Notify::new(),
+            doubts_due: Notify::new(),
+            releases: OnceLock::new(),
             buffer_memory: Arc::default(),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),

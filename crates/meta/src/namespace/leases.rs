@@ -27,7 +27,8 @@ use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{
-    AwaitVerdict, Claim, Declare, LEASE_TIME, LeaseId, Patience, RenewLease, Setback, Term, Ticket, Verdict,
+    AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, LEASE_TIME, LeaseId, Patience, RenewLease, Setback,
+    Term, Ticket, Verdict,
 };
 use tokio::sync::watch;
 use vault::Tables;
@@ -42,6 +43,8 @@ const TICK: Duration = Duration::from_secs(1);
 const LAPSE_TICKS: u64 = LEASE_TIME.as_secs() / TICK.as_secs() + 1;
 /// How long a renewal waits for its reply. At least 2, so that a whole proof of leadership follows it.
 const RENEWAL_TICKS: u64 = 3;
+/// How long a request for doubts is held, if there are none.
+const DOUBTS_WAIT: Duration = Duration::from_secs(3);
 /// A lapse that has taken this long looks for files that can go ahead of the rest, and so on at this interval.
 const PARTIAL_LAPSE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -62,6 +65,8 @@ struct Memory {
     heard: BTreeMap<LeaseId, u64>,
     lapsing: BTreeSet<LeaseId>,
     files: BTreeMap<FileId, FileLocks>,
+    /// The files on which a try may be waiting for each client's word.
+    doubts: BTreeMap<LeaseId, watch::Sender<BTreeSet<FileId>>>,
 }
 
 impl Leases {
@@ -129,7 +134,7 @@ impl Leases {
             Ok(Ok(awaited.and_then(|ticket| locks.decision(lease, ticket))))
         });
         let (verdict, patience) = match admitted.await? {
-            Ok(Some((decision, patience))) => (verdict(decision).await, patience),
+            Ok(Some((decision, patience))) => (self.verdict(file, decision, patience).await?, patience),
             other => return Ok(other.map(|_| None)),
         };
         if verdict == Some(Verdict::Granted) && patience != Patience::Test {
@@ -137,6 +142,57 @@ impl Leases {
             self.cluster.await_cuts(file).await?;
         }
         Ok(Ok(verdict))
+    }
+
+    /// A try that waits for a holder's word gets no verdict at the next tick, and its client asks again. So the client's
+    /// deadline, which may be shorter than a lease, runs only while the service is silent.
+    async fn verdict(
+        &self,
+        file: FileId,
+        mut decision: Decision,
+        patience: Patience,
+    ) -> Result<Option<Verdict>, Deposed> {
+        let mut ticks = self.ticks.subscribe();
+        loop {
+            let may_wait = patience != Patience::Wait && decision.borrow().is_none();
+            let is_in_doubt = may_wait && self.memory.lock().post_doubts(file);
+            tokio::select! {
+                biased;
+                decided = decision.wait_for(Option::is_some) => return Ok(decided.ok().and_then(|it| it.clone())),
+                ticked = ticks.changed(), if may_wait => ticked.map_err(|_| Deposed)?,
+            }
+            if is_in_doubt {
+                return Ok(None);
+            }
+        }
+    }
+
+    pub async fn await_doubts(&self, call: AwaitDoubts) -> Result<Result<Vec<Doubt>, Setback>, Deposed> {
+        let AwaitDoubts { lease, term, answered } = call;
+        let admitted = self.admit(lease, term, |memory, tables| {
+            for Doubt { file, date } in answered {
+                let Some(locks) = memory.files.get_mut(&file) else { continue };
+                // A client that has closed its hold can no longer declare that it has no lock.
+                match holds::is_held_by(tables, file, lease)? {
+                    true => locks.note_answer(lease, date),
+                    false => locks.forget(lease),
+                }
+            }
+            Ok(Ok(memory.doubts.entry(lease).or_default().subscribe()))
+        });
+        let mut posted = match admitted.await? {
+            Ok(posted) => posted,
+            Err(setback) => return Ok(Err(setback)),
+        };
+        let asking = async {
+            loop {
+                let doubts = self.memory.lock().doubts_for(lease);
+                if !doubts.is_empty() || posted.changed().await.is_err() {
+                    return doubts;
+                }
+            }
+        };
+        Ok(Ok(tokio::time::timeout(DOUBTS_WAIT, asking).await.unwrap_or_default()))
     }
 
     /// After a restore, a client may believe in a lock under a lease that this service has never heard of. So nothing is
@@ -170,6 +226,7 @@ impl Leases {
         let mut memory = self.memory.lock();
         memory.heard.remove(&lease);
         memory.lapsing.remove(&lease);
+        memory.doubts.remove(&lease);
         memory.files.values_mut().for_each(|locks| locks.forget(lease));
     }
 
@@ -315,6 +372,27 @@ impl Leases {
 }
 
 impl Memory {
+    /// Wakes the requests of the clients whose word a try on this file is waiting for. Returns whether there are any.
+    fn post_doubts(&mut self, file: FileId) -> bool {
+        let doubted = self.files.get(&file).map(FileLocks::doubted).unwrap_or_default();
+        for &lease in &doubted {
+            self.doubts.entry(lease).or_default().send_modify(|files| _ = files.insert(file));
+        }
+        !doubted.is_empty()
+    }
+
+    /// A file stays posted until no try waits for the client's word, because a reply can be lost.
+    fn doubts_for(&mut self, lease: LeaseId) -> Vec<Doubt> {
+        let Some(posted) = self.doubts.get(&lease) else { return Vec::new() };
+        let mut ask = |file| Some(Doubt { file, date: self.files.get_mut(&file)?.ask(lease)? });
+        let doubts = Vec::from_iter(posted.borrow().iter().filter_map(|&file| ask(file)));
+        posted.send_if_modified(|files| {
+            *files = doubts.iter().map(|doubt| doubt.file).collect();
+            false
+        });
+        doubts
+    }
+
     /// Also forgets the claims of clients that have closed the file.
     fn tick_files(&mut self, tables: &Tables) -> Result<(), vault::Error> {
         for (&file, locks) in &mut self.files {
@@ -365,8 +443,4 @@ impl Memory {
         }
         Ok(groups)
     }
-}
-
-async fn verdict(mut decision: Decision) -> Option<Verdict> {
-    decision.wait_for(Option::is_some).await.ok()?.clone()
 }

@@ -5,15 +5,17 @@
 //! - Waiters are served in order, so readers cannot starve a writer. But a queue can make a deadlock that
 //!   the locks alone would not, so a waiter stands back for earlier ones only for [`COURTESY`] ticks, and not
 //!   at all if its owner holds a lock that they might be waiting for.
-//! - A try is not refused because of a `flock` that was closing when the try arrived. It waits to see whether the lock goes.
-//!   A later close does not hold it up, because that shows that the file was still open.
+//! - A try is refused because of a closing lock only once its holder, asked after the try arrived, still claims it.
+//!   If the holder is silent, the try waits for its lease to lapse.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::namespace::{Claim, LeaseId, Lock, LockFamily, LockOwner, Patience, Ticket, Verdict, Wish};
+use protocol::namespace::{Claim, LeaseId, Lock, LockOwner, Patience, Ticket, Verdict, Wish};
 use tokio::sync::watch;
 
 const COURTESY: u32 = 2;
+/// A lapse that takes this many ticks is waiting for a write in doubt. Its locks stay until then, even if they were closed.
+const SLOW_LAPSE_TICKS: u32 = 5;
 
 /// Gives a wish's verdict once there is one, and closes if the wish is withdrawn.
 pub type Decision = watch::Receiver<Option<Verdict>>;
@@ -26,15 +28,20 @@ pub struct FileLocks {
     queue: Vec<Queued>,
     /// Clients that may hold locks from an earlier leader.
     unheard: BTreeSet<LeaseId>,
-    /// How many claims have been declared, which dates closes and wishes.
+    /// How many claims have been declared, which dates wishes and doubts.
     declarations: u64,
 }
 
+#[derive(Default)]
 struct Declared {
     serial: u64,
     held: Vec<Lock>,
-    /// For each of [`Claim::closing`], its number and the declaration that first listed it.
-    closing: BTreeMap<LockOwner, (u64, u64)>,
+    closing: BTreeSet<LockOwner>,
+    /// The date of the last doubt that the client was sent, and of the last that it has answered.
+    asked: u64,
+    answered: u64,
+    /// For how many ticks its lease has been lapsing.
+    lapsing: Option<u32>,
 }
 
 struct Queued {
@@ -99,14 +106,9 @@ impl FileLocks {
         }
         self.declarations += 1;
         let arrival = self.declarations;
-        // What a new leader first hears may have been announced to the old one.
-        let now = if self.unheard.remove(&lease) { 0 } else { arrival };
-        let dated = |(owner, number)| {
-            let known = self.claims.get(&lease).and_then(|declared| declared.closing.get(&owner));
-            (owner, known.copied().filter(|&(other, _)| other == number).unwrap_or((number, now)))
-        };
-        let closing = closing.into_iter().map(dated).collect();
-        self.claims.insert(lease, Declared { serial, held, closing });
+        self.unheard.remove(&lease);
+        let declared = self.claims.entry(lease).or_default();
+        (declared.serial, declared.held, declared.closing) = (serial, held, BTreeSet::from_iter(closing));
 
         let mut new: BTreeSet<Ticket> = wishes.iter().map(|wish| wish.ticket).collect();
         self.queue.retain(|queued| queued.lease != lease || new.remove(&queued.wish.ticket));
@@ -136,6 +138,7 @@ impl FileLocks {
     /// Withdraws a client's undecided wishes, and leaves it what it holds.
     pub fn stop_granting(&mut self, lease: LeaseId) {
         self.queue.retain(|queued| queued.lease != lease || !queued.is_undecided());
+        self.claims.entry(lease).and_modify(|declared| declared.lapsing = Some(0));
         self.decide();
     }
 
@@ -147,7 +150,35 @@ impl FileLocks {
         self.decide();
     }
 
+    /// The clients whose word the tries are waiting for.
+    pub fn doubted(&self) -> BTreeSet<LeaseId> {
+        let tries = self.queue.iter().filter(|it| it.is_undecided() && it.wish.patience != Patience::Wait);
+        let obstacles = |queued: &Queued| {
+            let (wanted, arrival) = (queued.owned(), queued.arrival);
+            self.held().filter(move |held| held.conflicts(&wanted) && self.may_be_gone(held, arrival))
+        };
+        tries.flat_map(obstacles).map(|held| held.lease).collect()
+    }
+
+    /// The date of a doubt to send to this client, if any try waits for its word.
+    pub fn ask(&mut self, lease: LeaseId) -> Option<u64> {
+        self.doubted().get(&lease)?;
+        self.claims.get_mut(&lease)?.asked = self.declarations;
+        Some(self.declarations)
+    }
+
+    /// The client's claim takes account of every close that came before it was asked.
+    pub fn note_answer(&mut self, lease: LeaseId, date: u64) {
+        if let Some(declared) = self.claims.get_mut(&lease).filter(|declared| declared.asked == date) {
+            declared.answered = date;
+            self.decide();
+        }
+    }
+
     pub fn tick(&mut self) {
+        for ticks in self.claims.values_mut().filter_map(|declared| declared.lapsing.as_mut()) {
+            *ticks = ticks.saturating_add(1);
+        }
         self.queue.iter_mut().for_each(|queued| queued.ticks = queued.ticks.saturating_add(1));
         self.decide();
     }
@@ -164,9 +195,13 @@ impl FileLocks {
         declared.chain(self.queue.iter().filter(|queued| queued.is_held()).map(Queued::owned))
     }
 
-    fn was_closing(&self, held: &Owned, arrival: u64) -> bool {
-        let close = self.claims.get(&held.lease).and_then(|declared| declared.closing.get(&held.lock.owner));
-        held.lock.family == LockFamily::Whole && close.is_some_and(|&(_, since)| since <= arrival)
+    /// Whether a lock may have gone before the wish of this date arrived.
+    fn may_be_gone(&self, held: &Owned, arrival: u64) -> bool {
+        self.claims.get(&held.lease).is_some_and(|declared| {
+            declared.closing.contains(&held.lock.owner)
+                && declared.answered < arrival
+                && declared.lapsing < Some(SLOW_LAPSE_TICKS)
+        })
     }
 
     fn decide(&mut self) {
@@ -176,7 +211,7 @@ impl FileLocks {
         let mut held: Vec<Owned> = self.held().collect();
         let mut waiting = Vec::new();
         for queued in self.queue.iter().filter(|queued| queued.is_undecided()) {
-            match judge(queued, &held, &waiting, |obstacle| self.was_closing(obstacle, queued.arrival)) {
+            match judge(queued, &held, &waiting, |obstacle| self.may_be_gone(obstacle, queued.arrival)) {
                 None => waiting.push(queued.owned()),
                 verdict => drop(queued.verdict.send_replace(verdict)),
             }
@@ -190,13 +225,13 @@ fn judge(
     queued: &Queued,
     held: &[Owned],
     ahead: &[Owned],
-    is_closing: impl Fn(&Owned) -> bool,
+    may_be_gone: impl Fn(&Owned) -> bool,
 ) -> Option<Verdict> {
     let wanted = queued.owned();
     let waits = queued.wish.patience == Patience::Wait;
     let mut obstacles = held.iter().filter(|held| held.conflicts(&wanted)).peekable();
     if obstacles.peek().is_some() {
-        let staying = if waits { None } else { obstacles.find(|obstacle| !is_closing(obstacle)) };
+        let staying = if waits { None } else { obstacles.find(|obstacle| !may_be_gone(obstacle)) };
         return staying.map(|obstacle| Verdict::Blocked(obstacle.lock.clone()));
     }
     let stands_back = waits
@@ -211,6 +246,7 @@ mod tests {
     use std::ops::RangeInclusive;
 
     use protocol::FileId;
+    use protocol::namespace::LockFamily;
     use protocol::namespace::LockMode::{self, Exclusive, Shared};
 
     use super::*;
@@ -268,26 +304,38 @@ mod tests {
         }
     }
 
+    /// A has a closing lock, which B tries to take.
+    fn try_closing_lock() -> (FileLocks, Lock, Decision) {
+        let (mut locks, held) = (FileLocks::default(), lock(Exclusive, Lock::EVERYTHING));
+        locks.declare(A, Claim { closing: vec![held.owner], ..holding(1, std::slice::from_ref(&held)) });
+        let tried = ask(&mut locks, B, holding(1, &[]), held.clone(), Patience::Try);
+        assert_eq!((tried.borrow().clone(), locks.doubted()), (None, [A].into()));
+        (locks, held, tried)
+    }
+
     #[test]
-    fn a_try_waits_for_the_outcome_of_a_close_that_came_before_it() {
-        let flock = Lock { family: LockFamily::Whole, ..lock(Exclusive, Lock::EVERYTHING) };
-        let held = std::slice::from_ref(&flock);
-        let closing = |serial, close| Claim { closing: vec![(flock.owner, close)], ..holding(serial, held) };
-        let blocked = Some(Verdict::Blocked(flock.clone()));
-        let outcomes = [
-            (holding(2, &[]), Some(Verdict::Granted)),
-            (holding(2, held), blocked.clone()),
-            (closing(2, 2), blocked),
-            (closing(2, 1), None),
-        ];
-        for (next, verdict) in outcomes {
-            let locks = &mut FileLocks::default();
-            locks.declare(A, closing(1, 1));
-            let tried = ask(locks, B, holding(1, &[]), flock.clone(), Patience::Try);
-            assert_eq!(*tried.borrow(), None);
-            locks.declare(A, next);
-            assert_eq!(*tried.borrow(), verdict);
-        }
+    fn a_try_is_refused_for_a_closing_lock_only_by_the_answer_to_a_later_doubt() {
+        let (mut locks, held, first) = try_closing_lock();
+        let date = locks.ask(A).unwrap();
+        let second = ask(&mut locks, C, holding(1, &[]), held.clone(), Patience::Try);
+        locks.note_answer(A, date);
+        assert_eq!((&*first.borrow(), &*second.borrow()), (&Some(Verdict::Blocked(held)), &None));
+        locks.declare(A, holding(2, &[]));
+        assert!(granted(&second) && locks.ask(A).is_none());
+    }
+
+    #[test]
+    fn a_try_waits_for_a_silent_holders_lapse_unless_that_is_stuck() {
+        let (mut locks, _, tried) = try_closing_lock();
+        (0..100).for_each(|_| locks.tick());
+        locks.stop_granting(A);
+        locks.forget(A);
+        assert!(granted(&tried));
+
+        let (mut locks, held, tried) = try_closing_lock();
+        locks.stop_granting(A);
+        (0..SLOW_LAPSE_TICKS).for_each(|_| locks.tick());
+        assert_eq!(*tried.borrow(), Some(Verdict::Blocked(held)));
     }
 
     #[test]

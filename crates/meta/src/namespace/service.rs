@@ -99,6 +99,7 @@ impl Service {
             Request::ConfirmLease(call) => return Ok(wire::encode(&self.leases.confirm(call.0).await?)),
             Request::Declare(call) => return Ok(wire::encode(&self.leases.declare(call).await?)),
             Request::AwaitVerdict(call) => return Ok(wire::encode(&self.leases.await_verdict(call).await?)),
+            Request::AwaitDoubts(call) => return Ok(wire::encode(&self.leases.await_doubts(call).await?)),
             Request::EndLease(call) => {
                 let lease = call.0;
                 return self

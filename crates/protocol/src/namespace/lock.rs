@@ -119,9 +119,9 @@ pub struct Claim {
     pub held: Vec<Lock>,
     /// What it is asking for, oldest first.
     pub wishes: Vec<Wish>,
-    /// The owners whose `flock` may be about to go, because a descriptor has just been closed, each with a number for that
-    /// close. The kernel says only later whether it was the last.
-    pub closing: Vec<(LockOwner, u64)>,
+    /// The owners whose locks may have gone without the client's knowing yet, because a descriptor that they were taken
+    /// through has been closed. The kernel says only later when the last reference goes. See [`AwaitDoubts`].
+    pub closing: Vec<LockOwner>,
 }
 
 impl Claim {
@@ -150,7 +150,8 @@ pub struct Declare {
     pub term: Term,
     /// Its claim.
     pub claim: Claim,
-    /// The wish whose verdict the reply waits for. There is none if a later claim withdraws it.
+    /// The wish whose verdict the reply waits for. There is none if a later claim withdraws it, or if it is a try that
+    /// has waited a while for the answer to a [`Doubt`]. The client then asks again.
     pub awaited: Option<Ticket>,
 }
 
@@ -165,4 +166,24 @@ pub struct AwaitVerdict {
     pub file: FileId,
     /// The wish.
     pub ticket: Ticket,
+}
+
+/// The leader's question whether a client still has its [`Claim::closing`] locks on a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The file.
+    pub file: FileId,
+    /// Tells the leader which tries had arrived when it asked.
+    pub date: u64,
+}
+
+/// Waits, for a few seconds at most, until a try has met one of the client's [`Claim::closing`] locks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitDoubts {
+    /// The client.
+    pub lease: LeaseId,
+    /// The leader that it believes in.
+    pub term: Term,
+    /// The last reply. The client has since heard of every close that came before it, and declared its claims on those files.
+    pub answered: Vec<Doubt>,
 }

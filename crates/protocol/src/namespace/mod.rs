@@ -18,8 +18,8 @@ pub use lease::{
     Setback, Term,
 };
 pub use lock::{
-    AwaitVerdict, Claim, Declare, Fence, Lock, LockFamily, LockMode, LockOwner, Patience, Ticket, Verdict,
-    Wish,
+    AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode, LockOwner, Patience,
+    Ticket, Verdict, Wish,
 };
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
 pub use permit::{AwaitNotices, AwaitRecall, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage};
@@ -91,6 +91,7 @@ crate::calls! {
         ConfirmLease => bool,
         AwaitVerdict => Result<Option<Verdict>, Setback>,
         RaiseBar => Answer<Option<Bar>>,
+        AwaitDoubts => Result<Vec<Doubt>, Setback>,
     }
 }
 

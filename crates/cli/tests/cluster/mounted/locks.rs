@@ -78,10 +78,29 @@ fn a_flock_is_free_on_another_node_once_its_last_close_has_returned_and_not_befo
     succeed(Command::new("perl").args(["-MPOSIX", "-e", script]).args([here, there]));
 }
 
-/// The mount is stopped so that it loses the race every time.
 #[test]
-#[should_panic(expected = "C12: a flock outlived its file's last reference")]
-fn known_bug_c12_a_flock_outlives_the_unmapping_of_its_file() {
+fn a_lock_of_either_kind_is_free_once_the_call_that_dropped_its_last_reference_has_returned() {
+    let [here, there] = on_both(&HEALTHY, "last-reference");
+    open(&here);
+    let script = r#"
+        ($mmap, $munmap, $ofd_setlk) = map $_ + 0, @ARGV[2..4];
+        sub try { my ($file, $kind) = @_; my $all = pack("s x30", F_WRLCK); $kind ? flock($file, 6) : fcntl($file, $ofd_setlk, $all) }
+        for $round (1..400) {
+            ($kind, $is_mapped) = ($round & 1, $round & 2);
+            open(THERE, "+<", $ARGV[1]) && open(HERE, "+<", $ARGV[0]) && try(\*HERE, $kind) or die "it outlived close $round";
+            ($start = syscall($mmap, 0, 1, 1, 2, fileno(HERE), 0)) != -1 or die if $is_mapped;
+            close(HERE);
+            if ($is_mapped) { try(\*THERE, $kind) and die "it is free too soon"; syscall($munmap, $start, 1) == 0 or die }
+            try(\*THERE, $kind) or die "it outlived round $round";
+            close(THERE);
+        }"#;
+    let numbers = [libc::SYS_mmap, libc::SYS_munmap, libc::F_OFD_SETLK.into()].map(|it| it.to_string());
+    succeed(Command::new("perl").args(["-MFcntl", "-e", script]).args([here, there]).args(numbers));
+}
+
+/// The mount is stopped so that it loses the race every time. The try then waits for its lease to lapse.
+#[test]
+fn a_flock_does_not_outlive_the_unmapping_of_its_file() {
     let cluster = launch(&["--no-block-device"]);
     let [here, there] = on_both(&cluster, "file");
     let other = open(&there);
@@ -97,10 +116,8 @@ fn known_bug_c12_a_flock_outlives_the_unmapping_of_its_file() {
     BufReader::new(holder.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     assert!(is_locked(&other), "the mapping keeps the lock");
     cluster.pause(Node::Mount(0)).unwrap();
-    let (status, is_held) = (holder.wait().unwrap(), is_locked(&other));
-    cluster.resume(Node::Mount(0));
-    assert!(status.success());
-    assert!(!is_held, "C12: a flock outlived its file's last reference");
+    assert!(holder.wait().unwrap().success());
+    assert!(!is_locked(&other), "a flock outlived its file's last reference");
 }
 
 #[test]
