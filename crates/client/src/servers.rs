@@ -94,6 +94,8 @@ struct Shared {
     /// The highest epoch that any group has been learnt in.
     highest_epoch: AtomicU64,
     skipped: AtomicU64,
+    /// When a server last refused each user's write at one of that user's limits.
+    held_back: Mutex<BTreeMap<u32, Instant>>,
     read_ahead_memory: Arc<Memory>,
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
@@ -140,6 +142,7 @@ impl Servers {
             highest_epoch: AtomicU64::new(0),
             usual_read: AtomicU64::new(100_000),
             skipped: AtomicU64::new(0),
+            held_back: Mutex::default(),
             read_ahead_memory: Arc::default(),
             unfinished: watch::Sender::new(()),
         }))
@@ -285,6 +288,15 @@ impl Servers {
 
     pub(crate) fn roster(&self, group: GroupId) -> Result<Arc<Roster>> {
         self.0.rosters.read().get(&group).cloned().ok_or(Error::UnknownGroup(group))
+    }
+
+    /// Whether a server has refused one of this user's writes within this time, because the user is at a limit.
+    pub fn was_held_back(&self, user: u32, within: Duration) -> bool {
+        self.0.held_back.lock().get(&user).is_some_and(|when| when.elapsed() < within)
+    }
+
+    pub(crate) fn note_held_back(&self, user: u32) {
+        self.0.held_back.lock().insert(user, Instant::now());
     }
 
     /// Starts to ask the metadata service for a group, unless it is being asked already. A guest cannot, and

@@ -428,6 +428,7 @@ impl Sending<'_> {
                     // The record is offered again at each tick, so a limit is back-pressure and no error.
                     if let Miss::Refused(Refusal::OverLimit(limit)) = miss {
                         *held_back.limit.lock() = Some(limit);
+                        self.servers.note_held_back(self.header.user);
                     }
                     held_back.by_read_lease.fetch_or(matches!(miss, Miss::Refused(Refusal::Leased)), Relaxed);
                     held_back.by_bar.fetch_or(matches!(miss, Miss::Refused(Refusal::Barred)), Relaxed);

@@ -19,6 +19,7 @@ impl Volume {
         node: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
+        self.publications.wait_before_locks(caller, file_of(node)).await;
         let mut attributes = self.current(caller, node).await.map_err(Failure::of_inode)?;
         self.follow_move(caller, &attributes).await?;
         self.observe(&attributes);

@@ -30,7 +30,7 @@ use crate::volume::{Result, Volume};
 /// A parked write counts for at least this much, because it also takes one of the mount's descriptors.
 const LEAST_PARKED: usize = 1 << 20;
 /// The mount counts as shared for this long after a second user's request.
-const SHARED_FOR: Duration = Duration::from_secs(60);
+pub(crate) const SHARED_FOR: Duration = Duration::from_secs(60);
 
 impl Volume {
     /// Returns the rest of the work. It may block, so it must not be called from a task.

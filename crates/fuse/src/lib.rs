@@ -17,6 +17,7 @@
 //! - `backlog` waits for the last closes that the kernel has yet to report;
 //! - `block_device` has the kernel pass `syncfs` on;
 //! - `moves` tells the kernel where another node has moved a directory;
+//! - `publishing` lets a rename wait for buffered writes without the kernel's locks;
 //! - `rollbacks` keeps the kernel from truncating a file after a failed write;
 //! - `splices` keeps `sendfile` out of the page cache;
 //! - `descriptors` acts for `sizes`, `resizes` and `splices` on a caller's own open file;
@@ -57,6 +58,7 @@ mod patience;
 mod principals;
 mod processes;
 mod programs;
+mod publishing;
 mod recent_users;
 mod replies;
 mod requests;

@@ -1,11 +1,16 @@
 //! Lookups, and the requests that make names.
 
+use std::time::Duration;
+
 use client::namespace::{Attributes, Kind, Permissions, Place, RenameMode};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::lanes::{file_of, first_lane};
 use crate::trails::Caller;
 use crate::volume::{Result, Volume};
+
+/// A user whom the servers have held back may have stuck writes for this long.
+const AT_LIMIT_FOR: Duration = Duration::from_secs(60);
 
 /// What a name leads to.
 pub(crate) struct Found {
@@ -20,6 +25,7 @@ impl Volume {
     pub(crate) async fn lookup(&self, caller: &Caller, parent: INodeNo, name: &[u8]) -> Result<Found> {
         self.await_gate().await?;
         let (place, route) = (Place::new(file_of(parent), name), &mut self.routes.of(caller).route);
+        self.publications.note_lookup(caller, &place);
         let mut buried = None;
         loop {
             let step = self.follow(&self.reader_for(caller), route, &place).await;
@@ -31,7 +37,14 @@ impl Volume {
                 route.foresee(place, Some(inode));
                 return Ok(Found { node, attributes });
             }
-            let Some(measured) = self.patience.wait_for(caller, self.client.measured(inode)).await else {
+            if attributes.kind == Kind::File
+                && self.is_renaming_at_limit(caller).await
+                && let Some(node) = self.lanes.fresh_lane(attributes.id)
+            {
+                return Ok(Found { node, attributes });
+            }
+            let Some(measured) = self.patience.wait_for(self, caller, self.client.measured(inode)).await
+            else {
                 let Some(node) = self.lanes.fresh_lane(attributes.id) else { continue };
                 return Ok(Found { node, attributes });
             };
@@ -44,6 +57,12 @@ impl Volume {
                 measured => return Ok(self.found(measured.inspect(|&found| route.remember(found))?)),
             }
         }
+    }
+
+    /// A rename takes its files' locks while it holds the whole mount's, and a write that is stuck may have those. It does not
+    /// have a fresh lane's.
+    async fn is_renaming_at_limit(&self, caller: &Caller) -> bool {
+        self.client.servers().was_held_back(caller.uid, AT_LIMIT_FOR) && self.may_be_renaming(caller).await
     }
 
     /// Introduces an inode to the kernel, in its first lane.

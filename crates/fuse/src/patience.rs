@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::calls::Call;
+use crate::intake::SHARED_FOR;
 use crate::trails::Caller;
+use crate::volume::Volume;
 
 /// More than a busy cluster takes, for work that is given up must be done again.
 const LONG: Duration = Duration::from_secs(5);
@@ -27,12 +29,26 @@ pub(crate) struct Patience {
     renames: Mutex<HashMap<u32, Instant>>,
 }
 
+impl Volume {
+    /// A user can hide a call from the mount, as a 32-bit program does. That counts as a rename if it could hold up another user.
+    pub(crate) async fn may_be_renaming(&self, caller: &Caller) -> bool {
+        match Call::of(caller).await {
+            Ok(Some(call)) => call.is_rename(),
+            Ok(None) | Err(_) => self.recent_users.are_several(SHARED_FOR),
+        }
+    }
+}
+
 impl Patience {
     /// None if `work` takes too long.
-    pub(crate) async fn wait_for<T>(&self, caller: &Caller, work: impl Future<Output = T>) -> Option<T> {
+    pub(crate) async fn wait_for<T>(
+        &self,
+        volume: &Volume,
+        caller: &Caller,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
         let mut work = pin!(work);
-        let is_renaming =
-            async || Call::of(caller).await.is_ok_and(|call| call.is_some_and(|call| call.is_rename()));
+        let is_renaming = || volume.may_be_renaming(caller);
         let is_recent = |ran_out: &Instant| ran_out.elapsed() < LONG;
         if self.renames.lock().get(&caller.uid).is_some_and(is_recent) && is_renaming().await {
             return work.now_or_never();

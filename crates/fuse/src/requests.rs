@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
+use client::Publication;
 use client::namespace::{Access, Cookie, Lock, LockFamily, Place};
 use fuser::*;
 
@@ -171,8 +172,10 @@ impl Filesystem for Door {
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, came) = (self.changing(parent, name), Instant::now());
         self.answer(request, reply, async move |volume, caller| {
-            let linked = volume.changer_for(&caller).await.link(file_of(node), file_of(parent), &name).await?;
-            Ok(volume.introduce(volume.found(linked), came))
+            let client = volume.changer_for(&caller).await;
+            let (file, place) = (file_of(node), Place::new(file_of(parent), &name));
+            volume.prepare(&caller, &client, &Publication::Link(file, place.clone())).await?;
+            Ok(volume.introduce(volume.found(client.link_prepared(file, place).await?), came))
         });
     }
 
@@ -197,7 +200,9 @@ impl Filesystem for Door {
         let (name, new_name) = (self.changing(parent, name), self.changing(new_parent, new_name));
         self.answer(request, reply, async move |volume, caller| {
             let (client, mode) = (volume.changer_for(&caller).await, rename_mode(flags)?);
-            Ok(client.rename(file_of(parent), &name, file_of(new_parent), &new_name, mode).await?)
+            let (from, to) = (Place::new(file_of(parent), &name), Place::new(file_of(new_parent), &new_name));
+            volume.prepare(&caller, &client, &Publication::Rename(from.clone(), to.clone(), mode)).await?;
+            Ok(client.rename_prepared(from, to, mode).await?)
         });
     }
 
@@ -371,7 +376,7 @@ impl Filesystem for Door {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.answer(request, reply, async |volume, _| Ok(volume.client.sync_all().await?));
+        self.answer(request, reply, async |volume, caller| Ok(volume.reader_for(&caller).sync_all().await?));
     }
 
     fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

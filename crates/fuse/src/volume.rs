@@ -22,6 +22,7 @@ use crate::moves::Directories;
 use crate::page_limit::least_full_request;
 use crate::patience::Patience;
 use crate::programs::Uses;
+use crate::publishing::Publications;
 use crate::recent_users::RecentUsers;
 use crate::resizes::Resizes;
 use crate::rollbacks::Announcements;
@@ -71,6 +72,7 @@ pub(crate) struct Volume {
     pub resizes: Resizes,
     pub announcements: Announcements,
     pub patience: Patience,
+    pub publications: Publications,
     pub trails: Trails,
     pub recent_users: RecentUsers,
     pub routes: Routes,
@@ -109,6 +111,7 @@ impl Volume {
             parking: Parking::outside(&mount_point),
             whole_appends: Budget::new(WHOLE_APPEND_MAX, FULL_SHARES),
             patience: Patience::default(),
+            publications: Publications::default(),
             trails: Trails::default(),
             recent_users: RecentUsers::default(),
             routes: Routes::new(mount_point),

@@ -25,6 +25,7 @@ use transport::{ClusterKey, Credential};
 
 pub use attributes::Stripes;
 pub use open::Created;
+pub use publishing::Publication;
 
 use crate::session::Session;
 use crate::{Liveness, MetaLink, Options, Principals, Result, Servers};

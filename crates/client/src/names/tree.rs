@@ -7,7 +7,7 @@ use protocol::namespace::{
     ReadLink, RemoveDirectory, Rename, RenameMode, Striping, Unlink, Walk, Walked,
 };
 
-use super::Client;
+use super::{Client, Publication};
 use crate::{Error, Result};
 
 /// How many files of a listing are measured at once.
@@ -101,9 +101,14 @@ impl Client {
 
     /// Gives an inode one more name.
     pub async fn link(&self, id: FileId, parent: FileId, name: &[u8]) -> Result<Attributes> {
-        self.session().drain(id).await;
-        self.check_unspoilt(id).await?;
-        self.measured(self.ask(Link { id, place: Place::new(parent, name) }).await?).await
+        let place = Place::new(parent, name);
+        self.prepare(&Publication::Link(id, place.clone())).await?;
+        self.link_prepared(id, place).await
+    }
+
+    /// The same, for a caller that has seen to [`Self::prepare`].
+    pub async fn link_prepared(&self, id: FileId, place: Place) -> Result<Attributes> {
+        self.measured(self.ask(Link { id, place }).await?).await
     }
 
     /// Removes a name. A file with no other is deleted once no client has it open.
@@ -132,11 +137,14 @@ impl Client {
         new_name: &[u8],
         mode: RenameMode,
     ) -> Result<()> {
-        self.prepare_move(parent, name).await?;
-        if mode == RenameMode::Exchange {
-            self.prepare_move(new_parent, new_name).await?;
-        }
-        self.ask(Rename { from: Place::new(parent, name), to: Place::new(new_parent, new_name), mode }).await
+        let (from, to) = (Place::new(parent, name), Place::new(new_parent, new_name));
+        self.prepare(&Publication::Rename(from.clone(), to.clone(), mode)).await?;
+        self.rename_prepared(from, to, mode).await
+    }
+
+    /// The same, for a caller that has seen to [`Self::prepare`].
+    pub async fn rename_prepared(&self, from: Place, to: Place, mode: RenameMode) -> Result<()> {
+        self.ask(Rename { from, to, mode }).await
     }
 
     async fn make(

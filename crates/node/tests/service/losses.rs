@@ -1,7 +1,8 @@
 //! What a client answers after it has lost buffered writes.
 
 use client::namespace::{
-    LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, Permissions, ROOT, RenameMode,
+    Credentials, Kind, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, Permissions, ROOT,
+    RenameMode,
 };
 use client::{Buffering, Client, Handle, Options};
 use protocol::guest::Right;
@@ -49,6 +50,24 @@ async fn can_publish(client: &Client) -> bool {
     let outcomes = [rename(directory, b"new", b"good").await, rename(ROOT, b"top", b"moved").await];
     assert_eq!(outcomes, [linked; 2]);
     linked
+}
+
+#[test]
+fn an_old_loss_fails_the_syncfs_of_its_writer_and_of_root_and_a_new_one_everybodys() {
+    scenario(async |site| {
+        let (root, _) = writer(site).await;
+        let [writer, stranger] = [1000, 2000].map(|uid| root.as_user(Credentials::new(uid, uid, [])));
+        let anyones = Permissions { mode: 0o666, ..Permissions::default() };
+        let file = root.mknod(ROOT, b"file", Kind::File, anyones, 0).await.unwrap();
+        let file = writer.open(file.id).await.unwrap();
+        let meanwhile = async {
+            sleep(seconds(1)).await;
+            stranger.sync_all().await
+        };
+        assert!(futures::join!(lose_a_write(site, &file), meanwhile).1.is_err());
+        assert!(writer.sync_all().await.is_err() && root.sync_all().await.is_err());
+        stranger.sync_all().await.unwrap();
+    });
 }
 
 #[test]

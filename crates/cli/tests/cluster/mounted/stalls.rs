@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,7 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use super::odd_mounts::OddMount;
-use super::syscalls::{this_thread, wait_until_in};
+use super::syscalls::{as_user_in, this_thread, wait_until_in};
 use super::trouble::{can_be_killed_in, freeze, servers, thaw};
 use super::{errno, launch, noise, on_both, open, shell, succeed};
 
@@ -243,15 +243,27 @@ fn a_rename_between_directories_does_not_wait_for_the_size_of_its_file() {
 }
 
 #[test]
-#[should_panic(expected = "S21: an unrelated rename waited")]
-fn known_bug_s21_the_rename_of_a_file_with_stuck_buffered_writes_holds_up_other_renames() {
+fn the_rename_of_a_file_with_stuck_buffered_writes_holds_up_no_other_rename() {
+    assert_eq!(rename_beside_stuck_writes(r#"exec "$2" mount --buffered "$1""#, 0), [0; 0]);
+}
+
+#[test]
+fn as_root_such_a_rename_fails_rather_than_hold_up_another_user_if_the_mount_cannot_see_its_caller() {
+    let blind = r#"exec unshare --pid --fork --kill-child "$2" mount --buffered "$1""#;
+    assert!(rename_beside_stuck_writes(blind, 61_001).iter().all(|&errno| errno == libc::EIO));
+}
+
+/// Asserts that `bystander` can rename meanwhile. Returns the errors of the renames whose writes may have been stuck.
+fn rename_beside_stuck_writes(mount_script: &str, bystander: u32) -> Vec<i32> {
     const FILES: usize = 40;
     let cluster = crate::fixture::launch(Plan { code: Some("1+2".into()), ..Plan::servers(14).mounts(1) });
-    let mount = OddMount::start(&cluster, r#"exec "$2" mount --buffered "$1""#);
+    let mount = OddMount::start(&cluster, mount_script);
     let [from, to, mut here, mut there] = ["from", "to", "here", "there"].map(|name| mount.join(name));
     for directory in [&from, &to, &here, &there, &here.join("unrelated")] {
         fs::create_dir(directory).unwrap();
+        fs::set_permissions(directory, PermissionsExt::from_mode(0o777)).unwrap();
     }
+    fs::set_permissions(mount.join("").parent().unwrap(), PermissionsExt::from_mode(0o711)).unwrap();
     let files = Vec::from_iter((0..FILES).map(|file| open(&from.join(file.to_string()))));
     files.iter().for_each(|file| file.write_all_at(b"bytes", 0).and_then(|()| file.sync_all()).unwrap());
     // Some of the files have all their servers among these, and the metadata service goes on.
@@ -259,22 +271,27 @@ fn known_bug_s21_the_rename_of_a_file_with_stuck_buffered_writes_holds_up_other_
     let others =
         Vec::from_iter(servers(&cluster).filter(|&server| !voters.contains(&cluster.address(server))));
     others.iter().for_each(|&server| cluster.pause(server).unwrap());
-    let has_waited = thread::scope(|scope| {
+    let (has_waited, errors) = thread::scope(|scope| {
         let publisher = scope.spawn(|| {
-            for (name, file) in (0..FILES).map(|file| file.to_string()).zip(&files) {
+            let publish = |(name, file): (String, &File)| {
                 file.write_all_at(b"more", 5).unwrap();
-                fs::rename(from.join(&name), to.join(&name)).unwrap();
-            }
+                errno(fs::rename(from.join(&name), to.join(&name)))
+            };
+            Vec::from_iter((0..FILES).map(|file| file.to_string()).zip(&files).filter_map(publish))
         });
         let (mut has_waited, began) = (false, Instant::now());
         while !has_waited && !publisher.is_finished() && began.elapsed() < Duration::from_secs(120) {
             let (paths, (done, outcome)) = ([&here, &there].map(|it| it.join("unrelated")), mpsc::channel());
-            scope.spawn(move || _ = done.send(fs::rename(&paths[0], &paths[1])));
+            let rename = move || fs::rename(&paths[0], &paths[1]);
+            scope.spawn(move || {
+                _ = done.send(if bystander == 0 { rename() } else { as_user_in(bystander, &[], rename) })
+            });
             has_waited = outcome.recv_timeout(Duration::from_secs(10)).map(Result::unwrap).is_err();
             (here, there) = (there, here);
         }
         others.iter().for_each(|&server| cluster.resume(server));
-        has_waited
+        (has_waited, publisher.join().unwrap())
     });
-    assert!(!has_waited, "S21: an unrelated rename waited");
+    assert!(!has_waited, "an unrelated rename waited");
+    errors
 }

@@ -9,11 +9,13 @@ use futures::{FutureExt, StreamExt, stream};
 use harness::Node;
 use protocol::WriterId;
 use protocol::users::Limit;
+use rustix::fs::CWD;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::fixture::json;
+use crate::mounted::syscalls::this_thread;
 
 const ATTACKER: u32 = 61_001;
 const VICTIM: u32 = 61_002;
@@ -259,6 +261,80 @@ async fn a_write_through_a_mount_waits_at_its_users_limit_and_then_succeeds() {
     let epoch = user.group.epoch;
     user.refresh().await;
     assert!(user.group.epoch > epoch, "the write did not wait for the pile to be settled");
+}
+
+/// Whether the victim's renames and `syncfs` end while the attacker's writes and renames wait for a pile to be settled.
+async fn victim_overtakes(site: &Site) -> bool {
+    let uid = ATTACKER;
+    let mut attacker = User::new(site, uid, "pile", Right::Write);
+    attacker.spill();
+    let place = |name: &str| site.mount(0).join(name);
+    for name in ["buffered", "plain", "to", "here", "here/own", "there"] {
+        fs::create_dir(place(name)).unwrap();
+        fs::set_permissions(place(name), std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    }
+    succeed(
+        std::process::Command::new(crate::fixture::BINARY)
+            .args(["setstripe", "--buffered"])
+            .arg(place("buffered")),
+    );
+    let in_group = |prefix: &str| {
+        let files = (0..)
+            .map(|nth| place(&format!("{prefix}{nth}")))
+            .map(|path| (as_user(uid, || open(&path)), path));
+        files.into_iter().find(|(file, _)| {
+            matches!(ask(file, Question::Layout(0)), Ok(Told::Layout(it)) if it.first_group() == attacker.group.id)
+        })
+    };
+    let [buffered, plain] = ["buffered/", "plain/"].map(|prefix| in_group(prefix).unwrap());
+    join_all([0, 1].map(|seat| attacker.pile(Seat(seat), attacker.chunks().take(PILE_LIMIT + 1)))).await;
+
+    let epoch = attacker.group.epoch;
+    let at_the_end = std::thread::scope(|scope| {
+        let start = |call, work: Box<dyn FnOnce() -> std::io::Result<()> + Send>| {
+            let (started, thread) = std::sync::mpsc::channel();
+            let running = scope.spawn(move || {
+                started.send(this_thread()).unwrap();
+                as_user(uid, work).unwrap()
+            });
+            let doing = format!("/proc/{}/syscall", thread.recv().unwrap());
+            let is_in_call =
+                || fs::read_to_string(&doing).is_ok_and(|it| it.starts_with(&format!("{call} ")));
+            harness::wait_until("a call to begin", || Ok(running.is_finished() || is_in_call())).unwrap();
+        };
+        let rename = |from: &std::path::Path, to| {
+            let (from, to, flags) = (from.to_owned(), place(to), rustix::fs::RenameFlags::NOREPLACE);
+            Box::new(move || Ok(rustix::fs::renameat_with(CWD, from, CWD, to, flags)?))
+        };
+        buffered.0.write_all_at(b"stuck", 0).unwrap();
+        start(libc::SYS_pwrite64, Box::new(move || plain.0.write_all_at(b"stuck", 0)));
+        as_user(VICTIM, || rustix::fs::syncfs(File::open(place("here")).unwrap())).unwrap();
+        start(libc::SYS_renameat2, rename(&buffered.1, "to/buffered"));
+        start(libc::SYS_renameat2, rename(&plain.1, "to/plain"));
+        for (from, to) in [("here/own", "there/own"), ("there/own", "here/own")].repeat(20) {
+            as_user(VICTIM, || fs::rename(place(from), place(to))).unwrap();
+        }
+        std::thread::scope(|scope| scope.spawn(|| runtime().block_on(epoch_now(&attacker))).join().unwrap())
+    });
+    at_the_end == epoch
+}
+
+async fn epoch_now(user: &User) -> Epoch {
+    match user.call_on(&user.connect(Seat(0)), Seat(0), Learn(user.group.clone()), Bytes::new()).await {
+        Err(Refusal::Ahead(group)) => group.epoch,
+        _ => user.group.epoch,
+    }
+}
+
+#[tokio::test]
+async fn a_user_at_a_limit_holds_up_no_other_users_rename_or_syncfs() {
+    // A pile is settled after some seconds, so a slow machine can miss it.
+    for _ in 0..5 {
+        if victim_overtakes(&Site::new()).await {
+            return;
+        }
+    }
+    panic!("the victim's calls always ended only after the pile was settled");
 }
 
 /// A reader of a file of its own that has a pile of records, in a group with the given server, and that server's seat.
@@ -541,6 +617,27 @@ async fn lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory() {
     let stripe = user.header(0, |_| {}).stripe;
     let seat = stripe.code.seats().find(|&seat| stripe.sealed_len(seat) > 0).unwrap();
     User::new(&site, ATTACKER, "pile", Right::Write).pile(seat, std::iter::repeat_n(0, 1000)).await;
+    assert_lookups_take_bounded_memory(&site, &user, seat).await;
+}
+
+#[tokio::test]
+async fn so_do_lookups_that_list_unwritten_ranges() {
+    let site = Site::new();
+    let user = User::new(&site, ATTACKER, "pile", Right::Read);
+    // An answer with blocks in it waits for room.
+    let stripe = user.header(0, |_| {}).stripe;
+    let seat = stripe.code.seats().find(|&seat| stripe.sealed_len(seat) > 0).unwrap();
+    User::new(&site, ATTACKER, "pile", Right::Write).pile(seat, [0].into_iter()).await;
+    let generation = user.pass.capability.terms.generation;
+    let unwritten = |end| Fact::Unwritten(protocol::Unwritten { generation, start: 0, end });
+    let facts = Announce((100..4000).map(|end| (user.group.at(), user.id(), unwritten(end))).collect());
+    let client = connect(&site.cluster, &Host::real()).await;
+    client.servers().ask(&user.group, seat, facts, Bytes::new()).await.unwrap();
+    assert_eq!(user.call(seat, lookup(&user, 0..10), Bytes::new()).await.unwrap().unwritten.len(), 3900);
+    assert_lookups_take_bounded_memory(&site, &user, seat).await;
+}
+
+async fn assert_lookups_take_bounded_memory(site: &Site, user: &User, seat: Seat) {
     let address = &user.group.member(seat).address;
     let server = (0..5).map(Node::Store).find(|&node| site.cluster.address(node) == *address).unwrap();
     let peak_mebibytes = || {
@@ -550,7 +647,7 @@ async fn lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory() {
         line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
     };
     let before = peak_mebibytes();
-    let everything = Lookup { columns: user.group.code.seats().collect(), ..lookup(&user, 0..10) };
+    let everything = Lookup { columns: user.group.code.seats().collect(), ..lookup(user, 0..10) };
     let calls = (0..14_000).map(|_| user.call(seat, everything.clone(), Bytes::new()));
     // Without a bound, nearly all the lists are built before these few are answered.
     stream::FuturesUnordered::from_iter(calls).take(1000).count().await;
