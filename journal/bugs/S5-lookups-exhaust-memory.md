@@ -20,7 +20,7 @@ of an answer is charged for its bookkeeping. Unwritten ranges count among the li
 
 ## Test
 
-`lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory`, on a seat whose fragments are not empty, and `a_chunk_that_was_crowded_keeps_no_room_that_is_not_counted`.
+`lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory`, on a seat whose fragments are not empty, the test after it, and `a_chunk_that_was_crowded_keeps_no_room_that_is_not_counted`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ mount's may be wild. So when servers deny a guest's write, the library makes tha
 
 ## Test
 
-`no_record_of_a_guest_stops_the_writes_of_the_preload_library` in `crates/cli/tests/cluster`.
+`no_record_of_a_guest_stops_the_writes_of_the_preload_library` and the test after it, in `crates/cli/tests/cluster`.
 
 ## Cost
 

@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, lchown, symlink};
 use std::path::Path;
 
-use harness::Plan;
+use harness::{Node, Plan};
 
 use crate::fixture::{Running, assert_refused, command, launch};
 
@@ -76,6 +76,25 @@ async fn as_root_a_node_opens_nothing_that_another_user_has_put_in_its_directory
         [files, ["folder", "folder-link"].map(|kind| disk.folder(&format!("{prefix}-{kind}")).is_ok())]
     };
     assert_eq!(["our", "their"].map(opens), [[[true; 2]; 2], [[false; 2]; 2]]);
+}
+
+#[test]
+fn a_node_makes_nothing_that_others_may_change_whatever_its_umask() {
+    let cluster = launch(Plan::servers(4));
+    cluster.kill(Node::Store(0)).unwrap();
+    let top = cluster.dir().join("new");
+    let mut store = std::process::Command::new("sh");
+    store.args(["-c", r#"umask 0; exec "$0" store --dir "$1/node" --config "$2" --listen "$3""#]);
+    store.arg(crate::fixture::BINARY).args([&top, &cluster.config_file()]);
+    let _store = Running::start(store.arg(cluster.address(Node::Store(0))));
+    let records = top.join("node/records");
+    let has_files = || Ok(fs::read_dir(&records).is_ok_and(|mut entries| entries.next().is_some()));
+    harness::wait_until("the node to make its folder", has_files).unwrap();
+    let files = fs::read_dir(&records).unwrap().map(|entry| entry.unwrap().path());
+    for path in files.chain([top.clone(), top.join("node"), records.clone()]) {
+        let mode = path.metadata().map_or(0, |found| found.permissions().mode());
+        assert_eq!(mode & 0o022, 0, "{} has mode {mode:o}", path.display());
+    }
 }
 
 #[test]

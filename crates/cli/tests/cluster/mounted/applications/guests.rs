@@ -252,6 +252,25 @@ async fn no_record_of_a_guest_stops_the_writes_of_the_preload_library() {
 }
 
 #[tokio::test]
+async fn there_is_soon_room_above_the_highest_counter_and_time_that_a_server_takes_from_a_guest() {
+    let guest = Guest::new(Right::Write);
+    let setters: [fn(&mut Header, u64); 2] =
+        [|header, counter| header.version.counter = counter, |header, time| header.time = Timestamp(time)];
+    for set in setters {
+        let is_taken =
+            async |value| guest.write(Seat(0), &guest.header(|it| set(it, value))).await.err() != DENIED;
+        let (mut taken, mut denied) = (Host::real().wall_nanos(), u64::MAX);
+        while denied - taken > 1 {
+            let middle = taken.midpoint(denied);
+            *(if is_taken(middle).await { &mut taken } else { &mut denied }) = middle;
+        }
+        let until_taken = async { while !is_taken(denied).await {} };
+        let waited = tokio::time::timeout(std::time::Duration::from_secs(60), until_taken).await;
+        assert!(waited.is_ok(), "the limit stands still at {denied}");
+    }
+}
+
+#[tokio::test]
 async fn a_writer_cannot_reach_another_file_or_make_records_that_nobody_could_outrank() {
     let guest = Guest::new(Right::Write);
     let twists: [&dyn Fn(&mut Header); 5] = [
