@@ -18,6 +18,12 @@ None yet. The holder of the lock can only be answered with its result or an erro
 We gave appenders lanes, so that each waits in the mount. The second appender then died. But each lane keeps a size of its own, so the position after an append no longer counted other processes'
 appends on the same node: `lseek(fd, 0, SEEK_CUR)` gave 2 at the end of a file of 7 bytes. That trades a stall for a wrong answer, so we took it out.
 
+A second reading of the kernel's source found no other way, and one case that nothing can mend. Two processes that grow a file by `pwrite` through one open file description share an inode whatever the mount does, because
+a lane is chosen at the open. `fuse_dio_lock` takes that inode's lock before any request is sent, and the second process was seen to outlive `SIGKILL` there. Only a reply to the holder frees the lock. A count would confirm bytes that are not stored,
+and an error would fail a call that may yet succeed. The holder cannot be told to start again: `fuse_dev_do_write` rejects `ERESTARTSYS` and every code like it, and only calls that take a path retry after `ESTALE`.
+
+They retry once. [S21](S21-stuck-buffer-holds-the-rename-lock.md) uses that to take one kind of wait out from under a directory's lock. It cannot do so for a change that has been sent, because the retry would look the name up and fail on the call's own effect.
+
 A directory cannot have lanes, because the kernel allows it only one place in the tree. The fixes of [D7](D7-eintr-repeats-append.md) and [D9](D9-killed-mapper-drops-pages.md) add two cases.
 All end by the deadline, and killing the whole job ends this one at once.
 

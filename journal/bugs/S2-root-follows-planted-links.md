@@ -21,7 +21,7 @@ such a link, and opens the directory once.
 
 ## Test
 
-`cli/tests/cluster/planted_links.rs`.
+`cli/tests/cluster/planted_links.rs`. [S22](S22-root-trusts-planted-files.md) is a later variant.
 
 ## Cost
 

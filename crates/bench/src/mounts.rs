@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use client::namespace::Access;
@@ -22,6 +22,8 @@ impl Door for Mounts {
     fn create(&self, rank: usize, path: &str, access: Access) -> io::Result<Box<dyn OpenFile>> {
         let mut options = File::options();
         options.read(access.includes(Access::READ)).write(true).create(true).truncate(false);
+        // Another user may be able to put a link there.
+        options.custom_flags(libc::O_NOFOLLOW);
         Ok(Box::new(options.open(self.path(rank, path))?))
     }
 

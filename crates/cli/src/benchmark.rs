@@ -122,6 +122,9 @@ impl Bench {
             let stand = Stand::new(threads, Some(&entrance))?;
             stand.through_library(&entrance, clients, &job, place, &stand)?
         } else {
+            for file in mounts.iter().map(|mount| mount.join(job.path.trim_start_matches('/'))) {
+                file.parent().map_or(Ok(()), process::check_owners)?;
+            }
             // Mounts need no key. With one, the report has the servers' shares too.
             let stand = Stand::new(threads, access.resolve().ok().as_ref())?;
             bench::run(&job, place, &Mounts(mounts), &stand)?

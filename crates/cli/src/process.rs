@@ -119,6 +119,22 @@ fn abort_on_panic() {
     }));
 }
 
+/// Keeps root from opening these entries of a directory by path, if another user could have put them there.
+pub fn check_entries(dir: &std::path::Path, names: &[&str]) -> Result<()> {
+    if rustix::process::geteuid().is_root() {
+        harness::check_private(dir)?;
+    }
+    names.iter().try_for_each(|name| check_directory(&dir.join(name)))
+}
+
+/// Keeps root from writing below another user's directory or link.
+pub fn check_owners(dir: &std::path::Path) -> Result<()> {
+    if rustix::process::geteuid().is_root() {
+        harness::check_owners(dir)?;
+    }
+    Ok(())
+}
+
 /// Keeps root from using a node's directory that another user could swap, or move files out of.
 pub fn check_directory(dir: &std::path::Path) -> Result<()> {
     if rustix::process::geteuid().is_root() {

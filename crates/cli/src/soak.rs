@@ -136,6 +136,7 @@ impl Record {
     fn run(self) -> Result<()> {
         let Record { dir, journals, first_client, clients, duration, rest, wall_clock, buffered, .. } = self;
         ensure!(dir.is_dir(), "{} is not a directory; make it first", dir.display());
+        [&dir, &journals].into_iter().try_for_each(|dir| crate::process::check_owners(dir))?;
         let stop = Arc::new(AtomicBool::new(false));
         let stopper = stop.clone();
         thread::spawn(move || {

@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 pub use cluster::Cluster;
 pub use directory::{is_running, shut_down};
 pub use plan::{Network, Node, Plan};
-pub use trust::{check_guarded, check_owners, pin_directory};
+pub use trust::{check_guarded, check_owners, check_private, pin_directory};
 
 /// How long anything may take before the harness gives up. Generous, for small and busy machines.
 pub const PATIENCE: Duration = Duration::from_secs(120);

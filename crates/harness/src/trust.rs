@@ -55,7 +55,7 @@ pub fn check_guarded(path: &Path) -> Result<()> {
 }
 
 /// Also fails if others may write in the directory itself.
-pub(crate) fn check_private(path: &Path) -> Result<()> {
+pub fn check_private(path: &Path) -> Result<()> {
     check_modes(path, path.canonicalize().ok())
 }
 

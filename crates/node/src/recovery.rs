@@ -28,6 +28,8 @@ use crate::{BACKUPS, RECORDS, VOTER, identity};
 const NEW_VOTER: &str = "voter.new";
 const OLD_VOTER: &str = "voter.before-recovery";
 const FETCHED: &str = "backup.fetched";
+/// What a recovery opens by path in the node's directory, and so must be nobody else's.
+pub const TRUSTED_ENTRIES: [&str; 5] = [VOTER, NEW_VOTER, BACKUPS, RECORDS, FETCHED];
 
 /// Why there will be no recovery. The node's directory is as it was.
 #[derive(Debug, thiserror::Error)]

@@ -73,8 +73,12 @@ impl Recorder {
     fn open_with(&mut self, call: Call, name: &str, flags: OFlags) -> Result<Option<Opened>> {
         let mut opened = None;
         self.on_names(call, |dir| {
-            let file =
-                File::from(rustix::fs::openat(dir, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?);
+            let file = File::from(rustix::fs::openat(
+                dir,
+                name,
+                flags | OFlags::CLOEXEC | OFlags::NOFOLLOW,
+                Mode::RUSR | Mode::WUSR,
+            )?);
             let quickly = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
             let id = rustix::fs::statx(&file, "", quickly, StatxFlags::INO)?.stx_ino;
             opened = Some(Opened { id, file });

@@ -36,7 +36,7 @@ pub struct Recover {
 
 impl Recover {
     pub fn run(self) -> Result<()> {
-        process::check_directory(&self.dir)?;
+        process::check_entries(&self.dir, &node::recovery::TRUSTED_ENTRIES)?;
         process::block_on(async {
             let (host, link) = (Host::real(), self.admin.link()?);
             let recovery = Recovery::plan(&host, &self.dir, self.from.as_deref(), &link).await?;

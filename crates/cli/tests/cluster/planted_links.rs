@@ -79,6 +79,39 @@ async fn as_root_a_node_opens_nothing_that_another_user_has_put_in_its_directory
 }
 
 #[test]
+fn as_root_recover_uses_nothing_that_another_user_can_plant() {
+    let cluster = launch(Plan::servers(4));
+    let dir = cluster.dir().join("node");
+    fs::create_dir(&dir).unwrap();
+    let refuses = |reason| assert_refused(command(&cluster, "recover --yes --dir").arg(&dir), 1, reason);
+    for name in ["backup.fetched", "backups", "voter", "voter.new", "records"] {
+        symlink("elsewhere", dir.join(name)).unwrap();
+        lchown(dir.join(name), OTHER_USER, None).unwrap();
+        refuses("another user");
+        fs::remove_file(dir.join(name)).unwrap();
+    }
+    fs::set_permissions(&dir, Permissions::from_mode(0o1777)).unwrap();
+    refuses("by other users");
+}
+
+#[test]
+fn as_root_no_load_is_written_through_another_users_link() {
+    let cluster = launch(Plan::servers(4));
+    let place = |name: &str| cluster.dir().join(name);
+    fs::create_dir(place("private")).unwrap();
+    for (link, target) in [("file", "private/file"), ("folder", "private")] {
+        symlink(target, place(link)).unwrap();
+        lchown(place(link), OTHER_USER, None).unwrap();
+    }
+    let bench = "bench checkpoint --ranks 1 --slab 4096 --keep --path /file --mounts";
+    assert_refused(command(&cluster, bench).arg(cluster.dir()), 1, "symbolic links");
+    assert_refused(command(&cluster, bench).arg(place("folder")), 1, "another user");
+    let mut soak = command(&cluster, "soak record --for 1s --journals");
+    assert_refused(soak.arg(place("folder")).arg(cluster.dir()), 1, "another user");
+    assert!(fs::read_dir(place("private")).unwrap().next().is_none());
+}
+
+#[test]
 fn a_node_makes_nothing_that_others_may_change_whatever_its_umask() {
     let cluster = launch(Plan::servers(4));
     cluster.kill(Node::Store(0)).unwrap();
