@@ -33,6 +33,7 @@ const RUNNING: &str = "running\n";
 /// The same on every architecture.
 const SYS_REMOVEXATTRAT: libc::c_long = 466;
 
+const USUAL_PATH: usize = 256;
 const LONGEST_PATH: usize = libc::PATH_MAX as usize;
 
 /// A system call that a thread is asleep in.
@@ -276,9 +277,11 @@ fn names(path: &Path) -> impl Iterator<Item = Vec<u8>> {
 }
 
 fn read_path(thread: Thread, address: u64) -> Option<PathBuf> {
-    let mut bytes = [0; LONGEST_PATH];
-    let length = File::open(format!("/proc/{}/mem", thread.0)).ok()?.read_at(&mut bytes, address).ok()?;
-    Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..length]).ok()?.to_bytes()).into())
+    let (memory, mut bytes) = (File::open(format!("/proc/{}/mem", thread.0)).ok()?, [0; LONGEST_PATH]);
+    [USUAL_PATH, LONGEST_PATH].into_iter().find_map(|room| {
+        let length = memory.read_at(&mut bytes[..room], address).ok()?;
+        Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..length]).ok()?.to_bytes()).into())
+    })
 }
 
 /// Whether the kernel names every caller to the mount, and the mount may trace them all.

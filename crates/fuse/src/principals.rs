@@ -14,7 +14,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::{AsRawFd, RawFd};
 
 use client::Principals;
@@ -32,6 +32,8 @@ pub(crate) const ASK_OPENER: u32 = 2 << 30 | 4 << 16 | (b'S' as u32) << 8 | 0x52
 
 /// A caller with more ancestors than this may be working for anyone.
 const ANCESTORS_MAX: usize = 256;
+/// This much of a process's `status` has its parent and its uids, however long its name is.
+const STATUS_HEAD: usize = 320;
 /// How many of each process's descriptors are looked at, lowest first. Inherited ones have low numbers.
 const DESCRIPTORS_MAX: usize = 1024;
 
@@ -103,14 +105,18 @@ struct Process {
 }
 
 impl Process {
+    #[allow(unsafe_code, reason = "a library's process id cannot be zero, as a session's can")]
     fn read(id: Thread) -> Option<Self> {
-        let status = id.status().ok()?;
+        let mut status = [0; STATUS_HEAD];
+        let length = fs::File::open(format!("/proc/{}/status", id.0)).ok()?.read(&mut status).ok()?;
+        let status = String::from_utf8_lossy(&status[..length]);
         let numbers = |field: &str| {
             let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap_or_default();
             line.split_whitespace().filter_map(|number| number.parse().ok())
         };
-        let (parent, session) = (numbers("PPid:").next()?, numbers("NSsid:").next().unwrap_or(0));
-        Some(Self { id, uids: numbers("Uid:").collect(), parent, session })
+        // SAFETY: no memory is involved.
+        let session = unsafe { libc::getsid(id.0.try_into().ok()?) }.try_into().ok()?;
+        Some(Self { id, uids: numbers("Uid:").collect(), parent: numbers("PPid:").next()?, session })
     }
 }
 
