@@ -271,16 +271,24 @@ fn rename_beside_stuck_writes(mount_script: &str, bystander: u32) -> Vec<i32> {
     let others =
         Vec::from_iter(servers(&cluster).filter(|&server| !voters.contains(&cluster.address(server))));
     others.iter().for_each(|&server| cluster.pause(server).unwrap());
+    let last_success = std::sync::Mutex::new(Instant::now());
     let (has_waited, errors) = thread::scope(|scope| {
         let publisher = scope.spawn(|| {
             let publish = |(name, file): (String, &File)| {
                 file.write_all_at(b"more", 5).unwrap();
-                errno(fs::rename(from.join(&name), to.join(&name)))
+                let renamed = fs::rename(from.join(&name), to.join(&name));
+                errno(renamed.inspect(|()| *last_success.lock().unwrap() = Instant::now()))
             };
             Vec::from_iter((0..FILES).map(|file| file.to_string()).zip(&files).filter_map(publish))
         });
         let (mut has_waited, began) = (false, Instant::now());
-        while !has_waited && !publisher.is_finished() && began.elapsed() < Duration::from_secs(120) {
+        // The bystander's next rename after a stuck one began has had its 10 s by then.
+        let is_long_stuck = || last_success.lock().unwrap().elapsed() > Duration::from_secs(20);
+        while !has_waited
+            && !publisher.is_finished()
+            && !is_long_stuck()
+            && began.elapsed() < Duration::from_secs(120)
+        {
             let (paths, (done, outcome)) = ([&here, &there].map(|it| it.join("unrelated")), mpsc::channel());
             let rename = move || fs::rename(&paths[0], &paths[1]);
             scope.spawn(move || {
