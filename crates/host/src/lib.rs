@@ -8,6 +8,7 @@ mod latch;
 mod real;
 mod resolver;
 mod ring;
+mod stopwatch;
 mod task;
 mod window;
 
@@ -22,6 +23,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
 pub use latch::Latch;
+pub use stopwatch::Stopwatch;
 pub use task::Task;
 
 /// A job that takes more periods than this is waited for in the usual way, because its disk may hang.

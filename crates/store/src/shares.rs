@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use host::Stopwatch;
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
 use protocol::users::{Limit, LimitHit, UserLoad};
@@ -252,9 +253,9 @@ impl Share {
     async fn run_charged<T>(&self, request: impl Future<Output = T>) -> T {
         let (mut request, mut overhead) = (pin!(request), REQUEST_OVERHEAD);
         poll_fn(|context| {
-            let began = Instant::now();
+            let stopwatch = Stopwatch::start();
             let progress = request.as_mut().poll(context);
-            self.charge(began.elapsed() + std::mem::take(&mut overhead));
+            self.charge(stopwatch.own_time(LONG_STEP) + std::mem::take(&mut overhead));
             progress
         })
         .await
