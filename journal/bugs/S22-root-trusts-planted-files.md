@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-By reading, as a variant of [S2](S2-root-follows-planted-links.md), and then in the tests below. A node's directory may be sticky and open to all. A link there named `backup.fetched` had `recover` overwrite the file
+By reading, as a variant of [S2](S2-root-follows-planted-links.md). A node's directory may be sticky and open to all. A link there named `backup.fetched` would have had `recover` overwrite the file
 that it led to, and a user's own `backups` folder would have been offered as a copy of the metadata. `bench checkpoint --mounts` and `soak record` wrote through a link that had the name of their file.
 
 ## Cause

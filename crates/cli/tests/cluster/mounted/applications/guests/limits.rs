@@ -627,13 +627,15 @@ async fn so_do_lookups_that_list_unwritten_ranges() {
     // An answer with blocks in it waits for room.
     let stripe = user.header(0, |_| {}).stripe;
     let seat = stripe.code.seats().find(|&seat| stripe.sealed_len(seat) > 0).unwrap();
-    User::new(&site, ATTACKER, "pile", Right::Write).pile(seat, [0].into_iter()).await;
+    User::new(&site, ATTACKER, "pile", Right::Write).pile(seat, std::iter::repeat_n(0, 100)).await;
     let generation = user.pass.capability.terms.generation;
     let unwritten = |end| Fact::Unwritten(protocol::Unwritten { generation, start: 0, end });
-    let facts = Announce((100..4000).map(|end| (user.group.at(), user.id(), unwritten(end))).collect());
+    let facts = Vec::from_iter((100..16_100).map(|end| (user.group.at(), user.id(), unwritten(end))));
     let client = connect(&site.cluster, &Host::real()).await;
-    client.servers().ask(&user.group, seat, facts, Bytes::new()).await.unwrap();
-    assert_eq!(user.call(seat, lookup(&user, 0..10), Bytes::new()).await.unwrap().unwritten.len(), 3900);
+    for facts in facts.chunks(MAX_ITEMS) {
+        client.servers().ask(&user.group, seat, Announce(facts.to_vec()), Bytes::new()).await.unwrap();
+    }
+    assert_eq!(user.call(seat, lookup(&user, 0..10), Bytes::new()).await.unwrap().unwritten.len(), 16_000);
     assert_lookups_take_bounded_memory(&site, &user, seat).await;
 }
 
