@@ -1,6 +1,6 @@
 # O21: servers that are forced out while they run serve old bytes behind a partition
 
-Status: open, no fix possible
+Status: partly fixed
 
 ## How it showed
 
@@ -9,19 +9,43 @@ The two also acknowledged its writes, which the group never gets.
 
 ## Cause
 
-To the two and their client, this looks exactly like the loss of one server while the metadata service is down. Reads and writes are promised to go on through that, for however long.
+A replacement is fenced until too few members are left in the old epoch to serve a read. Force counts the removed servers as having left, on the operator's word. Whether the members behind
+a partition can go on depends only on how many they are:
+
+| code | too few for anything | serve the bytes that they hold, and sizes | can decode | also acknowledge writes |
+|---|---|---|---|---|
+| 1+2 | 1 | | 2 | 2 |
+| 2+2 | 2 | | 3 | 3 |
+| 8+2 | 2 | 3 to 7 | 8 | 9 |
+| 16+4 | 4 | 5 to 15 | 16 | 17 |
 
 ## Fix
 
-None that keeps that promise, which a cluster of four needs whenever two of its servers are down. They would have to stop whenever they can reach neither the service nor
-the third member. That could be built, as a lease that force waits out, and was not: it would stop jobs that did nothing wrong, to guard against an operator's false word. So force rests on the operator's word that the servers are off.
-The command refuses a server that sends heartbeats or that it can reach itself. Any contact with the service or with another member ends the old epoch, and so does waking from a pause.
+No promise needs the middle column. So a server that has had no answer from the service for 5 s serves a lookup or a size only if k members have said, within 2 s, that they are in
+its epoch (`store/src/chores/isolation.rs`). Force waits out the first time, and a replacement the second. Any stale read quorum includes a server that was forced out, because the fence leaves too few others.
+Like read leases, this needs clocks that run at about the same rate.
+
+As before, the command refuses a server that sends heartbeats or that it can reach itself. Any contact with the service or with another member ends the old epoch, and so does waking from a pause.
+
+## What is left
+
+The last two columns: at least k members of one group, and a read quorum, are cut off together with a client. No fix is possible there that keeps the other promises. Call those members the island, and take three histories:
+
+1. The other members are down, and the service has lost most of its voters. The island must serve for as long as that lasts: SEMANTICS.md promises that healed data can be read with m members down, and
+   that open files go on without the service. At 1+2 that is one server down, which is P11.
+2. The island's servers are destroyed, and the operator forces them out. The group must go on, since force is the way out of every dead end. At 1+2 that is how the last copy is served.
+3. The island is cut off, and the operator forces it out.
+
+The island and its client receive the same messages in 3 as in 1, so they serve. Everyone else receives the same in 3 as in 2, so they accept the command and then a write. A read on the island after that write is stale.
+
+So force cannot refuse just these cases until the servers are proved to have stopped: a destroyed server proves nothing, and that gives up 2. Nor can just such an island need a lease from the service, or from
+half of its voters: that gives up 1, and stops jobs for a fault, to guard against a false word. Only something outside the cluster can tell 2 from 3, such as a switch for the servers' power.
 
 ## Test
 
-`known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition` in `crates/sim/src/removals.rs`.
+`fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partition` and `known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition` in `crates/sim/src/removals.rs`.
 `drain_and_remove_refuse_with_the_reason` in `crates/cli/tests/cluster/admin/resizing.rs` sees the command refuse a server that it can reach.
 
 ## Cost
 
-None.
+While the service is down, a member that is being read asks its peers a question every 2 s, and reads wait for that. A group with fewer than k members up then serves no reads, where it could have served some ranges.

@@ -310,6 +310,36 @@ fn servers_that_are_forced_out_while_they_are_paused_serve_no_old_read_when_they
     });
 }
 
+/// Each of these is a read quorum, and none could decode the file.
+#[test]
+fn fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partition() {
+    for (code, servers, cut_off) in [("4+2", 9, 3), ("8+2", 13, 3), ("8+2", 14, 4)] {
+        let plan = |dice: &Dice| Plan { unit: 16, chunk: 256, ..plan(code, servers)(dice) };
+        passes(2, plan, async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let reading = [cluster.world.node("reader")];
+            let mut reader = workload.worker_on(cluster, &reading[0]).await;
+            reader.create("a", false).await.expect("all is well");
+            let castaways =
+                join_all(all[..cut_off].iter().map(async |node| row(cluster, node).await.id)).await;
+            let island = [&all[..cut_off], &reading].concat();
+            let others = [cluster.with_role(Role::Meta)[0].node.clone(), cluster.world.node("admin")];
+            let mainland = [&all[cut_off..], &others].concat();
+            set_paths(cluster, false, &island, &mainland);
+            sleep(SECOND * 60).await;
+            for server in castaways {
+                assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
+            }
+            sleep(SECOND * 60).await;
+            worker.write(0, cluster.plan.span).await.expect("the group has new members");
+            // Some of these units are on the island.
+            join_all((0..8).map(|unit| reader.read(unit * 16, 16))).await;
+            set_paths(cluster, true, &island, &mainland);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 #[should_panic(expected = "O21: servers that were forced out serve old bytes behind a partition")]
 fn known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition() {

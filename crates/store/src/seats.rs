@@ -94,6 +94,8 @@ pub(crate) struct Term {
     pub(crate) unfenced: protocol::Seats,
     /// The peers that did not answer when they were last followed.
     pub(crate) silent: protocol::Seats,
+    /// See [`Server::check_company`].
+    pub(crate) has_company_until: Option<Instant>,
     /// By seat: the last entry of the log that the peer may lack.
     pub(crate) news: Vec<watch::Sender<Cursor>>,
     /// By seat: the last of those that is a record. Facts are left out, since a busy group always has new ones.
@@ -414,6 +416,7 @@ impl Server {
             witnesses: BTreeMap::new(),
             unfenced: group.forced_vacancies(),
             silent: protocol::Seats::default(),
+            has_company_until: None,
             news: group.code.seats().map(|_| watch::Sender::new(head)).collect(),
             owed: vec![head; group.code.n()],
             collected: vec![Cursor::default(); group.code.n()],

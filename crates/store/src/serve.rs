@@ -323,6 +323,7 @@ impl Server {
         if lookup.range.is_empty() || lookup.range.end > MAX_CHUNK || lookup.chunk > MAX_FILE_SIZE {
             return Err(Refusal::Invalid("no chunk has that range".into()));
         }
+        self.check_company(lookup.at).await?;
         let began = Instant::now();
         if lookup.floor.is_none() {
             share.note_active();
@@ -410,8 +411,13 @@ impl Server {
 
     async fn measure(&self, share: &Share, Measure { file, groups }: Measure) -> Vec<Answer<Extent>> {
         let mut room = SizeBudget::new(self.config.tuning.pile_limit);
+        let mut checked = Vec::from_iter(groups.iter().copied().map(Ok));
+        if !self.has_word_from_service() {
+            checked =
+                join_all(groups.iter().map(async |&at| self.check_company(at).await.map(|()| at))).await;
+        }
         let listed = share.list(|| {
-            let seen = Vec::from_iter(groups.into_iter().map(|at| self.extent(at, file, &mut room)));
+            let seen = Vec::from_iter(checked.into_iter().map(|at| self.extent(at?, file, &mut room)));
             let beyond = seen.iter().flatten().flat_map(|seen| &seen.value).map(|extent| extent.beyond.len());
             // Each group's answer takes memory too.
             let records = beyond.sum::<usize>() + 4 * seen.len();

@@ -57,6 +57,8 @@ pub(crate) struct Server {
     pub(crate) unreclaimed: Notify,
     /// When it last found that it had not been paused.
     pub(crate) awake: watch::Sender<Instant>,
+    /// When it sent the last heartbeat whose orders it has obeyed.
+    pub(crate) answered: Mutex<Option<Instant>>,
 }
 
 impl Server {
@@ -86,6 +88,7 @@ impl Server {
             untidy: Notify::new(),
             unreclaimed: Notify::new(),
             awake: watch::Sender::new(Instant::now()),
+            answered: Mutex::default(),
             config,
         })
     }

@@ -139,6 +139,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
             sleep(RETRY).await;
         }
         let (shown, peer_stamps) = (heartbeat.seen, heartbeat.peer_stamps.clone());
+        let asked = tokio::time::Instant::now();
         let reply = server.config.meta.call(heartbeat).await;
         if let Ok(Some(orders)) = &reply {
             roll_call = orders.roll_call;
@@ -155,6 +156,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
                         Some((testament.id, book::keep_testament(&mut server.vault.lock(), &testament)));
                 }
                 obey(server, orders).await?;
+                *server.answered.lock() = Some(asked);
                 for member in server.seats.lock().members_mut() {
                     member.peer_stamps.retain(|stamp| !peer_stamps.contains(stamp));
                 }

@@ -7,6 +7,7 @@ mod free;
 mod heal;
 mod heartbeat;
 mod intents;
+mod isolation;
 mod reclaim;
 mod scrub;
 mod settle;
