@@ -21,12 +21,23 @@ Each kind of row that no fragment pays for:
 | The mark or header of a record that others have stored | Put off: the member reads its peers' logs again when it has room. Otherwise one full server was killed by the writes that went around it. |
 | Cuts that lengthen a file | Refused before they are committed. |
 | A file's first cut, or one beyond its last, which leaves rows in all its groups | If it frees little or nothing, as `O_TRUNC` of an empty file does, at most 25 a second on a nearly full server, and refused once they have taken what half of its ballast would hold. Deleting the file, or shortening a large one, still works. |
-| Floors, settled epochs, tombstones; a voter's holds and answers | Taken. There is at most one for each chunk, file, or open file of a mount. |
+| Settled epochs, after a client has died | Refused once they have taken a quarter of that. Its locks then wait until there is room, or their files are deleted. |
+| A voter's holds | A client that has 64 files open is refused more, once the voters are down to five eighths of their reserve. |
+| The cuts and records that a successor inherits | Put off. A server with no free room is given no seat to even out the load. |
+| Floors, tombstones; a voter's answers | Taken. There is at most one for each chunk, file, or request under way. |
 
 The ballast is spent in steps of 64 KiB and refilled after each checkpoint, and its last MiB is for the log alone. A vault with no room for its first checkpoint opens without it, commits deletes on that last
 ballast, and punches out the freed fragments before it checkpoints (`vault/src/starved.rs`).
 
 At first only a file's first cut was held back. Shortening 600 files that had been cut before then stopped the servers, and they did not come back.
+
+With only half of the reserve left, that still stopped nodes, for several reasons:
+
+- The refusal rested on a heartbeat that was a second old. Beside a full server, each such truncate now has the servers report afresh.
+- A row log gets shorter only by being copied, and with less room than that takes it could only grow. The ballast now holds room for that copy, however large the tables. A copy is begun early if that room is about to go,
+  and is given up if a checkpoint needs it.
+- Fragments took the room that the voter on the same disk needed for its own row log. They now leave half of it, beside the ballast.
+- Seats were moved onto full servers, which then inherited every cut of the group.
 
 ## What is left
 
@@ -34,15 +45,16 @@ None of these loses data or gives a wrong answer.
 
 - **Shortening very many small files is refused in the end.** A cut must be in all of its file's groups, or a late write could land, and so it takes more room than such a file frees. Taking them all was tried, and is what
   wedged the cluster. To promise them room, every file would have to reserve its rows in all its groups when it is made. That was not built.
-  The refusal also waits for a heartbeat. With a reserve of 512 KiB, and none of the room that the row logs may yet take, the cuts of two seconds were enough to stop the nodes.
-- **Holds, locks and settled epochs are never refused.** They are bounded by the files that are open, and not by the room. With a reserve of 512 KiB, a client that locked 2,500 files on full servers and then died stopped
-  every node. At the usual 256 MiB, that would be about a million files. Refusing them would refuse reads, because a reader opens and may lock; and a dead client's locks cannot pass on without their settled epochs.
+  A voter's rows for a file's truncates are never refused, so on a full metadata node they too can use up the reserve. Refusing them, and refusing cuts
+  whenever a server's ballast was spent, was built and taken out: a single `O_TRUNC` then failed beside a full disk (seed 770009).
 - **A commit needs a block from somewhere.** If another program takes every block the moment that it is free, for long enough to outlast the ballast, the node waits until that program's files are removed.
+  A log that is reused in place would not be enough, since the index and the row log need new blocks too. Giving all three room of their own was not built.
 
 ## Test
 
-`node/tests/service/full_disks.rs`, and the last four tests of `vault/tests/vault/space.rs`. Three of them, `known_bug_e4_…`, show what is left.
+`node/tests/service/full_disks.rs`, and the last four tests of `vault/tests/vault/space.rs`. Two of them, `known_bug_e4_…`, show what is left.
 
 ## Cost
 
 `fallocate` fails with `ENOSPC` on full servers, and so in the end does shortening many small files, even if only one of their servers is full. A full server may stay "catching up" until it has room or its seats have moved. Each vault holds 1 MiB more of ballast.
+It also holds room for a copy of its tables, which mostly replaces room that it already kept free. On full voters an `open` can fail with `ENOSPC`, and on full servers a dead client's locks can wait.

@@ -169,7 +169,7 @@ impl Seat {
             Body::PreVote(request) => self.attest(self.raft.pre_vote(request)).await,
             Body::Vote(request) => self.vote(request).await,
             Body::TakeOver(request) => reply(self.raft.handle_transfer_leader(request).await),
-            Body::Headroom => Ok(wire::encode(&self.vault.headroom().for_rows())),
+            Body::Headroom => Ok(wire::encode(&crate::space::room(&self.vault))),
             Body::Page(page) => reply(self.stage.receive(page).await),
             Body::Install { transfer, pages, vote, meta } => {
                 self.check_leader(vote)?;

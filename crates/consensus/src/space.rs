@@ -27,21 +27,27 @@ const LOG_SHARE: u64 = 16;
 const ENTRY_BYTES: u64 = 64;
 
 impl Tenure {
-    /// For each voter that answers, how many more bytes of its disk the tables may take: at least, and at most.
-    pub async fn headroom(&self) -> Vec<(Voter, (u64, u64))> {
+    /// For each voter that answers, how many more bytes of its disk the tables may take: at least, and at most. The pairs are
+    /// for rows that may be refused, and for passing ones.
+    pub async fn headroom(&self) -> Vec<(Voter, [(u64, u64); 2])> {
         let answers = |member: &Member| member.votes && member.silence.is_some_and(|it| it < ANSWER_TIMEOUT);
         let ask = async |member: Member| {
             if member.leads {
-                return Some((member.node, self.vault().headroom().for_rows()));
+                return Some((member.node, room(self.vault())));
             }
             let peer = self.network().peer(member.id, &member.node.address);
-            let room = peer.ask(Body::Headroom, ANSWER_TIMEOUT, |_: &(u64, u64)| true).await;
+            let room = peer.ask(Body::Headroom, ANSWER_TIMEOUT, |_: &[(u64, u64); 2]| true).await;
             let room =
                 room.inspect_err(|error| tracing::debug!(voter = %member.id, %error, "no word of its room"));
             Some((member.node, room.ok()?))
         };
         join_all(self.members().into_iter().filter(answers).map(ask)).await.into_iter().flatten().collect()
     }
+}
+
+pub(crate) fn room(vault: &Vault) -> [(u64, u64); 2] {
+    let headroom = vault.headroom();
+    [headroom.for_rows(), headroom.for_passing_rows()]
 }
 
 /// The log is usually bounded by its number of entries. But 20,000 extended attributes are more than a gigabyte, which

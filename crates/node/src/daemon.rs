@@ -57,6 +57,10 @@ impl Daemon {
         let link = link(host, &config, &home);
         let domain = domain.unwrap_or_else(|| host_of(&config.advertise));
         let (refusals, refused) = watch::channel(None);
+        // Fragments must leave the room that the voter's tables may yet take.
+        let (mut config, claim) = (config, Arc::default());
+        config.tuning.voter.vault.claim = Some(vault::Claim::Made(Arc::clone(&claim)));
+        config.tuning.store.vault.claim = Some(vault::Claim::Honoured(claim));
         let store = store::Config {
             dir: config.dir.join(RECORDS),
             server: home.identity().server,

@@ -466,7 +466,7 @@ impl Server {
                 {
                     return Ok(Err(refusal));
                 }
-                if fact == Fact::Spilled && !book.has_room_to_spill(file, Growth::Refusable)? {
+                if !book.has_room_to_note(file, fact, Growth::Refusable)? {
                     return Ok(Err(Refusal::Full));
                 }
                 // Any user can have files extended over failed writes, so those rows must not take the room to delete.

@@ -104,6 +104,10 @@ fn checkpoint(shared: &Shared, row_log: &mut RowLog, overlay: &Overlay, boundary
     }
     shared.progress.raise();
     shared.sweep_due.raise();
-    shared.trim_ballast();
+    if row_log.is_rewriting() {
+        shared.directory.measure();
+    } else {
+        shared.trim_ballast();
+    }
     Ok(())
 }

@@ -23,6 +23,8 @@ pub(crate) const INDEX_SUSPECT: &str = "index.suspect";
 
 /// How much ballast a write that finds no room spends at first. Each further attempt spends twice as much.
 const BALLAST_STEP: u64 = 64 << 10;
+/// How much of it is laid by one write.
+const BALLAST_WRITE: u64 = 16 << 20;
 
 pub(crate) struct Directory {
     /// Holds the lock, until it is released.
@@ -144,7 +146,12 @@ impl Directory {
 
     /// The room that a checkpoint can have: what is free, and most of the ballast.
     pub(crate) fn room(&self) -> u64 {
-        self.space().free + self.ballast_bytes.load(Ordering::Relaxed).saturating_sub(self.log_ballast())
+        self.space().free + self.spare_ballast()
+    }
+
+    /// The ballast that is not kept for the log.
+    pub(crate) fn spare_ballast(&self) -> u64 {
+        self.ballast_bytes.load(Ordering::Relaxed).saturating_sub(self.log_ballast())
     }
 
     pub(crate) fn ballast_held(&self) -> u64 {
@@ -180,7 +187,7 @@ impl Directory {
     }
 
     /// Returns whether there was any to spend.
-    fn spend_ballast(&self, bytes: u64, kept: u64) -> Result<bool> {
+    pub(crate) fn spend_ballast(&self, bytes: u64, kept: u64) -> Result<bool> {
         let _changing = self.ballast.lock();
         let file = self.disk()?.open(BALLAST, Access::Cached)?;
         let held = file.length()?;
@@ -205,7 +212,10 @@ impl Directory {
         if held > 2 * length {
             file.set_length(length)?;
         } else if added > 0 {
-            file.write_at(held, &vec![0; added as usize])?;
+            let zeros = vec![0; added.min(BALLAST_WRITE) as usize];
+            for done in (0..added).step_by(zeros.len()) {
+                file.write_at(held + done, &zeros[..zeros.len().min((added - done) as usize)])?;
+            }
             // Otherwise a power cut could leave its length, but none of its blocks.
             file.sync()?;
             self.measure();

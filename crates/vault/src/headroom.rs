@@ -14,12 +14,23 @@
 //! | rows that the owner refuses last of all | five eighths of it, and then they have grown by what half of the ballast would hold |
 //! | all other changes | nothing, and then the ballast is spent |
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::state::{Shared, State};
 
 /// About what a byte of rows takes in all: two in the index, whose pages are seldom full, and up to three in the row log.
 pub(crate) const ROW_FACTOR: u64 = 5;
+
+/// Half of the room that one vault's row log may yet take, for another vault on the same file system to leave alone.
+/// The reserve covers the rest, and on a disk that is short of room the log is rewritten early.
+#[derive(Clone, Debug)]
+pub enum Claim {
+    /// This vault keeps the figure up to date.
+    Made(Arc<AtomicU64>),
+    /// This vault leaves that much free.
+    Honoured(Arc<AtomicU64>),
+}
 
 /// Rows that an owner can do without while its disk is full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +39,8 @@ pub enum Growth {
     Refusable,
     /// They record what has happened elsewhere, and can be fetched again later.
     Owed,
+    /// Somebody waits for them, and they come in great numbers. They get a quarter of what [`Growth::Last`] gets.
+    Awaited,
     /// Users are promised them even on a full disk, but they free nothing. Their growth is counted from when the
     /// disk was first found short, so the owner must keep asking.
     Last,
@@ -37,18 +50,16 @@ impl Growth {
     pub(crate) fn fits(self, shared: &Shared, state: &State) -> bool {
         // A burst of rows takes no room until it is committed and indexed, and by then it is too late to refuse.
         let room = Headroom::of(shared, state);
-        let has_room_for_owed = room.free > room.reserve / 8 * 5 + room.pending;
+        let has_room_for_owed = room.above_owed() > room.pending;
         match self {
             Self::Refusable => has_room_for_owed && shared.usage(state).free > 0,
             Self::Owed => has_room_for_owed,
-            Self::Last if has_room_for_owed => {
-                shared.rows_when_short.store(u64::MAX, Ordering::Relaxed);
-                true
+            // The few rows that are always on their way must not count against a small ballast.
+            Self::Awaited => {
+                has_room_for_owed
+                    || room.overdraft > room.overdrawn * 3 + room.pending.saturating_sub(room.reserve / 16)
             }
-            Self::Last => {
-                let before = shared.rows_when_short.fetch_min(room.rows, Ordering::Relaxed).min(room.rows);
-                (room.rows - before) * ROW_FACTOR <= shared.checkpoint_ballast(state) / 2
-            }
+            Self::Last => has_room_for_owed || room.overdrawn <= shared.checkpoint_ballast(state) / 2,
         }
     }
 }
@@ -65,26 +76,56 @@ pub struct Headroom {
     /// The rows in the index, and those that it once had room for and no longer has.
     rows: u64,
     deleted_rows: u64,
+    /// What is left of the allowance of [`Growth::Last`], as far as the disk still has that beside the room for deletes.
+    overdraft: u64,
+    /// What it has taken so far.
+    overdrawn: u64,
 }
 
 impl Headroom {
     pub(crate) fn of(shared: &Shared, state: &State) -> Self {
         let (space, summary) = (shared.directory.space(), &state.index.summary);
         let unindexed = state.live.bytes() + state.frozen.as_ref().map_or(0, |frozen| frozen.bytes());
-        Self {
+        let mut room = Self {
             reserve: shared.options.reserve_bytes.min(space.total / 8),
             free: space.free.saturating_sub(shared.row_log_reserve(state)),
             pending: unindexed * ROW_FACTOR,
             rows: summary.row_bytes,
             deleted_rows: summary.peak_row_bytes.saturating_sub(summary.row_bytes),
+            overdraft: 0,
+            overdrawn: 0,
+        };
+        if room.above_owed() > room.pending {
+            shared.rows_when_short.store(u64::MAX, Ordering::Relaxed);
+        } else {
+            shared.rows_when_short.fetch_min(room.rows, Ordering::Relaxed);
         }
+        let grown = room.rows.saturating_sub(shared.rows_when_short.load(Ordering::Relaxed));
+        let ballast = shared.checkpoint_ballast(state);
+        let spare = shared.directory.room().saturating_sub(ballast / 2 + shared.draft_ballast(state));
+        room.overdrawn = grown * ROW_FACTOR;
+        room.overdraft = (ballast / 2).saturating_sub(room.overdrawn).min(spare);
+        room
+    }
+
+    fn above_owed(&self) -> u64 {
+        self.free.saturating_sub(self.reserve / 8 * 5)
+    }
+
+    /// Like [`Self::for_rows`], for rows that are kept only for a while, such as those of open files.
+    pub fn for_passing_rows(&self) -> (u64, u64) {
+        self.less_pending(self.above_owed() + self.overdraft / 4)
+    }
+
+    fn less_pending(&self, most: u64) -> (u64, u64) {
+        (most.saturating_sub(self.pending), most)
     }
 
     /// How much of the disk new rows may take: at least and at most, depending on what the next checkpoint takes.
     pub fn for_rows(&self) -> (u64, u64) {
         let above = |quarters: u64| self.free.saturating_sub(self.reserve / 4 * quarters);
         let most = above(3).max(above(2).min(self.deleted_rows));
-        (most.saturating_sub(self.pending), most)
+        self.less_pending(most)
     }
 
     /// Whether `bytes` of rows can be staged, and then copied over the present tables.

@@ -61,7 +61,7 @@ use host::{Host, Task};
 pub use batch::{Blob, Lsn};
 pub use error::Error;
 pub use format::DISK_VERSION;
-pub use headroom::{Growth, Headroom};
+pub use headroom::{Claim, Growth, Headroom};
 pub use key::Key;
 pub use options::Options;
 pub use raw::Frozen;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::headroom::Claim;
+
 const MIB: u64 = 1 << 20;
 
 /// How a vault is tuned.
@@ -11,8 +13,10 @@ pub struct Options {
     pub capacity: Option<u64>,
     /// Room on the file system that blobs may not take, up to an eighth of its size.
     pub reserve_bytes: u64,
-    /// The most room to hold in a file, against others who may fill the file system.
+    /// The most room to hold in a file, against others who may fill the file system. Room for a copy of the tables comes on top.
     pub ballast_bytes: u64,
+    /// Shared with another vault on the same file system, if there is one.
+    pub claim: Option<Claim>,
     /// The length at which a segment of the log ends.
     pub segment_bytes: u64,
     /// The length at which a batch takes no more guards.
@@ -40,6 +44,7 @@ impl Default for Options {
             capacity: None,
             reserve_bytes: 256 * MIB,
             ballast_bytes: 16 * MIB,
+            claim: None,
             segment_bytes: 64 * MIB,
             batch_bytes: 16 * MIB,
             runway_bytes: 256 << 10,

@@ -17,6 +17,7 @@ use crate::blocks::BLOCK_BYTES;
 use crate::directory::Directory;
 use crate::error::{Error, Result};
 use crate::frames::FrameFile;
+use crate::headroom::ROW_FACTOR;
 use crate::index::Snapshot;
 use crate::options::Options;
 use crate::overlay::Overlay;
@@ -57,8 +58,13 @@ fn corrupt(problem: &str) -> Error {
 }
 
 /// The room that the file may yet take, as it grows and is rewritten, if it is `length` bytes long now.
-pub(crate) fn room_needed(row_bytes: u64, length: u64) -> u64 {
-    ((GROWTH_MAX + 1) * row_bytes).saturating_sub(length).max(row_bytes)
+pub(crate) fn room_needed(row_bytes: u64, length: u64, options: &Options) -> u64 {
+    (GROWTH_MAX * row_bytes).saturating_sub(length) + draft_bytes(row_bytes, options)
+}
+
+/// About how long the file is after a rewrite. Each row has its lengths, and each piece its padding and its parity.
+pub(crate) fn draft_bytes(row_bytes: u64, options: &Options) -> u64 {
+    row_bytes + row_bytes / 16 + row_bytes / options.overlay_bytes.max(BLOCK_BYTES) * 2 * BLOCK_BYTES
 }
 
 /// The file as it is found at opening. Nothing is written to it until it becomes a [`RowLog`].
@@ -180,6 +186,9 @@ impl RowLog {
         let mut frame = checkpoint.encode();
         frame.reserve(overlay.bytes() as usize);
         overlay.changes().for_each(|change| put_change(&mut frame, change));
+        if self.is_rewriting() && is_in_the_way(shared, frame.len() as u64) {
+            self.abandon_if_full(shared, Err(Error::Full))?;
+        }
         let copied = self.rewrite.as_mut().map(|rewrite| rewrite.frames.append(&shared.directory, &frame));
         self.abandon_if_full(shared, copied.unwrap_or(Ok(())))?;
         if let Some(frames) = &mut self.current {
@@ -211,13 +220,26 @@ impl RowLog {
     fn is_due(&self, shared: &Shared, row_bytes: u64) -> bool {
         let slack = (shared.options.overlay_bytes / 8).max(8 * BLOCK_BYTES);
         let is_long = self.current.as_ref().is_some_and(|frames| frames.end > GROWTH_MAX * row_bytes + slack);
-        (self.is_damaged || self.has_grown && is_long) && shared.directory.room() > row_bytes
+        let (draft, ballast) =
+            (draft_bytes(row_bytes, &shared.options), shared.checkpoint_ballast(&shared.state.lock()));
+        let wastes =
+            |bytes| self.current.as_ref().is_some_and(|frames| frames.end > draft + slack.max(bytes));
+        let space = shared.directory.space();
+        let reserve = shared.options.reserve_bytes.min(space.total / 8);
+        // It is eating the reserve. Or soon there would be no room for a draft, and then the file could only grow.
+        let is_last_chance = space.free < reserve / 4 * 3 && wastes(reserve / 8)
+            || shared.directory.room() < draft + ballast / 4 * 3 && wastes(0);
+        (self.is_damaged || self.has_grown && (is_long || is_last_chance))
+            && shared.directory.room() > row_bytes
     }
 
     fn copy_piece(&mut self, shared: &Shared, index: &Snapshot) -> Result<()> {
         let Rewrite { mut frames, next } = match self.rewrite.take() {
             Some(rewrite) => rewrite,
-            None => Rewrite { frames: begin_draft(&shared.directory, shared.identity)?, next: Vec::new() },
+            None => {
+                shared.spend_draft_ballast()?;
+                Rewrite { frames: begin_draft(&shared.directory, shared.identity)?, next: Vec::new() }
+            }
         };
         let (boundary, litter) = (index.summary.boundary, index.summary.litter.clone());
         let mut frame = Checkpoint { start: boundary, end: boundary, litter }.encode();
@@ -236,6 +258,7 @@ impl RowLog {
         tracing::debug!(rare = "row log rewritten", bytes = frames.end);
         shared.row_log_bytes.store(frames.end, Ordering::Relaxed);
         *self = Self { current: Some(frames), ..Self::default() };
+        shared.trim_ballast();
         Ok(())
     }
 
@@ -245,6 +268,13 @@ impl RowLog {
         self.rewrite = None;
         shared.directory.remove(DRAFT)
     }
+}
+
+/// Whether a draft may have taken the room that a checkpoint of so many bytes needs. Only the draft can be tried again.
+fn is_in_the_way(shared: &Shared, frame_bytes: u64) -> bool {
+    shared.directory.measure();
+    let ballast = shared.checkpoint_ballast(&shared.state.lock());
+    shared.directory.room() < (frame_bytes * ROW_FACTOR).min(ballast / 4)
 }
 
 fn begin_draft(directory: &Directory, identity: Identity) -> Result<FrameFile> {

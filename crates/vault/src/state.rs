@@ -17,6 +17,7 @@ use crate::aligned::AlignedBuffer;
 use crate::batch::{Batch, Blob, Boundary, Identity, Lsn};
 use crate::directory::Directory;
 use crate::error::{Error, Result};
+use crate::headroom::Claim;
 use crate::index::Snapshot;
 use crate::options::Options;
 use crate::overlay::Overlay;
@@ -108,6 +109,10 @@ impl State {
         if self.filling.is_empty() {
             self.filling.slate = Slate::default();
         }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.head().live_bytes + self.index.summary.row_bytes
     }
 
     fn unindexed_bytes(&self) -> u64 {
@@ -260,7 +265,7 @@ impl Shared {
 
     fn usage_keeping(&self, state: &State, reserve: u64) -> Usage {
         let space = self.directory.space();
-        let used = state.head().live_bytes + state.index.summary.row_bytes;
+        let used = state.used_bytes();
         let total = self.options.capacity.map_or(space.total, |capacity| capacity.min(space.total));
         // The next checkpoint has the first claim on any room that comes back.
         let reserve = if state.is_starved { space.total } else { reserve };
@@ -268,7 +273,7 @@ impl Shared {
         Usage { used, total, free: space.free.saturating_sub(spoken_for).min(total.saturating_sub(used)) }
     }
 
-    /// The ballast to hold besides the log's. It is in proportion to what is stored.
+    /// The ballast to hold for checkpoints. It is in proportion to what is stored.
     pub(crate) fn checkpoint_ballast(&self, state: &State) -> u64 {
         self.checkpoint_ballast_with(state, 0)
     }
@@ -281,16 +286,42 @@ impl Shared {
 
     fn checkpoint_ballast_with(&self, state: &State, more: u64) -> u64 {
         // Deleting rows appends to the row log, which gets shorter only by being copied.
-        let wanted = ((self.usage(state).used + more) / 64).max(2 * state.index.summary.row_bytes);
+        let wanted = ((state.used_bytes() + more) / 64).max(2 * state.index.summary.row_bytes);
         wanted.next_power_of_two().clamp(self.options.ballast_bytes / 16, self.options.ballast_bytes)
+    }
+
+    /// What to hold besides, for a copy of a row log that is too long to be made within the checkpoints' ballast.
+    pub(crate) fn draft_ballast(&self, state: &State) -> u64 {
+        let step = (self.options.ballast_bytes / 4).max(1);
+        match row_log::draft_bytes(state.index.summary.row_bytes, &self.options) {
+            small if small <= step => 0,
+            large => large.next_multiple_of(step),
+        }
+    }
+
+    /// Gives that to a copy which would otherwise eat into the reserve.
+    pub(crate) fn spend_draft_ballast(&self) -> Result<()> {
+        let (bytes, kept) = {
+            let state = self.state.lock();
+            (self.draft_ballast(&state), self.checkpoint_ballast(&state) + self.options.log_ballast_bytes())
+        };
+        if bytes > 0 && self.directory.space().free < self.options.reserve_bytes + bytes {
+            self.directory.spend_ballast(bytes, kept)?;
+        }
+        Ok(())
     }
 
     /// The vault can do without it.
     pub(crate) fn trim_ballast(&self) {
-        let length = self.checkpoint_ballast(&self.state.lock()) + self.options.log_ballast_bytes();
+        let length = {
+            let state = self.state.lock();
+            self.checkpoint_ballast(&state) + self.draft_ballast(&state) + self.options.log_ballast_bytes()
+        };
         if let Err(error) = self.directory.trim_ballast(length) {
             tracing::debug!(%error, "could not lay the ballast");
         }
+        // The other vault must hear of this one's claim even if nobody asks this one for room.
+        self.row_log_reserve(&self.state.lock());
     }
 
     pub(crate) async fn read_blob(self: &Arc<Self>, blob: Blob, range: Range<usize>) -> Result<Bytes> {
@@ -310,9 +341,26 @@ impl Shared {
         self.checkpoint_due.raise();
     }
 
-    /// The room that must stay free for the row log.
+    /// The room that must stay free for the row log, besides its ballast, and for any [`Claim`] that it honours.
     pub(crate) fn row_log_reserve(&self, state: &State) -> u64 {
-        row_log::room_needed(state.index.summary.row_bytes, self.row_log_bytes.load(Ordering::Relaxed))
+        let own = row_log::room_needed(
+            state.index.summary.row_bytes,
+            self.row_log_bytes.load(Ordering::Relaxed),
+            &self.options,
+        );
+        let held = self
+            .directory
+            .spare_ballast()
+            .saturating_sub(self.checkpoint_ballast(state))
+            .min(self.draft_ballast(state));
+        // Some is left free all the same, as slack for the other tables on the disk.
+        let own = own.saturating_sub(held) + held / 4;
+        match &self.options.claim {
+            Some(Claim::Made(claim)) => claim.store(own / 2, Ordering::Relaxed),
+            Some(Claim::Honoured(claim)) => return own + claim.load(Ordering::Relaxed),
+            None => {}
+        }
+        own
     }
 
     pub(crate) fn begin_closing(&self) {

@@ -36,6 +36,15 @@ const SHORT_BYTES: u64 = COPIES * (65 << 10);
 /// A server that is less full than this, in percent, is fit to take a vote from one that is full.
 const ROOMY_PERCENT: u64 = 80;
 
+/// How badly a change is needed on a full disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// It makes a name or an attribute.
+    Refusable,
+    /// It opens a file, beside many others.
+    Passing,
+}
+
 #[derive(Default)]
 pub struct Admission {
     budget: Mutex<Budget>,
@@ -49,10 +58,10 @@ struct Budget {
     admitted: u64,
     /// The part of `admitted` whose commands have been applied, or given up.
     finished: u64,
-    /// How far `admitted` may go.
-    limit: u64,
-    /// The most room that the voters may turn out to have.
-    most_room: u64,
+    /// How far `admitted` may go, for each [`Need`].
+    limit: [u64; 2],
+    /// The most room that the voters may turn out to have, likewise.
+    most_room: [u64; 2],
     polls_begun: u64,
     polls_ended: u64,
     short: Vec<Voter>,
@@ -71,9 +80,9 @@ impl Drop for Grant<'_> {
 }
 
 impl Admission {
-    fn try_admit(&self, cost: u64) -> Option<Grant<'_>> {
+    fn try_admit(&self, cost: u64, need: Need) -> Option<Grant<'_>> {
         let mut budget = self.budget.lock();
-        (budget.admitted + cost <= budget.limit).then(|| {
+        (budget.admitted + cost <= budget.limit[need as usize]).then(|| {
             budget.admitted += cost;
             Grant { admission: self, cost }
         })
@@ -87,16 +96,19 @@ impl Admission {
 
 impl Service {
     /// Sets room aside for a command of this many bytes, if the voters have it.
-    pub async fn admit(&self, bytes: usize) -> Result<Option<Grant<'_>>, Deposed> {
+    pub async fn admit(&self, bytes: usize, need: Need) -> Result<Option<Grant<'_>>, Deposed> {
         let (admission, cost) = (&self.admission, bytes as u64 * COPIES + OVERHEAD_BYTES);
-        if let Some(grant) = admission.try_admit(cost) {
+        if let Some(grant) = admission.try_admit(cost, need) {
             return Ok(Some(grant));
         }
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             self.poll_voters().await?;
-            let grant = admission.try_admit(cost);
-            if grant.is_some() || admission.budget.lock().most_room < cost || Instant::now() >= deadline {
+            let grant = admission.try_admit(cost, need);
+            if grant.is_some()
+                || admission.budget.lock().most_room[need as usize] < cost
+                || Instant::now() >= deadline
+            {
                 return Ok(grant);
             }
             sleep(RETRY).await;
@@ -123,15 +135,17 @@ impl Service {
             (budget.polls_begun, budget.finished)
         };
         let mut rooms = self.leader.tenure.headroom().await;
-        rooms.sort_by_key(|&(_, (_, most))| most);
+        rooms.sort_by_key(|&(_, [(_, most), ..])| most);
         let short: Vec<_> =
-            rooms.iter().filter(|(_, (_, most))| *most < SHORT_BYTES).map(|it| it.0.clone()).collect();
+            rooms.iter().filter(|(_, [(_, most), ..])| *most < SHORT_BYTES).map(|it| it.0.clone()).collect();
         let is_excused = match short.first().and_then(|voter| voter.server) {
             Some(server) => self.can_move_vote(&self.survey()?, server),
             None => false,
         };
-        let counted = rooms.iter().skip(usize::from(is_excused)).map(|&(_, room)| room);
-        let (room, most_room) = counted.fold((u64::MAX, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
+        let counted =
+            |need: usize| rooms.iter().skip(usize::from(is_excused)).map(move |(_, room)| room[need]);
+        let room = [0, 1].map(|need| counted(need).map(|it| it.0).min().unwrap_or(u64::MAX));
+        let most_room = [0, 1].map(|need| counted(need).map(|it| it.1).min().unwrap_or(u64::MAX));
 
         let mut budget = self.admission.budget.lock();
         for voter in short.iter().filter(|voter| !budget.short.contains(voter)) {
@@ -141,7 +155,7 @@ impl Service {
                 "a voter has no room for more metadata"
             );
         }
-        (budget.limit, budget.most_room) = (finished.saturating_add(room), most_room);
+        (budget.limit, budget.most_room) = (room.map(|room| finished.saturating_add(room)), most_room);
         (budget.short, budget.polls_ended) = (short, number);
         Ok(())
     }

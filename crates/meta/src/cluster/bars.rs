@@ -82,21 +82,24 @@ impl Service {
     /// Whether the members of a file's groups have room for the rows that a truncate would leave.
     ///
     /// One that does not shorten the file is refused wherever writes are. Each leaves rows even in groups that hold
-    /// none of the file, so shortening many small files takes more room than it frees. Those are slowed down beside a full server,
-    /// so that its heartbeats keep up, and refused once it has only the room for deletes.
+    /// none of the file, so shortening many small files takes more room than it frees. Beside a full server those go one
+    /// by one, each on the servers' fresh word, and they are refused once a server has only the room for deletes.
     pub async fn admit_truncate(&self, call: &RaiseBar, groups: &[GroupId]) -> Result<bool, Deposed> {
         let frees_more = call.shortens_by.is_some_and(|bytes| bytes >= FREED_BYTES_MIN * groups.len() as u64);
-        let may_free_nothing = call.shortens_by.is_none();
         let mut room = self.room_in(groups)?;
-        if !frees_more && room.is_cramped && !(may_free_nothing && room.stops_writes) {
-            let _turn = self.cramped_truncates.lock().await;
-            room = self.room_in(groups)?;
-            if room.is_exhausted {
-                return Ok(false);
-            }
-            sleep(CRAMPED_PAUSE).await;
+        if frees_more {
+            return Ok(true);
         }
-        Ok(!(may_free_nothing && (room.stops_writes || room.is_exhausted)))
+        let is_futile = |room: &Room| call.shortens_by.is_none() && room.stops_writes;
+        if room.is_cramped && !is_futile(&room) {
+            let _turn = self.cramped_truncates.lock().await;
+            if !self.room_in(groups)?.is_exhausted {
+                sleep(CRAMPED_PAUSE).await;
+                self.call_the_roll().await?;
+            }
+            room = self.room_in(groups)?;
+        }
+        Ok(!is_futile(&room) && !room.is_exhausted)
     }
 
     fn room_in(&self, groups: &[GroupId]) -> Result<Room, Deposed> {

@@ -17,6 +17,8 @@ use crate::Deposed;
 
 /// The pause between two waits for records to be settled. Each starts from the groups as they then are.
 const RETRY: Duration = Duration::from_millis(200);
+/// The same, if the servers have no room for the fact that they are.
+const FULL_RETRY: Duration = Duration::from_secs(5);
 /// The second rounds that begin within this time share one new epoch, as when a whole job has died.
 const GATHERING: Duration = Duration::from_millis(100);
 const MAX_FILES_LOGGED: usize = 256;
@@ -99,7 +101,7 @@ impl Service {
             let Err(error) = self.servers.await_settled(&fenced).await else { return Ok(()) };
             let files = BTreeSet::from_iter(files.iter().map(|(file, _)| file.0).take(MAX_FILES_LOGGED));
             tracing::warn!(%error, ?files, "locks wait until their last holder's writes are settled");
-            sleep(RETRY).await;
+            sleep(if matches!(error, client::Error::Full) { FULL_RETRY } else { RETRY }).await;
         }
     }
 

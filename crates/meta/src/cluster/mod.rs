@@ -48,6 +48,7 @@ mod witnesses;
 
 use std::time::Duration;
 
+pub use admission::Need;
 pub use capacity::Capacity;
 pub use command::{Command, apply};
 pub use cuts::{generation, replaces_last_cut, shared_cut, truncate, under_way as truncate_under_way};

@@ -108,7 +108,7 @@ impl Survey {
             Appetite::Nothing
         } else if crammed && !self.is_unloading(server.id) {
             Appetite::Shedding
-        } else if failing || crammed || filling {
+        } else if failing || crammed || filling || space.free == 0 {
             Appetite::Sated
         } else {
             Appetite::Share

@@ -175,6 +175,11 @@ pub fn files_of(tables: &Tables, lease: LeaseId) -> Result<Vec<FileId>, vault::E
     rows.filter_map(|row| row.map(|(_, file)| file).transpose()).collect()
 }
 
+/// Whether a lease has at least so many holds.
+pub fn has_holds(tables: &Tables, lease: LeaseId, count: usize) -> Result<bool, vault::Error> {
+    Ok(tables.range(HOLDS, (lease.0, 0)..=(lease.0, u64::MAX)).nth(count - 1).transpose()?.is_some())
+}
+
 /// Who has what open.
 pub fn all(tables: &Tables) -> Result<Vec<(FileId, LeaseId)>, vault::Error> {
     tables

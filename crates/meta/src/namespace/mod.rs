@@ -109,7 +109,7 @@ impl Change {
         matches!(self, Self::Open(call) if !call.truncate && !call.access.includes(Access::WRITE))
     }
 
-    /// Whether it can add to the metadata without bound. Opens cannot, because a close takes back what they add.
+    /// Whether it can add to the metadata for good. An open does not, because a close takes back what it adds.
     fn can_grow(&self) -> bool {
         match self {
             Self::Make(_) | Self::Create(_) | Self::Link(_) | Self::SetXattr(_) | Self::LinkOrphan(_) => true,
@@ -121,6 +121,15 @@ impl Change {
     /// Whether it can take a file id. None takes more than one.
     fn can_take_an_id(&self) -> bool {
         matches!(self, Self::Make(_) | Self::Create(_) | Self::LinkOrphan(_))
+    }
+
+    /// The lease under which it opens a file.
+    fn opener(&self) -> Option<protocol::namespace::LeaseId> {
+        match self {
+            Self::Open(call) => Some(call.hold.lease),
+            Self::Create(call) => Some(call.hold.lease),
+            _ => None,
+        }
     }
 
     /// What to propose in its place when there is no room. A create may only open a file, and a rename may replace one.

@@ -23,8 +23,12 @@ use vault::Tables;
 use super::leases::Leases;
 use super::recalls::Recalls;
 use super::schema::COUNTS;
-use super::{Change, Command, Stop, answer, attributes, find, ids, limbo, xattr};
+use super::{Change, Command, Stop, answer, attributes, find, holds, ids, limbo, xattr};
+use crate::cluster::Need;
 use crate::{Deposed, Leader, cluster};
+
+/// A client can open this many files however full the voters are, and whatever others hold open.
+const ASSURED_HOLDS: usize = 64;
 
 /// Serves the namespace for one term.
 pub struct Service {
@@ -209,9 +213,21 @@ impl Service {
             self.provide_an_id().await?;
         }
         let must_ask = change.can_grow() && !sabotaged(Sabotage::GrowWithoutRoom);
-        let grant = if must_ask { self.cluster.admit(wire::encode(&change).len()).await? } else { None };
+        let admit = |need| self.cluster.admit(wire::encode(&change).len(), need);
+        let mut grant = if must_ask { admit(Need::Refusable).await? } else { None };
         let may_grow = !must_ask || grant.is_some();
-        let change = if may_grow { change } else { change.without_room() };
+        let mut may_open = true;
+        if let Some(lease) = change.opener().filter(|_| grant.is_none())
+            && self.leader.peek(|tables| holds::has_holds(tables, lease, ASSURED_HOLDS))?
+        {
+            grant = admit(Need::Passing).await?;
+            may_open = grant.is_some();
+        }
+        let change = match (may_open, may_grow) {
+            (false, _) => Change::NoSpace,
+            (true, false) => change.without_room(),
+            (true, true) => change,
+        };
         self.leader
             .propose(Some(id), Command { caller, may_grow, ..Command::new(&self.leader, change) })
             .await

@@ -176,14 +176,15 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
     scenario(async |site| {
         site.cluster(5).await;
         let client = site.client("a").await;
-        // The reserve, and what the row logs may yet take: about as much as writes leave.
-        let room = vault::Options::tiny().reserve_bytes / 4 * 7;
+        let room = vault::Options::tiny().reserve_bytes / 2;
         shorten_small_files(site, &client, room, true, 1).await;
         sleep(seconds(30)).await;
         assert_eq!(site.world.count_rare("store reopened"), 0);
         for name in 0..600 {
             client.unlink(ROOT, name.to_string().as_bytes()).await.unwrap();
         }
+        sleep(seconds(60)).await;
+        assert_eq!(site.world.count_rare("store reopened"), 0);
     });
 }
 
@@ -199,8 +200,7 @@ fn known_bug_e4_emptying_very_many_small_files_on_full_servers_fails_in_the_end(
 }
 
 #[test]
-#[should_panic(expected = "E4: open files and their locks have eaten the reserve")]
-fn known_bug_e4_a_client_that_dies_with_very_many_locks_eats_the_reserve() {
+fn a_client_that_dies_with_very_many_locks_does_not_eat_the_reserve() {
     scenario(async |site| {
         site.cluster(5).await;
         let (client, names) =
@@ -212,9 +212,12 @@ fn known_bug_e4_a_client_that_dies_with_very_many_locks_eats_the_reserve() {
         let (locker, mut held) = (site.client("b").await, Vec::new());
         let hold = async |name: &String| {
             let (family, owner, mode) = (LockFamily::Range, LockOwner(1), LockMode::Exclusive);
-            let file = create(&locker, name).await;
+            let file = match locker.create_path(name, OpenOptions::default()).await {
+                Err(Error::Refused(Refusal::NoSpace)) => return None,
+                opened => opened.unwrap(),
+            };
             file.lock(Lock { family, owner, mode, range: Lock::EVERYTHING, pid: 1, uid: 0 }).await.unwrap();
-            file
+            Some(file)
         };
         let is_kept = |name| {
             DISK_BYTES.saturating_sub(site.world.node(name).used()) > vault::Options::tiny().reserve_bytes / 4
@@ -222,17 +225,25 @@ fn known_bug_e4_a_client_that_dies_with_very_many_locks_eats_the_reserve() {
         let check = || {
             assert!(
                 SERVERS.split_whitespace().all(is_kept),
-                "E4: open files and their locks have eaten the reserve"
+                "open files and their locks have eaten the reserve"
             );
         };
         for some in names.chunks(25) {
             held.extend(join_all(some.iter().map(hold)).await);
             check();
         }
+        assert!(held[..50].iter().all(Option::is_some));
         site.world.node("b").power_off();
         for _ in 0..120 {
             sleep(seconds(1)).await;
             check();
         }
+        assert_eq!(site.world.count_rare("store reopened"), 0);
+        for some in names.chunks(25) {
+            let unlinks = some.iter().map(|name| client.unlink(ROOT, name.as_bytes()));
+            join_all(unlinks).await.into_iter().for_each(Result::unwrap);
+        }
+        sleep(seconds(60)).await;
+        restart_and_empty(site, &client).await;
     });
 }

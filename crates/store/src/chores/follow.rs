@@ -105,14 +105,10 @@ async fn read_page(post: &Post, peer: Seat, from: Start) -> Option<Page> {
         if nth > 0 {
             yield_now().await;
         }
-        let heard = post.step(|member, book| {
-            some.iter().try_for_each(|news| {
-                let has_room = book.has_room_to_hear(news)?;
-                has_heard_all &= has_room;
-                if has_room { member.hear(news, member.standing == Standing::Blank, book) } else { Ok(()) }
-            })
-        });
-        heard.ok()?;
+        let hear = |member: &mut Member, book: &mut Book| {
+            member.hear_what_fits(some, member.standing == Standing::Blank, book)
+        };
+        has_heard_all &= post.step(hear).ok()?;
     }
     if !has_heard_all {
         tracing::debug!(group = %post.group.id, %peer, "no room for a peer's news, which will be read again");
@@ -131,11 +127,23 @@ async fn hail_if_silent(post: &Post, peer: Seat) -> Option<()> {
 }
 
 impl Member {
+    /// Acts on those entries that the disk has room for. Returns whether that was all of them.
+    pub(super) fn hear_what_fits(&self, entries: &[News], blank: bool, book: &mut Book) -> Result<bool> {
+        let mut has_heard_all = true;
+        for news in entries {
+            match book.has_room_to_hear(news)? {
+                true => self.hear(news, blank, book)?,
+                false => has_heard_all = false,
+            }
+        }
+        Ok(has_heard_all)
+    }
+
     /// Acts on an entry of a peer's or a former's book.
     ///
     /// A member that has caught up knows every complete record, so an unmarked one that is new to it never was. If it
     /// took that header, it could have the record filled in after it had told the service that the file was settled.
-    pub(super) fn hear(&self, news: &News, blank: bool, book: &mut Book) -> Result<()> {
+    fn hear(&self, news: &News, blank: bool, book: &mut Book) -> Result<()> {
         match news {
             News::Unmarked(header, _)
                 if self.standing == Standing::CaughtUp && book.entry(header)?.is_none() =>

@@ -159,7 +159,7 @@ async fn read_book(post: &Post, former: &Former) -> Option<(Page, Vec<(Header, H
         let (page, _) = asked.await.ok().filter(|(page, _)| page.fits(post.group.code))?;
         post.server.vault.room().await;
         // The former may have acknowledged these, so for them its successor counts as blank.
-        post.step(|member, book| page.news.iter().try_for_each(|news| member.hear(news, true, book))).ok()?;
+        post.step(|member, book| member.hear_what_fits(&page.news, true, book)).ok()?.then_some(())?;
         unmarked.extend(page.news.iter().filter_map(|news| match news {
             News::Unmarked(header, holding) => Some((header.clone(), *holding)),
             _ => None,
