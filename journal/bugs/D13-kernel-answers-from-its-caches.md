@@ -20,13 +20,14 @@ and raises the kernel's size for the rest. The reader waits, so this is right ev
 - It raised the size by `fstat`, whose answer the kernel can drop. A store is never dropped.
 - The kernel gives no `ETXTBSY` for such files. The mount now does (`programs.rs`).
 - A copy's length is cut to the kept size before the event. If that has left nothing of a file that has more, the mount refuses the call.
+  Another thread may raise the size in between, so a copy that starts in a rise of the last 2 s is refused too, unless its thread was told of it (`rises.rs`).
 
 ## What is left
 
 - **Mappings.** A page that is mapped is read with no system call, and `filemap_fault` asks no permission. See below.
 - **Mounts with no gate.** `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
 - **A killed mount.** `fanotify_release` allows what is held, and the kernel then answers from its kept size.
-- **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's copy is not refused, nor one whose kept size another call has just raised.
+- **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's copy is not refused, nor one that takes over 2 s to reach the gate while another call raises the size.
 
 ## Pushing: built roughly, and taken out
 
@@ -47,7 +48,7 @@ It could be confined to files that are mapped, and that is the one fix left to t
 
 ## Test
 
-`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. `known_bug_d13_…` show a mapping, and a mount with no gate.
+`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. The race of a copy showed once in 300 without `rises.rs`. `known_bug_d13_…` show a mapping, and a mount with no gate.
 
 ## Cost
 

@@ -22,17 +22,18 @@ The fourth, a first splice that gives zeros, was staged later: one node cuts a f
 ## Fix
 
 1. Fixed. Fetched attributes are reused only if the path starts with the mount point or at a directory of the mount.
-2. Fixed for root's mounts. If it cannot see the call behind the kernel's probe, the mount reaches the kernel inode by `open_by_handle_at`, and treats it as being resized until the kernel forgets it.
-3. Fixed for root's mounts, and for callers that the mount may trace. The size is raised by [a store of no bytes](A2-copies-need-the-last-byte.md), which is safe beside shared mappings. Root lowers it through the same handle.
+2. Fixed. If it cannot see the call behind the kernel's probe, the mount reaches the kernel inode by `open_by_handle_at`, and treats it as being resized until the kernel forgets it.
+3. Fixed. The size is raised by [a store of no bytes](A2-copies-need-the-last-byte.md), which is safe beside shared mappings. Root lowers it through the same handle.
    A seek also waits for the polls and copies that measured the file before it did, whose stores could undo that.
 4. Fixed where the [read gate](D13-kernel-answers-from-its-caches.md) sees the call, because it sets `O_DIRECT` before any page is read. The gate alone does not cure it for an unseen caller, whose splice cannot be told from a page fault:
    the staged race still gave zeros there. An error is no answer either, because a mapping of the last page would get `SIGBUS`.
 
-A user's own mount may open no handle, so there 2 and 3 remain if it may not trace the caller either.
+A mount that may open no handle, such as a user's own, uses the file's alias (`fuse/src/aliases.rs`), which only an open file has. Both ways start at the mount point. So for unseen callers,
+2 and 3 remain on a mount that has been detached or covered, and 2 remains for a truncate by name of a file that is not open, on a mount with no handles.
 
 ## Test
 
-`mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…` and `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`. Without the fixes
+`mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…` and `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`, the last two also with no handles. Without the fixes
 these missed 6 sizes of 150, 11 of 100 and 1 of 200.
 
 ## Cost

@@ -103,20 +103,25 @@ impl Volume {
         self.is_file_of(node, lead.kept).then_some(lead)
     }
 
-    /// Reaches a node with no help from its caller. None if the mount is not root's, or has been detached or covered.
-    pub(crate) async fn lead_by_handle(&self, uid: u32, node: INodeNo) -> Result<Option<Lead>> {
-        let Some(&device) = self.device.get().filter(|_| rustix::process::geteuid().is_root()) else {
-            return Ok(None);
-        };
-        let way = Way::Handle { mount_point: self.routes.mount_point.clone(), device, node };
-        let look = move || run_apart(move || Ok(Lead { kept: Kept::at(&path_of(&way.pin()?))?, way, uid }));
-        // Opening the mount point waits for the cluster.
-        match isolation::require(uid, self.client.servers().options().deadline, look).await? {
-            Err(error) if error.raw_os_error() == Some(libc::EIO) => Err(Errno::EIO.into()),
-            lead => Ok(lead
-                .inspect_err(|error| tracing::debug!("cannot open a file by its handle: {error}"))
-                .ok()),
+    /// Reaches a node with no help from its caller: by a handle if the mount may open one, and otherwise by its alias.
+    /// None if the mount has been detached or covered, or if the node has no alias because it is not open.
+    pub(crate) async fn lead_by_node(&self, uid: u32, node: INodeNo) -> Result<Option<Lead>> {
+        let Some(&device) = self.device.get() else { return Ok(None) };
+        let handle = Way::Handle { mount_point: self.routes.mount_point.clone(), device, node };
+        let handle = rustix::process::geteuid().is_root().then_some(handle);
+        let alias =
+            self.lanes.is_open(node).then(|| Way::Path(self.hidden_directory().join(node.0.to_string())));
+        for way in handle.into_iter().chain(alias) {
+            let look =
+                move || run_apart(move || Ok(Lead { kept: Kept::at(&path_of(&way.pin()?))?, way, uid }));
+            // Passing through the mount point waits for the cluster.
+            match isolation::require(uid, self.client.servers().options().deadline, look).await? {
+                Ok(lead) => return Ok(self.is_file_of(node, lead.kept).then_some(lead)),
+                Err(error) if error.raw_os_error() == Some(libc::EIO) => return Err(Errno::EIO.into()),
+                Err(error) => tracing::debug!("cannot reach a file by its node: {error}"),
+            }
         }
+        Ok(None)
     }
 
     fn is_file_of(&self, node: INodeNo, kept: Kept) -> bool {

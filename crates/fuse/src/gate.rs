@@ -25,6 +25,7 @@ use crate::calls::Call;
 use crate::descriptors::{apart, open_top};
 use crate::fanotify::{Group, HeldRead, Listeners};
 use crate::isolation::{self, JOB_TIMEOUT};
+use crate::rises::Rises;
 use crate::seeks::position;
 use crate::trails::{Caller, Thread};
 use crate::volume::{Failure, Result, Volume};
@@ -41,6 +42,7 @@ const REQUESTS_MAX: u64 = 256;
 #[derive(Default)]
 pub(crate) struct Gate {
     pub listeners: Listeners,
+    pub rises: Rises,
     /// Whether reads are held. None until that is known.
     is_on: watch::Sender<Option<bool>>,
 }
@@ -134,7 +136,10 @@ impl Volume {
                 let start =
                     isolation::require(caller.uid, JOB_TIMEOUT, move || start_of_copy(thread, call)).await?;
                 let start = start.ok_or(Errno::EIO)?;
-                if start >= kept && call.argument(4) > 0 && start < self.catch_up_size(caller, &file).await? {
+                let may_be_cut_off =
+                    start >= kept || self.gate.rises.may_have_missed(read.node, thread, start);
+                if may_be_cut_off && call.argument(4) > 0 && start < self.catch_up_size(caller, &file).await?
+                {
                     // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
                     return Err(
                         if self.trails.is_copying(thread) { Errno::ETXTBSY } else { Errno::EPERM }.into()

@@ -89,6 +89,8 @@ impl Volume {
             Question::Grown { last } => {
                 self.check_right(caller, &file, Right::Write)?;
                 self.raise_size(caller, file.node(), last.min(MAX_FILE_SIZE - 1) + 1).await?;
+                // As after a write through the kernel, any thread may copy these bytes.
+                self.gate.rises.forget(file.node());
                 Told::Noted
             }
             Question::Spill => {

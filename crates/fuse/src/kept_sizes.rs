@@ -89,6 +89,7 @@ impl Volume {
     pub(crate) fn note_measured_size(&self, node: INodeNo, attributes: &Attributes, came: Instant) {
         let &Attributes { kind: Kind::File, size, .. } = attributes else { return };
         self.announcements.note_measured(node, size, came);
+        self.note_rise(node, size);
         let mut nodes = self.kept_sizes.0.lock();
         let followed =
             nodes.entry(node).or_insert(Followed { likely: size, changed: came, possible: [].into() });
@@ -103,8 +104,17 @@ impl Volume {
 
     /// For a message that makes the kernel's size at least this. The result must be kept until that has been sent.
     pub(crate) fn note_raised_size(&self, node: INodeNo, size: u64) -> Arc<Raise> {
+        self.note_rise(node, size);
         self.kept_sizes.change(node, |it| if size > it.likely { it.set(size) } else { it.allow(size) });
         self.announcements.note_raise(node, size)
+    }
+
+    fn note_rise(&self, node: INodeNo, size: u64) {
+        if let Some(before) =
+            self.kept_sizes.likely(node).filter(|&before| before < size && self.lanes.is_open(node))
+        {
+            self.gate.rises.note(node, before..size);
+        }
     }
 
     /// For a short read into the page cache, which makes it at most this.

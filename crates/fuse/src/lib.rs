@@ -11,6 +11,7 @@
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `gate` prepares for the reads that the kernel would answer by itself, which `fanotify` holds for it;
+//! - `rises` tells it of a size that has risen while a copy was on its way;
 //! - `programs` gives `ETXTBSY`, which the kernel then does not;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
 //! - `appends` sees the flags and the whole length of the call behind a write, and `turns` does without the length;
@@ -63,6 +64,7 @@ mod recent_users;
 mod replies;
 mod requests;
 mod resizes;
+mod rises;
 mod rollbacks;
 mod routes;
 mod seeks;

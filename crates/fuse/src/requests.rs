@@ -225,6 +225,7 @@ impl Filesystem for Door {
         let work = async move |volume: Arc<Volume>, caller| {
             let attributes = volume.attributes(&caller, node, file).await?;
             volume.note_measured_size(node, &attributes, came);
+            volume.gate.rises.note_told(node, caller.thread, attributes.size);
             Ok(attributes)
         };
         // The kernel asks about an open node also at the end of the call that has created it.

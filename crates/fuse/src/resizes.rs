@@ -2,8 +2,8 @@
 //!
 //! During such a call the kernel gives every `stat` of that node the size that it keeps, and takes none from us.
 //! So that size is refreshed before each resize, for a `stat` that is already under way. One that comes later
-//! is answered only when the kept size is true, or the resize is over. Root reaches the file of a resizer
-//! that it may not trace by a file handle. Failing that too, the `stat` waits until the mount has answered the resize.
+//! is answered only when the kept size is true, or the resize is over. The mount reaches the file of a resizer
+//! that it may not trace by its node. Failing that too, the `stat` waits until the mount has answered the resize.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
@@ -98,7 +98,7 @@ impl Volume {
 
     /// The same if the mount cannot tell which call the probe belongs to.
     pub(crate) async fn prepare_unseen_resize(&self, caller: &Caller, node: INodeNo) {
-        let Ok(Some(resized)) = self.lead_by_handle(caller.uid, node).await else { return };
+        let Ok(Some(resized)) = self.lead_by_node(caller.uid, node).await else { return };
         self.resizes.unseen.lock().insert(node);
         refresh(resized).await;
     }
@@ -158,7 +158,7 @@ impl Volume {
             }
         }
         let is_unseen = self.resizes.unseen.lock().contains(&node);
-        if is_unseen { self.lead_by_handle(caller.uid, node).await.ok()? } else { None }
+        if is_unseen { self.lead_by_node(caller.uid, node).await.ok()? } else { None }
     }
 
     /// While names lead to fresh lanes, a truncate by name has one to itself, and no `stat` can meet it.
@@ -170,7 +170,7 @@ impl Volume {
             }
             Through::Name(path) if self.lanes.is_found_by_name(node) => {
                 match self.lead(resizer, path, node).await {
-                    None => self.lead_by_handle(uid, node).await.ok()?,
+                    None => self.lead_by_node(uid, node).await.ok()?,
                     lead => lead,
                 }
             }

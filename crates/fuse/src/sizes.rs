@@ -96,7 +96,7 @@ impl Volume {
         {
             return Ok(Some(descriptor.lead()));
         }
-        self.lead_by_handle(caller.uid, node).await
+        self.lead_by_node(caller.uid, node).await
     }
 
     /// Has the kernel drop the attributes of every request that it has already made, the seek's own included.
@@ -123,6 +123,7 @@ impl Volume {
         };
         // Both steps wait for pages, which may be waiting for a read of ours.
         isolation::notify(caller.uid, raise).await.ok_or(Errno::EIO)?.map_err(untold("a file's size"))?;
+        self.gate.rises.note_told(node, caller.thread, size);
         self.padding.update(node, pages, Pages { zeros: pages.zeros.filter(|_| exposed.is_none()), ..pages });
         Ok(())
     }

@@ -117,6 +117,12 @@ fn as_root_an_unseen_seek_finds_the_end_while_starved_threads_stat_the_file() {
 }
 
 #[test]
+fn as_root_an_unseen_seek_finds_the_end_on_a_mount_that_may_open_no_handle() {
+    let ([here, _], blind) = (on_both(&HEALTHY, "aliased-seek"), OddMount::blind_without_handles(&HEALTHY));
+    assert_seeks_find_the_end(&[here, blind.join("aliased-seek")]);
+}
+
+#[test]
 fn a_seek_that_races_a_truncate_gives_the_size_from_just_before_it_or_after() {
     let [here, there] = files("seek-race");
     for size in (1..=200).map(|round| round * 10) {
@@ -159,6 +165,15 @@ fn as_root_a_stat_sees_another_mounts_write_while_an_unseen_thread_resizes_the_f
     let blind = OddMount::blind(&HEALTHY);
     assert_stats_see_writes_amid_resizes(|name| {
         let name = format!("unseen-{name}");
+        [open(&on_both(&HEALTHY, &name)[0]), open(&blind.join(&name))]
+    });
+}
+
+#[test]
+fn as_root_a_stat_sees_a_write_beside_an_unseen_resize_on_a_mount_that_may_open_no_handle() {
+    let blind = OddMount::blind_without_handles(&HEALTHY);
+    assert_stats_see_writes_amid_resizes(|name| {
+        let name = format!("aliased-{name}");
         [open(&on_both(&HEALTHY, &name)[0]), open(&blind.join(&name))]
     });
 }

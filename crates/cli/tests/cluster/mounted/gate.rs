@@ -133,6 +133,29 @@ fn as_root_a_copy_that_the_kernel_has_cut_off_at_the_old_end_is_refused_once() {
 }
 
 #[test]
+fn as_root_a_copy_finds_no_early_end_while_other_threads_raise_the_size() {
+    let ([here, there], [target, _], done) = (files("raced"), files("raced-copy"), AtomicBool::new(false));
+    let ends_early = |&offset: &u64| {
+        here.write_all_at(b"x", offset).unwrap();
+        let copy = || rustix::fs::copy_file_range(&there, Some(&mut { offset }), &target, None, 1);
+        copy().or_else(|_| copy()) != Ok(1)
+    };
+    let early = thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                while !done.load(Relaxed) {
+                    syscalls::read_asynchronously(&there, 1 << 20).unwrap();
+                }
+            });
+        }
+        let early = scope.spawn(|| Vec::from_iter((0..300).filter(ends_early))).join();
+        done.store(true, Relaxed);
+        early.unwrap()
+    });
+    assert_eq!(early, [0; 0]);
+}
+
+#[test]
 fn as_root_a_running_program_cannot_be_written_nor_one_run_that_is_open_for_writing() {
     let [program, _] = on_both(&HEALTHY, "cat");
     // By another process, because this one's children would inherit the descriptor for a moment.

@@ -21,6 +21,12 @@ impl OddMount {
         OddMount::start(cluster, r#"exec unshare --pid --fork --kill-child "$2" mount "$1""#)
     }
 
+    /// Like [`Self::blind`], and like a user's own mount it may open no file by its handle.
+    pub fn blind_without_handles(cluster: &Cluster) -> OddMount {
+        let script = r#"exec unshare --pid --fork --kill-child setpriv --bounding-set -dac_read_search "$2" mount "$1""#;
+        OddMount::start(cluster, script)
+    }
+
     /// By a script that has the mount point as `$1`, and the binary as `$2`.
     pub fn start(cluster: &Cluster, script: &str) -> OddMount {
         let (directory, settings) = (TempDir::new().unwrap(), cluster.command());
