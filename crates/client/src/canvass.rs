@@ -208,14 +208,18 @@ impl Question for PastBars {
     }
 }
 
-struct AreSettled<'a>(&'a [(GroupId, FileId, Epoch)]);
+struct AreSettled<'a> {
+    items: &'a [(GroupId, FileId, Epoch)],
+    frees_staged: bool,
+}
 
 impl Question for AreSettled<'_> {
     type Call = CheckSettled;
     type Answer = Settlement;
 
     fn call(&self, items: &[(usize, At)]) -> CheckSettled {
-        CheckSettled(items.iter().map(|&(item, at)| (at, self.0[item].1, self.0[item].2)).collect())
+        let items = items.iter().map(|&(item, at)| (at, self.items[item].1, self.items[item].2)).collect();
+        CheckSettled { items, frees_staged: self.frees_staged }
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Settlement)]) -> Result<(), Doubt> {
@@ -229,15 +233,20 @@ impl Servers {
     /// Returns once every record that a file has in a group, from that epoch or an earlier one, is either complete or
     /// never will be. The groups must have later epochs, in which their members settle such records by themselves.
     ///
-    /// The first check makes [`Fact::Settled`] true. The second is for a disk that went back in time before that fact
+    /// The first check frees no staged fragment, because a settler may need them until it passes. The second makes
+    /// [`Fact::Settled`] true. The third is for a disk that went back in time before that fact
     /// was complete, when a settler could still decide to fill its record in.
     pub async fn await_settled(&self, items: &[(GroupId, FileId, Epoch)]) -> Result<(), Error> {
         for batch in items.chunks(MAX_ITEMS) {
             let groups: Vec<_> = batch.iter().map(|(group, ..)| *group).collect();
-            self.in_time(self.canvass(&AreSettled(batch), &groups)).await?;
+            let check = async |frees_staged| {
+                self.in_time(self.canvass(&AreSettled { items: batch, frees_staged }, &groups)).await
+            };
+            check(false).await?;
+            check(true).await?;
             let facts = batch.iter().map(|&(group, file, epoch)| (group, file, Fact::Settled(epoch)));
             self.announce(facts.collect()).await?;
-            self.in_time(self.canvass(&AreSettled(batch), &groups)).await?;
+            check(true).await?;
         }
         Ok(())
     }
@@ -248,7 +257,9 @@ impl Servers {
         for batch in items.chunks(MAX_ITEMS) {
             let open =
                 match batch.iter().map(|(group, ..)| self.roster(*group)).collect::<Result<Vec<_>, _>>() {
-                    Ok(rosters) => self.sweep(&AreSettled(batch), &rosters).await,
+                    Ok(rosters) => {
+                        self.sweep(&AreSettled { items: batch, frees_staged: false }, &rosters).await
+                    }
                     Err(_) => (0..batch.len()).collect(),
                 };
             files.extend(open.into_iter().map(|item| batch[item].1));

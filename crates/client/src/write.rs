@@ -7,10 +7,11 @@
 //! | the write | rounds |
 //! |---|---|
 //! | overwrites nothing | The record, which members store because the range is vacant. |
-//! | overwrites, and has the highest version | Its intent, and then the record. |
-//! | overwrites, and hears of a higher version | Its intent, a higher intent, and then the record. |
+//! | overwrites, and has the highest version | Its intent with the fragments, which members stage, and then the record. |
+//! | overwrites, and hears of a higher version | Its intent, a higher intent with the fragments, and then the record. |
 //!
-//! A record that finds its range occupied counts as the first intent. See [`WriteMode`].
+//! A record that finds its range occupied counts as the first intent, but stages nothing. It may be a dead writer's, and
+//! a settler must not be able to decode it. See [`WriteMode`].
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -68,7 +69,7 @@ pub(crate) struct Writer {
     last: Mutex<Version>,
     /// Its records' times are later than this, whatever its clock says.
     after: Mutex<Timestamp>,
-    /// Whether its last write overwrote. The next one then begins with an intent, so as not to send its bytes twice.
+    /// Whether its last write overwrote. The next one then begins by staging, so as not to send its bytes twice.
     expects_overwrite: AtomicBool,
     /// The file reaches at least this far, by the sizes that were seen and the records that were written.
     reach: Mutex<Reach>,
@@ -191,15 +192,18 @@ impl Writer {
         roster: &Arc<Roster>,
         draft: &Draft,
     ) -> std::result::Result<Header, Stop> {
-        let attempt = async |header: &Header, mode, holders| {
+        let attempt = async |header: &Header, mode, progress| {
             draft.turn.wait(header.version.generation, self.reach()).await;
             // The version is fixed before this look, so it owes nothing to what began after the caller's death.
             let is_harmless = mode == WriteMode::IfVacant && Liveness::current().has_returned();
             if !is_harmless && !sabotaged(Sabotage::WriteForDeadCaller) {
                 Liveness::check()?;
             }
+            if mode == WriteMode::Stage {
+                tracing::debug!(rare = "fragments sent to be staged", ?header);
+            }
             let mut heard =
-                send(servers, roster, header, &draft.fragments, &draft.held_back, mode, holders).await?;
+                send(servers, roster, header, &draft.fragments, &draft.held_back, mode, progress).await?;
             if draft.precedes(heard.floor) {
                 return Err(Error::Overtaken.into());
             }
@@ -209,8 +213,9 @@ impl Writer {
             }
             Ok::<_, Stop>(heard)
         };
-        let mut header = self.header(servers, roster, draft, Version::default());
-        let first = attempt(&header, self.first_mode(draft), Acks::new()).await?;
+        let (mut header, mode) =
+            (self.header(servers, roster, draft, Version::default()), self.first_mode(draft));
+        let first = attempt(&header, mode, Progress::default()).await?;
         self.expects_overwrite.store(first.overwrites, Relaxed);
         // Whatever else a later round hears of is concurrent with this write, so any order will do.
         let mut above =
@@ -218,11 +223,17 @@ impl Writer {
         if first.is_complete && above <= header.version {
             return Ok(header);
         }
-        let mut holders = first.holders;
+        // A write that hides no saved byte may as well be left in doubt.
+        let intent = if first.overwrites { WriteMode::Stage } else { WriteMode::Intent };
+        let mut progress = first.progress;
+        if first.overwrites && mode != WriteMode::Stage && above <= header.version {
+            let heard = attempt(&header, WriteMode::Stage, progress).await?;
+            (above, progress) = (heard.floor, heard.progress);
+        }
         loop {
             if above <= header.version {
                 tracing::debug!(rare = "record sent after its intent", ?header);
-                above = attempt(&header, WriteMode::Unconditional, mem::take(&mut holders)).await?.floor;
+                above = attempt(&header, WriteMode::Unconditional, mem::take(&mut progress)).await?.floor;
                 if above <= header.version {
                     return Ok(header);
                 }
@@ -231,11 +242,12 @@ impl Writer {
             if above.epoch > roster.group.epoch {
                 return Err(Stop::Again);
             }
-            (header, holders) = (self.header(servers, roster, draft, above), Acks::new());
-            above = match draft.needs_intent() {
-                true => attempt(&header, WriteMode::Intent, Acks::new()).await?.floor,
-                false => Version::default(),
-            };
+            header = self.header(servers, roster, draft, above);
+            (above, progress) = Default::default();
+            if draft.needs_intent() {
+                let heard = attempt(&header, intent, Progress::default()).await?;
+                (above, progress) = (heard.floor, heard.progress);
+            }
         }
     }
 
@@ -247,6 +259,8 @@ impl Writer {
             && (!self.expects_overwrite.load(Relaxed) || Liveness::check().is_err())
         {
             WriteMode::IfVacant
+        } else if self.expects_overwrite.load(Relaxed) {
+            WriteMode::Stage
         } else {
             WriteMode::Intent
         }
@@ -308,6 +322,15 @@ impl Servers {
 
 type Acks = BTreeMap<Seat, Ack>;
 
+/// What the earlier rounds of one version have left on the members.
+#[derive(Default)]
+struct Progress {
+    /// Those that hold the record, and need not be sent it again.
+    holders: Acks,
+    /// Those that have staged their fragments, and need not be sent the bytes again.
+    stagers: Seats,
+}
+
 /// What a quorum has said in one round.
 pub(crate) struct Heard {
     /// The highest versions that any acknowledgement named.
@@ -319,8 +342,8 @@ pub(crate) struct Heard {
     overwrites: bool,
     /// Whether those that took the record are a quorum by themselves.
     is_complete: bool,
-    /// If not, those that took it all the same, and need not be sent it again.
-    holders: Acks,
+    /// If not, what the next round can build on.
+    progress: Progress,
 }
 
 /// One round, for a record that changes no byte, and so needs no intent.
@@ -330,12 +353,19 @@ pub(crate) async fn send_harmless(
     header: &Header,
     fragments: &[Bytes],
 ) -> std::result::Result<Heard, Stop> {
-    send(servers, roster, header, fragments, &HeldBack::default(), WriteMode::Unconditional, Acks::new())
-        .await
+    send(
+        servers,
+        roster,
+        header,
+        fragments,
+        &HeldBack::default(),
+        WriteMode::Unconditional,
+        Progress::default(),
+    )
+    .await
 }
 
 /// One round: returns when a quorum has the record or its intent, and the stragglers may be left behind.
-/// `acks` are from members that are known to hold the record.
 async fn send(
     servers: &Servers,
     roster: &Arc<Roster>,
@@ -343,10 +373,10 @@ async fn send(
     fragments: &[Bytes],
     held_back: &HeldBack,
     mode: WriteMode,
-    acks: Acks,
+    Progress { holders: acks, stagers }: Progress,
 ) -> std::result::Result<Heard, Stop> {
     let (round, deferred) = (Round::new(servers, roster, RETRY), Deferred::default());
-    let mut sending = Sending { servers, roster, header, fragments, mode, round, acks, deferred };
+    let mut sending = Sending { servers, roster, header, fragments, mode, round, acks, stagers, deferred };
     sending.reach_quorum(held_back).await?;
     let acks = || sending.acks.values();
     let takers: Tally = acks().filter(|ack| !ack.is_intent).map(|ack| ack.standing).collect();
@@ -356,12 +386,15 @@ async fn send(
         highest_counter: acks().map(|ack| ack.highest.counter).max().unwrap_or_default(),
         overwrites: acks().any(|ack| ack.overwrites),
         is_complete: takers.completes_write(roster.group.code),
-        holders: Acks::new(),
+        progress: Progress::default(),
     };
     if heard.is_complete {
         sending.leave_stragglers().await;
     } else {
-        heard.holders.extend(sending.acks.into_iter().filter(|(_, ack)| ack.holds(header)));
+        if mode == WriteMode::Stage {
+            heard.progress.stagers = sending.acks.keys().copied().collect();
+        }
+        heard.progress.holders.extend(sending.acks.into_iter().filter(|(_, ack)| ack.holds(header)));
     }
     Ok(heard)
 }
@@ -374,6 +407,7 @@ struct Sending<'a> {
     mode: WriteMode,
     round: Round<'a, Write>,
     acks: Acks,
+    stagers: Seats,
     deferred: Deferred,
 }
 
@@ -409,8 +443,8 @@ impl Sending<'_> {
         let code = self.roster.group.code;
         let holders: Seats = self.acks.keys().copied().collect();
         for (seat, target) in stragglers::choose(self.roster) {
-            // An intent is too small to burden a slow member.
-            if self.mode != WriteMode::Intent && !holders.contains(seat) {
+            // A header alone is too small to burden a slow member.
+            if self.mode_for(seat).has_bulk() && !holders.contains(seat) {
                 self.defer(seat, target);
             }
         }
@@ -424,6 +458,10 @@ impl Sending<'_> {
                 Event::Answer(_, ack, _) if ack.is_intent && self.mode == WriteMode::Unconditional => {}
                 Event::Answer(seat, ack, _) => drop(self.acks.insert(seat, ack)),
                 Event::Told(seat) => self.offer(seat),
+                Event::Missed(seat, Miss::Refused(Refusal::Missing)) if self.stagers.contains(seat) => {
+                    self.stagers.remove(seat);
+                    self.offer(seat);
+                }
                 Event::Missed(seat, miss) => {
                     // The record is offered again at each tick, so a limit is back-pressure and no error.
                     if let Miss::Refused(Refusal::OverLimit(limit)) = miss {
@@ -446,25 +484,33 @@ impl Sending<'_> {
         Ok(())
     }
 
-    fn request(&self) -> Write {
+    fn mode_for(&self, seat: Seat) -> WriteMode {
+        if self.stagers.contains(seat) { WriteMode::Staged } else { self.mode }
+    }
+
+    fn request(&self, seat: Seat) -> Write {
         let (group, priority) = (self.roster.group.id, self.servers.options().priority);
-        Write { group, header: self.header.clone(), priority, marks: Vec::new(), mode: self.mode }
+        Write { group, header: self.header.clone(), priority, marks: Vec::new(), mode: self.mode_for(seat) }
     }
 
     fn offer(&mut self, seat: Seat) {
-        if self.mode == WriteMode::Intent {
-            // Its time says nothing of the server's disk. And it takes no marks, because nobody waits for a late one.
-            return self.round.expect(seat, self.roster.peer(seat).call(self.request(), Bytes::new()));
+        let (peer, mut write) = (self.roster.peer(seat), self.request(seat));
+        // An intent takes no marks, because nobody waits for a late one.
+        if !matches!(write.mode, WriteMode::Intent | WriteMode::Stage) {
+            write.marks = peer.take_marks();
         }
-        let write = Write { marks: self.roster.peer(seat).take_marks(), ..self.request() };
-        self.round.ask(seat, write, self.fragments[seat.index()].clone());
+        match write.mode.has_bulk() {
+            true => self.round.ask(seat, write, self.fragments[seat.index()].clone()),
+            // Its time says nothing of how fast the server takes bytes.
+            false => self.round.expect(seat, peer.call(write, Bytes::new())),
+        }
     }
 
     fn defer(&mut self, seat: Seat, target: Target) {
         // A record's fragments share one allocation. Without a copy, this one would keep them all in memory.
         let fragment = Bytes::copy_from_slice(&self.fragments[seat.index()]);
         let peer = self.roster.peer(seat).clone();
-        let (write, (signal, needed)) = (self.request(), oneshot::channel());
+        let (write, (signal, needed)) = (self.request(seat), oneshot::channel());
         tracing::debug!(rare = "deferred a fragment", %seat);
         self.deferred.0.push((seat, signal));
         self.round.expect(seat, async move {

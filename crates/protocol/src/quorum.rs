@@ -143,7 +143,7 @@ pub fn fence_quorum(code: Code) -> usize {
 ///
 /// Absent is not enough: a settler that misses one lacker's answer fills in a record that k members hold, though
 /// readers have passed over it. But a record that m + 1 members lack has fewer than k fragments, and cannot be
-/// decoded. A seat with a former does not count, since the former may have a fragment. That does not matter if every
+/// decoded once they have freed what they staged. A seat with a former does not count, since the former may have a fragment. That does not matter if every
 /// member has caught up and none knows the record, because then nobody can ask for it to be settled.
 ///
 /// An old disk can bring a dropped fragment back. [`crate::Fact::Settled`] keeps that record from being filled in.
@@ -193,9 +193,9 @@ impl Evidence {
         [self.holders, self.inherited_waiting, self.inherited_blank].iter().any(|seats| seats.contains(seat))
     }
 
-    /// How many members know the record, with or without its fragment.
-    pub fn knowers(&self) -> usize {
-        self.holders.len() + self.inherited.len() + self.inherited_blank.len() + self.inherited_waiting.len()
+    /// Whether a seat knows the record, with or without its fragment.
+    pub fn is_known_to(&self, seat: Seat) -> bool {
+        self.may_supply(seat) || self.inherited.contains(seat)
     }
 
     /// Whether no member can have taken a record beneath this compacted one. So all must know it. One that is waiting

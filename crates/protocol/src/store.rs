@@ -145,6 +145,26 @@ pub enum WriteMode {
     Intent,
     /// Store the record. Its version is on a quorum, or it changes no byte.
     Unconditional,
+    /// As [`Self::Intent`], but also keep the fragment aside, on disk, as a source for the settler.
+    ///
+    /// An overwrite is staged on k + 1 members before any may hold it. So if its writer dies and one server is lost, it can
+    /// be filled in. Otherwise it might be neither decoded nor ruled out, and would hide the saved bytes beneath it.
+    Stage,
+    /// As [`Self::Unconditional`], with the fragment that was staged. There is no bulk. A member that no longer has the
+    /// fragment says [`Refusal::Missing`].
+    Staged,
+}
+
+impl WriteMode {
+    /// Whether the member is to store the record, whatever it overlaps.
+    pub fn is_unconditional(self) -> bool {
+        matches!(self, Self::Unconditional | Self::Staged)
+    }
+
+    /// Whether the fragment comes as the bulk.
+    pub fn has_bulk(self) -> bool {
+        !matches!(self, Self::Intent | Self::Staged)
+    }
 }
 
 /// Stores a record, in the epoch that its header names. The bulk is this member's fragment.
@@ -174,7 +194,7 @@ pub struct Ack {
     pub floor: Version,
     /// For a guest, which needs it to mark the record.
     pub receipt: Receipt,
-    /// The member has only noted the writer's intent.
+    /// The member has only noted the writer's intent, and staged the fragment if it was asked to.
     pub is_intent: bool,
     /// It knows another record or intent that overlaps this one. It does not look for [`WriteMode::Unconditional`].
     pub overwrites: bool,
@@ -345,7 +365,12 @@ pub struct FindCut {
 
 /// Asks whether each file has any unmarked record from the given epoch, or from before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckSettled(pub Vec<(At, FileId, Epoch)>);
+pub struct CheckSettled {
+    /// Each file, with its group and that epoch.
+    pub items: Vec<(At, FileId, Epoch)>,
+    /// Whether a member that has no such record is to free the file's staged fragments of those epochs, in the same step.
+    pub frees_staged: bool,
+}
 
 /// The answer to one item of a [`CheckSettled`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -458,6 +483,8 @@ pub struct Poll {
     pub headers: Vec<Header>,
     /// Which of them to examine first, modulo their number. A member may not get to them all.
     pub first: u32,
+    /// From the settler: a member that has staged one of them is to inherit its header, and so become a source.
+    pub adopts: bool,
 }
 
 /// The answer to a [`Poll`].
@@ -469,6 +496,8 @@ pub struct Polled {
     pub votes: Vec<Vote>,
     /// The records to which the member knows that a [`Fact::Settled`] applies.
     pub settled: BTreeSet<Version>,
+    /// The records of which it has a staged fragment: see [`WriteMode::Stage`].
+    pub staged: BTreeSet<Version>,
     /// How many bytes of new fragments it has room for.
     pub room: u64,
     /// The unmarked records of which it has a former's fragment.

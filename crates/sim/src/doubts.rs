@@ -473,31 +473,3 @@ fn a_member_that_no_spare_can_replace_is_awaited_and_its_removal_ends_the_doubt(
         Ok(())
     });
 }
-
-/// The writer of an overwrite dies when it has reached k members. One of those is lost, and another member restarts.
-#[test]
-#[should_panic(expected = "L4: saved bytes under an overwrite in doubt wait for an operator")]
-fn known_bug_l4_saved_bytes_can_be_read_under_an_overwrite_in_doubt() {
-    passes(1, plan("2+2", 6), async |cluster, workload| {
-        let machine = cluster.world.node("writer");
-        let mut writer = workload.worker_on(cluster, &machine).await;
-        writer.create("a", false).await.expect("all is well");
-        writer.write(0, IN_DOUBT).await.expect("all is well");
-        sleep(SECOND * 30).await;
-        let all = members_then_spares(cluster, &writer);
-        let cut = || all[2..].iter().for_each(|server| cluster.world.cut(&machine, server));
-        let overwrite = after_intent(cluster, &machine, writer.write(0, IN_DOUBT), cut);
-        assert!(timeout(SECOND / 2, overwrite).await.is_err(), "it reaches only k members");
-        machine.power_off();
-        machine.reset_connections(1.0);
-        all[2].power_off();
-        cluster.scrap(&cluster.daemons().into_iter().find(|it| it.node == all[0]).expect("it is a server"));
-
-        sleep(SECOND * 600).await;
-        let mut worker = workload.worker(cluster).await;
-        worker.create("a", false).await.expect("it opens");
-        let read = worker.read(0, IN_DOUBT).await;
-        assert!(read.is_some(), "L4: saved bytes under an overwrite in doubt wait for an operator");
-        Ok(())
-    });
-}

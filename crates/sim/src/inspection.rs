@@ -27,7 +27,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How many tables a storage server may have, and those whose rows belong to some file.
 const STORE_TABLES: u8 = 64;
-const TABLES_OF_FILES: [RangeInclusive<u8>; 2] = [4..=13, 50..=51];
+const TABLES_OF_FILES: [RangeInclusive<u8>; 3] = [4..=13, 50..=51, 63..=63];
 
 /// Tries `check` less and less often until it passes, or gives its last complaint.
 async fn eventually(check: impl AsyncFn() -> Result<(), String>) -> Result<(), String> {

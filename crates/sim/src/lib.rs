@@ -31,6 +31,8 @@ mod late_calls;
 #[cfg(test)]
 mod leaders;
 mod operator;
+#[cfg(test)]
+mod overwrites;
 mod permissions;
 mod permits;
 mod plan;

@@ -41,12 +41,29 @@ pub(crate) async fn fill(workload: &Workload) {
 
 /// Leaves records on all the servers but the `unreached`, with no writer to finish them.
 pub(crate) async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
+    abandon(cluster, workload, unreached, true).await;
+}
+
+/// The same in a range that is vacant, so that no server has a staged fragment.
+async fn abandon_a_first_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
+    abandon(cluster, workload, unreached, false).await;
+}
+
+async fn abandon(cluster: &Cluster, workload: &Workload, unreached: &[Node], overwrites: bool) {
     let (writer, mut worker) = (cluster.world.node("admin"), workload.worker(cluster).await);
     worker.create("a", false).await.expect("all is well");
     worker.write(0, cluster.plan.span).await.expect("all is well");
     let hold_up = || unreached.iter().for_each(|server| cluster.world.cut(&writer, server));
-    let write = timeout(SECOND, worker.write(0, cluster.plan.span));
-    let stalled = traps::after_intent(cluster, &writer, write, hold_up).await.is_err();
+    let write = async || timeout(SECOND, worker.write(0, cluster.plan.span)).await;
+    let stalled = if overwrites {
+        traps::after_intent(cluster, &writer, write(), hold_up).await.is_err()
+    } else {
+        worker.truncate(0).await.expect("all is well");
+        worker.truncate(cluster.plan.span).await.expect("all is well");
+        sleep(SECOND).await;
+        hold_up();
+        write().await.is_err()
+    };
     // With more servers than that within reach, the file's groups may have none of the unreached.
     let too_few = cluster.plan.servers - unreached.len() <= cluster.plan.code.k();
     assert!(stalled || !too_few, "a write returned without k + 1 servers");
@@ -220,7 +237,7 @@ fn a_record_that_only_a_lost_former_could_have_completed_is_dropped() {
         |dice| Plan::quiet(dice, "4+2", 6),
         async |cluster, workload| {
             let (world, servers) = (&cluster.world, servers(cluster));
-            abandon_a_write(cluster, workload, &servers[3..]).await;
+            abandon_a_first_write(cluster, workload, &servers[3..]).await;
             servers[5].pause();
             servers[4].wipe();
             drop(timeout(SECOND * 30, world.next_rare("settled by filling in")).await);
@@ -235,7 +252,10 @@ fn a_write_that_two_losses_leave_in_doubt_is_reported_and_unreadable_until_it_is
     let plan = |dice: &Dice| Plan { deadline: SECOND * 20, ..Plan::quiet(dice, "4+2", 6) };
     passes(2, plan, async |cluster, workload| {
         let (servers, span) = (servers(cluster), cluster.plan.span);
+        // The last server does not even stage its fragments, so the two losses leave three.
+        cluster.world.cut(&cluster.world.node("admin"), &servers[5]);
         abandon_a_write(cluster, workload, &servers[4..]).await;
+        cluster.world.mend(&cluster.world.node("admin"), &servers[5]);
         servers[3..5].iter().for_each(Node::wipe);
         cluster.has_operator.set(true);
         sleep(SECOND * 120).await;
@@ -301,7 +321,7 @@ fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_
             let (world, first) = (&cluster.world, servers(cluster));
             cluster.has_operator.set(true);
             // With one member lost and one restarted, the record is undecided until the lost one is replaced.
-            abandon_a_write(cluster, workload, &first[1..]).await;
+            abandon_a_first_write(cluster, workload, &first[1..]).await;
             cluster.scrap(&cluster.with_role(Role::Store)[3]);
             first[2].kill();
             sleep(SECOND * 3).await;
@@ -354,7 +374,7 @@ fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
         async |cluster, workload| {
             let servers = servers(cluster);
             // One server is always away, so that the record stays undecided while two seats change hands.
-            abandon_a_write(cluster, workload, &servers[3..]).await;
+            abandon_a_first_write(cluster, workload, &servers[3..]).await;
             servers[5].pause();
             servers[4].kill();
             sleep(SECOND * 3).await;

@@ -133,23 +133,35 @@ pub(crate) fn set_paths(cluster: &Cluster, open: bool, these: &[Node], those: &[
     }
 }
 
-/// Runs an overwrite from `machine`, and calls `trouble` when its intent has reached every server, and its record has
-/// yet to leave. Trouble that came sooner would stop the write at its intent, with nothing stored or sent. It must
-/// not cut the answers off.
+/// Runs an overwrite from `machine`, and calls `trouble` when its intent has reached every server, its fragments are
+/// staged, and its record has yet to arrive. Trouble that came sooner would stop the write with no record sent.
 pub(crate) async fn after_intent<T>(
     cluster: &Cluster,
     machine: &Node,
     write: impl Future<Output = T>,
     trouble: impl FnOnce(),
 ) -> T {
-    let servers = servers(cluster);
-    servers.iter().for_each(|server| cluster.world.cut(server, machine));
-    let answer = async {
-        sleep(SECOND / 50).await;
-        trouble();
-        servers.iter().for_each(|server| cluster.world.mend(server, machine));
+    let (world, servers) = (&cluster.world, servers(cluster));
+    let stagings = || world.count_rare("fragments sent to be staged");
+    servers.iter().for_each(|server| world.cut(server, machine));
+    // Requests and answers pass in turns, until the answers have begun no round of staging.
+    let rounds = async {
+        loop {
+            sleep(SECOND / 50).await;
+            let before = stagings();
+            for server in &servers {
+                world.cut(machine, server);
+                world.mend(server, machine);
+            }
+            sleep(SECOND / 200).await;
+            servers.iter().for_each(|server| world.mend(machine, server));
+            if stagings() == before {
+                return trouble();
+            }
+            servers.iter().for_each(|server| world.cut(server, machine));
+        }
     };
-    join(write, answer).await.0
+    join(write, rounds).await.0
 }
 
 /// A file that spans every group.

@@ -106,7 +106,7 @@ pub(crate) struct Term {
     pub(crate) intents: Intents,
     pub(crate) covered_prefixes: book::CoveredPrefixes,
     pub(crate) bells: Arc<Bells>,
-    _chores: [Task; 4],
+    _chores: [Task; 5],
 }
 
 /// Wakes a seat's chores.
@@ -115,6 +115,7 @@ pub(crate) struct Bells {
     pub(crate) wanted: Notify,
     pub(crate) unmarked: Notify,
     pub(crate) demanded: Notify,
+    pub(crate) staged: Notify,
 }
 
 impl Seats {
@@ -247,6 +248,9 @@ impl Member {
         }
         if effects.unmarked {
             self.term.bells.unmarked.notify_one();
+        }
+        if effects.staged {
+            self.term.bells.staged.notify_one();
         }
         for (seat, news) in self.group.code.seats().zip(&self.term.news) {
             if effects.news_for.contains(seat) {

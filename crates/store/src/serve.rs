@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use transport::{Caller, Handler, Message};
 use vault::Growth;
 
-use crate::book::{self, Blocks, Book, SizeBudget};
+use crate::book::{self, Blocks, Book, SizeBudget, Supply};
 use crate::seats::Member;
 use crate::server::{Seen, Server};
 use crate::shares::Share;
@@ -107,7 +107,7 @@ fn within_limits(request: Request) -> Answer<Request> {
         Request::Measure(call) => call.groups.len(),
         Request::Survey(call) => call.groups.len(),
         Request::Announce(call) => call.0.len(),
-        Request::CheckSettled(call) => call.0.len(),
+        Request::CheckSettled(call) => call.items.len(),
         Request::Deliver(call) => call.facts.0.len(),
         Request::FindCut(call) => call.groups.len(),
         _ => 0,
@@ -236,9 +236,9 @@ impl Server {
             share.await_turn().await;
         }
         let at = At { group: write.group, epoch: write.header.epoch };
-        match write.mode {
-            WriteMode::Intent => self.seats.lock().member_at(at)?.check(&write.header)?,
-            _ => self.check_fragment(at, &write.header, &fragment)?,
+        match write.mode.has_bulk() {
+            false => self.seats.lock().member_at(at)?.check(&write.header)?,
+            true => self.check_fragment(at, &write.header, &fragment)?,
         }
         let stored = self.on_file(at, write.header.file, |member, book| {
             if let Err(refusal) =
@@ -259,20 +259,31 @@ impl Server {
                 share.throttle();
                 Ok(Err(Refusal::OverLimit(limit)))
             };
-            if let Some(noted) = member.note_intent(book, &write, self.config.tuning.pile_limit)? {
-                return noted.map_or_else(|limit| refuse(limit, write.header.file), |ack| Ok(Ok(ack)));
+            let pile_limit = self.config.tuning.pile_limit;
+            let intent = match member.note_intent(book, &write, pile_limit)?.transpose() {
+                Ok(Some(ack)) if write.mode != WriteMode::Stage => return Ok(Ok(ack)),
+                Ok(intent) => intent,
+                Err(limit) => return refuse(limit, write.header.file),
+            };
+            let is_at_hand = write.mode.is_unconditional() && book.has_fragment(&write.header)?;
+            if write.mode == WriteMode::Staged && !is_at_hand {
+                return Ok(Err(Refusal::Missing));
             }
             if !write.header.compacted
-                && let Some(file) =
-                    member.unfinished.admit(book, &write.header, self.config.tuning.pile_limit)?
+                && let Some(file) = member.unfinished.admit(book, &write.header, pile_limit)?
             {
                 return refuse(Limit::Unfinished, file);
             }
             // A record takes rows, even if its fragment is empty. The servers' own must pass: they compact, or extend a file over
-            // a write in doubt.
-            if write.priority == Priority::Client && !book.has_room_for(&write.header, Growth::Refusable)? {
+            // a write in doubt. One that is staged has been promised its room.
+            let growth = if is_at_hand { Growth::Owed } else { Growth::Refusable };
+            if write.priority == Priority::Client && !book.has_room_for(&write.header, growth)? {
                 return Ok(Err(Refusal::Full));
             }
+            if let Some(ack) = intent {
+                return book.stage(&write.header, fragment).map(|()| Ok(ack));
+            }
+            let fragment = if is_at_hand { Supply::Staged } else { Supply::Sent(fragment) };
             let (highest, floor) = match book.write_if_room(&write.header, fragment)? {
                 Ok(versions) => versions,
                 Err(limit) => return refuse(limit, write.header.file),
@@ -288,11 +299,13 @@ impl Server {
             Ok(Ok(ack))
         });
         // An intent is only in memory, and its answer counts only in this epoch, which a restart would end.
-        if let Ok(Seen { value: Ok(ack @ Ack { is_intent: true, .. }), .. }) = stored {
+        if let Ok(Seen { value: Ok(ack @ Ack { is_intent: true, .. }), .. }) = stored
+            && write.mode != WriteMode::Stage
+        {
             return Ok(ack);
         }
         let ack = self.answer(stored).await?;
-        if write.priority == Priority::Client {
+        if write.priority == Priority::Client && write.mode.has_bulk() {
             self.count_write(caller, share, bytes, began);
         }
         Ok(ack)
@@ -381,8 +394,13 @@ impl Server {
         let tenure = self.seats.lock().tenure(fetch.group).filter(|tenure| tenure.seat == fetch.seat);
         let tenure = tenure.ok_or(Refusal::Missing)?;
         // This also shows that the header is one that was checked.
-        let entry = book::entry(&self.vault.lock(), tenure, &fetch.header).map_err(crate::server::refusal)?;
-        let fragment = entry.and_then(|entry| entry.blob()).ok_or(Refusal::Missing)?;
+        let find = |tables: &vault::Tables| match book::entry(tables, tenure, &fetch.header)?
+            .and_then(|it| it.blob())
+        {
+            None => book::staged(tables, tenure, &fetch.header),
+            stored => Ok(stored),
+        };
+        let fragment = find(&self.vault.lock()).map_err(crate::server::refusal)?.ok_or(Refusal::Missing)?;
         let bytes = fetch.header.stripe.sealed_range(fetch.seat, fetch.blocks.clone()).len();
         self.pace.admit(fetch.priority, bytes).await;
         let room = caller.reserve(bytes).await;
@@ -403,7 +421,7 @@ impl Server {
         let HandOver { at, seat, header } = call;
         let tenure = self.seats.lock().former_tenure(at, seat, self.config.server)?;
         let entry = book::entry(&self.vault.lock(), tenure, &header).map_err(crate::server::refusal)?;
-        let is_marked = entry.ok_or(Refusal::Missing)?.is_marked();
+        let is_marked = entry.is_some_and(|entry| entry.is_marked());
         let blocks = header.stripe.all_blocks(seat);
         let fetch = Fetch { group: at.group, header, seat, blocks, priority: Priority::Rescue };
         self.fetch(caller, share, fetch).await.map(|((), fragment)| (is_marked, fragment))
@@ -498,30 +516,40 @@ impl Server {
         Ok(is_own_leader)
     }
 
-    async fn check_settled(&self, CheckSettled(items): CheckSettled) -> Vec<Answer<Settlement>> {
+    async fn check_settled(
+        &self,
+        CheckSettled { items, frees_staged }: CheckSettled,
+    ) -> Vec<Answer<Settlement>> {
         let check = |(at, file, epoch): (At, _, _)| {
             self.in_epoch(at, |member, book| {
                 let is_settled = at.epoch > epoch && !member.fenced && !book.has_unsettled(file, epoch)?;
+                if is_settled && frees_staged {
+                    book.free_staged_up_to(file, epoch)?;
+                }
                 Ok(Ok(Settlement { standing: member.word(), is_settled }))
             })
         };
         join_all(items.into_iter().map(|item| self.answer(check(item)))).await
     }
 
-    async fn vote(&self, Poll { at, headers, first }: Poll) -> Answer<Polled> {
+    async fn vote(&self, Poll { at, headers, first, adopts }: Poll) -> Answer<Polled> {
         let room = self.vault.space().free;
         let polled = self.in_epoch(at, |member, book| {
             if let Err(refusal) = headers.iter().try_for_each(|header| member.check(header)) {
                 return Ok(Err(refusal));
             }
+            if adopts {
+                headers.iter().try_for_each(|header| book.adopt(header))?;
+            }
             let votes = book.votes(&headers, first as usize, &mut member.term.covered_prefixes)?;
-            let (mut settled, mut entrusted) = (BTreeSet::new(), BTreeSet::new());
+            let [mut settled, mut staged, mut entrusted] = [const { BTreeSet::new() }; 3];
             for header in &headers {
                 settled.extend(book.is_settled(header)?.then_some(header.version));
+                staged.extend(book.staged(header)?.map(|_| header.version));
                 entrusted
                     .extend(book.entry(header)?.filter(book::Entry::is_entrusted).map(|_| header.version));
             }
-            Ok(Ok(Polled { standing: member.word(), votes, settled, room, entrusted }))
+            Ok(Ok(Polled { standing: member.word(), votes, settled, staged, room, entrusted }))
         });
         self.answer(polled).await
     }
@@ -573,7 +601,7 @@ impl Member {
         Write { header, mode, .. }: &Write,
         limit: usize,
     ) -> book::Result<Option<Result<Ack, Limit>>> {
-        if *mode == WriteMode::Unconditional {
+        if mode.is_unconditional() {
             return Ok(None);
         }
         let rival = self.term.intents.highest_beside(header).filter(|_| !sabotaged(Sabotage::ForgetIntents));

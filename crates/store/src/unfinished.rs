@@ -1,4 +1,4 @@
-//! Bounds the unmarked records that one user has in one group, and remembers who keeps abandoning them.
+//! Bounds the unmarked and staged records that one user has in one group, and remembers who keeps abandoning them.
 //!
 //! Counting must add no table operation to a write. So a member keeps, in memory, an upper bound for each user: the
 //! last exact count, plus the writes admitted since. Only when that passes the limit does it count the table again.
@@ -57,8 +57,8 @@ impl Unfinished {
             count.admitted_since += 1;
             return Ok(None);
         }
-        // A record that is sent again adds nothing, and its writer may need this answer to finish it.
-        Ok(book.entry(header)?.is_none().then_some(count.worst.1))
+        // A record that is staged or sent again adds nothing, and its writer may need this answer to finish it.
+        Ok((book.entry(header)?.is_none() && book.staged(header)?.is_none()).then_some(count.worst.1))
     }
 
     /// Notes that a user left a record unfinished in this epoch. Root is trusted, because root holds the key.

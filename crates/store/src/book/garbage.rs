@@ -144,11 +144,12 @@ impl Book<'_, '_> {
     /// Returns true once nothing is left of these files. Objects go last, since they show that something is.
     fn purge(&mut self, files: RangeInclusive<u64>) -> Result<bool> {
         let (first, last) = ((self.tenure, *files.start()), (self.tenure, *files.end()));
-        let records = self.tables.range(RECORDS, RecordKey::of_files(self.tenure, files)).take(STEP);
+        let records = self.tables.range(RECORDS, RecordKey::of_files(self.tenure, files.clone())).take(STEP);
         let records = records.collect::<Result<Vec<_>>>()?;
         records.iter().try_for_each(|(_, entry)| self.replace(Some(entry), None))?;
         let within = || (first, 0)..=(last, u64::MAX);
         Ok(records.len() < STEP
+            && self.purge_staged(files, STEP)?
             && self.clear(CHUNKS, within(), |summary| summary.floor.map(|(_, logged)| logged))?
             && self.clear(UNTIDY, within(), |_| None)?
             && self.clear(CUTS, within(), |(_, logged)| Some(logged))?

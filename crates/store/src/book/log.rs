@@ -4,7 +4,7 @@
 //! longer than the book, and whoever reads it to the end knows all that the book does.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 
 use layout::MAX_SEATS;
 use protocol::store::{Cursor, News};
@@ -12,7 +12,7 @@ use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
 use vault::Tables;
 
 use super::schema::{
-    CURSORS, HealQueue, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, UNMARKED, Unmarked, WANTED, log_key,
+    CURSORS, HealQueue, LEDGERS, LOG, Lack, Logged, RECORDS, RecordKey, STAGED, UNMARKED, WANTED, log_key,
 };
 use super::{Book, Entry, Result, Tenure, is_buried, ledger};
 
@@ -40,18 +40,22 @@ pub(crate) fn has_marked_before(tables: &Tables, tenure: Tenure, epoch: Epoch) -
     Ok(true)
 }
 
-/// How many of the server's first `most` unmarked records each user has in each file.
+/// How many of the server's first `most` unmarked or staged records each user has in each file.
 pub(crate) fn count_unmarked(tables: &Tables, most: usize) -> Result<BTreeMap<(u32, FileId), usize>> {
-    count(tables.range(UNMARKED, ..).take(most))
+    count(tables, .., most)
 }
 
 fn count(
-    rows: impl Iterator<Item = Result<(RecordKey, Unmarked)>>,
+    tables: &Tables,
+    keys: impl RangeBounds<RecordKey> + Clone,
+    most: usize,
 ) -> Result<BTreeMap<(u32, FileId), usize>> {
+    let unmarked = tables.range(UNMARKED, keys.clone()).map(|row| row.map(|(key, it)| (key, it.user)));
+    let staged = tables.range(STAGED, keys).map(|row| row.map(|(key, it)| (key, it.header.user)));
     let mut counts = BTreeMap::new();
-    for row in rows {
-        let (key, unmarked) = row?;
-        *counts.entry((unmarked.user, FileId(key.chunk.0.1))).or_default() += 1;
+    for row in unmarked.chain(staged).take(most) {
+        let (key, user) = row?;
+        *counts.entry((user, FileId(key.chunk.0.1))).or_default() += 1;
     }
     Ok(counts)
 }
@@ -108,9 +112,9 @@ impl Book<'_, '_> {
         Ok(false)
     }
 
-    /// How many unmarked records each user has in each file.
+    /// How many unmarked or staged records each user has in each file.
     pub(crate) fn count_unmarked(&self) -> Result<BTreeMap<(u32, FileId), usize>> {
-        count(self.tables.range(UNMARKED, RecordKey::of_files(self.tenure, 0..=u64::MAX)))
+        count(self.tables, RecordKey::of_files(self.tenure, 0..=u64::MAX), usize::MAX)
     }
 
     /// A page of one queue's marked records whose fragments are missing, after one of them.
@@ -193,7 +197,7 @@ impl Book<'_, '_> {
         self.tables.delete(LOG, &log_key(self.tenure, cursor));
     }
 
-    fn keys_after(&self, after: Option<&Header>) -> (Bound<RecordKey>, Bound<RecordKey>) {
+    pub(super) fn keys_after(&self, after: Option<&Header>) -> (Bound<RecordKey>, Bound<RecordKey>) {
         let all = RecordKey::of_files(self.tenure, 0..=u64::MAX);
         let start = after
             .map_or(Bound::Included(all.start), |header| Bound::Excluded(RecordKey::of(self.tenure, header)));

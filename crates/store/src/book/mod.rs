@@ -1,6 +1,6 @@
 //! What a member knows: its records, the facts about their files, and a log of both for its peers.
 //!
-//! These are decisions over tables, with no waiting and no network. `schema` has the tables; `records`, `bars` and
+//! These are decisions over tables, with no waiting and no network. `schema` has the tables; `records`, `staged`, `bars` and
 //! `facts` change them; `view`, `votes` and `log` answer from them; `waste`, `reclaim` and `garbage` find what can go.
 
 mod bars;
@@ -15,6 +15,7 @@ mod records;
 mod room;
 mod schema;
 mod scrub;
+mod staged;
 #[cfg(test)]
 mod tests;
 mod unwritten;
@@ -35,9 +36,11 @@ pub(crate) use history::{
 };
 pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
+pub(crate) use records::Supply;
 pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};
 use schema::{LEDGERS, Ledger, REGISTERED, TENURES};
 pub(crate) use scrub::{next_to_scrub, note_scrubbed};
+pub(crate) use staged::staged;
 pub(crate) use view::{Blocks, SizeBudget};
 pub(crate) use votes::CoveredPrefixes;
 pub(crate) use waste::{last_writer, untidy_chunks};
@@ -64,6 +67,7 @@ pub(crate) struct Book<'a, 'v> {
 pub(crate) struct Effects {
     pub(crate) wanted: bool,
     pub(crate) unmarked: bool,
+    pub(crate) staged: bool,
     pub(crate) untidy: bool,
     pub(crate) garbage: bool,
     pub(crate) unreclaimed: bool,

@@ -44,6 +44,13 @@ pub(super) struct Scan {
     pub(super) is_partial: bool,
 }
 
+/// Where the fragment of a record comes from.
+pub(crate) enum Supply {
+    Sent(Bytes),
+    /// The caller has seen that it is staged, or stored already.
+    Staged,
+}
+
 /// What lies around a record.
 struct Surroundings {
     overlapping: Vec<Entry>,
@@ -78,7 +85,7 @@ impl Book<'_, '_> {
     pub(crate) fn write_if_room(
         &mut self,
         header: &Header,
-        fragment: Bytes,
+        fragment: Supply,
     ) -> Result<std::result::Result<(Version, Version), Limit>> {
         let summary = self.summary_for(header)?;
         match summary.exceeded(self.tuning.pile_limit as u64) {
@@ -113,14 +120,14 @@ impl Book<'_, '_> {
 
     #[cfg(test)]
     pub(crate) fn write(&mut self, header: &Header, fragment: Bytes) -> Result<(Version, Version)> {
-        Ok(self.write_if_room(header, fragment)?.expect("the chunk has room"))
+        Ok(self.write_if_room(header, Supply::Sent(fragment))?.expect("the chunk has room"))
     }
 
     fn write_in(
         &mut self,
         summary: &Summary,
         header: &Header,
-        fragment: Bytes,
+        fragment: Supply,
     ) -> Result<(Version, Version)> {
         let around = self.above(summary, header)?;
         let floor = around.floor_for(header);
@@ -135,6 +142,7 @@ impl Book<'_, '_> {
     /// Stores a settler's fragment, unless a compaction's record has come first. One that is still on its way
     /// loses instead: the floor is raised above it.
     pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+        let fragment = if self.staged(header)?.is_some() { Supply::Staged } else { Supply::Sent(fragment) };
         let around = self.above(&self.summary_for(header)?, header)?;
         if sabotaged(Sabotage::FillUnderCompaction) && !around.covered {
             return self.keep(header, self.entry(header)?, fragment, Arrival::Supplied);
@@ -158,7 +166,7 @@ impl Book<'_, '_> {
         &mut self,
         header: &Header,
         known: Option<Entry>,
-        fragment: Bytes,
+        fragment: Supply,
         if_unknown: Arrival,
     ) -> Result<()> {
         if known.as_ref().is_some_and(Entry::is_held) {
@@ -169,10 +177,15 @@ impl Book<'_, '_> {
         if entry.fragment.is_none() {
             // Until the settler has filled a record in, its file cannot be measured, and so not opened or truncated.
             // Writes that met a full disk leave such records, so a fill must succeed where the write did not.
-            entry = entry.with_fragment(match if_unknown {
-                Arrival::Supplied => self.tables.append_urgent_blob(fragment)?,
-                _ => self.tables.append_blob(fragment)?,
-            });
+            let blob = match (fragment, if_unknown) {
+                (Supply::Staged, _) => self.take_staged(header)?,
+                (Supply::Sent(bytes), Arrival::Supplied) => Some(self.tables.append_urgent_blob(bytes)?),
+                (Supply::Sent(bytes), _) => Some(self.tables.append_blob(bytes)?),
+            };
+            let Some(blob) = blob else {
+                return self.assert(false, "a record is stored only with its fragment");
+            };
+            entry = entry.with_fragment(blob);
         }
         if !entry.is_marked() {
             self.effects.arrival = Some(if known.is_none() { if_unknown } else { Arrival::Supplied });
@@ -255,6 +268,11 @@ impl Book<'_, '_> {
         if entry.fragment.is_none() && header.stripe.sealed_len(self.tenure.seat) == 0 {
             entry = entry.with_fragment(self.tables.append_blob(Bytes::new())?);
         }
+        if entry.fragment.is_none()
+            && let Some(staged) = self.take_staged(header)?
+        {
+            entry = entry.with_fragment(staged);
+        }
         // In another epoch, a seat that acknowledged it may have another disk.
         let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
         // This member may have reclaimed the record already. If it told its peers again, and they had reclaimed it too,
@@ -278,10 +296,17 @@ impl Book<'_, '_> {
         self.sweep_under(header)
     }
 
-    /// Drops a record that the settler found absent.
+    /// Drops a record that the settler found absent. An overwrite's fragment is staged again, because a member that
+    /// misses this decision may bring the record to a later settler.
     pub(crate) fn discard(&mut self, header: &Header) -> Result<()> {
-        let unmarked = self.entry(header)?.filter(|entry| !entry.is_marked());
-        self.replace(unmarked.as_ref(), None)
+        let Some(mut entry) = self.entry(header)?.filter(|entry| !entry.is_marked()) else { return Ok(()) };
+        if !header.compacted
+            && self.is_occupied(header)?
+            && let Some(fragment) = entry.fragment.take()
+        {
+            self.keep_staged(&entry.header, fragment)?;
+        }
+        self.replace(Some(&entry), None)
     }
 
     /// Stops counting on a fragment that has a bad block, unless it was freed while it was being read. Its bytes stay

@@ -60,6 +60,8 @@ pub(super) const BARS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::ne
 pub(super) const LIFTS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::new(51);
 /// By where they end, and then where they start and their generation.
 pub(super) const UNWRITTEN: Table<UnwrittenKey, (Unwritten, Cursor)> = Table::new(60);
+/// Fragments that have come ahead of their records.
+pub(super) const STAGED: Table<RecordKey, Staged> = Table::new(63);
 pub(super) type UnwrittenKey = (ObjectKey, (u64, u64, u64));
 
 /// One spell in one seat. A server that comes back to a group begins a new book.
@@ -254,6 +256,13 @@ pub(super) struct Unmarked {
     pub(super) user: u32,
     /// Where it ends in its chunk.
     pub(super) end: u32,
+}
+
+/// A fragment that is kept aside, and the record that it is of.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Staged {
+    pub(super) header: Header,
+    pub(super) fragment: Blob,
 }
 
 /// A chunk at a glance.

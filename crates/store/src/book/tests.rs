@@ -10,7 +10,7 @@ use protocol::{Epoch, Fact, FileId, GroupId, Header, Holding, Seat, Seats, Versi
 use vault::Vault;
 
 use super::schema::Lack;
-use super::{Book, CoveredPrefixes, Entry, Reclamation, Tenure, bury, next_unreclaimed};
+use super::{Book, CoveredPrefixes, Entry, Reclamation, Supply, Tenure, bury, next_unreclaimed};
 use crate::unfinished::Unfinished;
 
 const FILE: FileId = FileId(5);
@@ -234,8 +234,12 @@ fn a_chunk_takes_no_more_nested_records_than_a_lookup_can_return_but_takes_its_c
             };
             book.replace(None, Some(&entry)).unwrap();
         }
-        assert_eq!(book.write_if_room(&nested(depth), FRAGMENT).unwrap(), Err(Limit::Overlaps));
-        assert!(book.write_if_room(&Header { compacted: true, ..nested(depth) }, FRAGMENT).unwrap().is_ok());
+        assert_eq!(book.write_if_room(&nested(depth), Supply::Sent(FRAGMENT)).unwrap(), Err(Limit::Overlaps));
+        assert!(
+            book.write_if_room(&Header { compacted: true, ..nested(depth) }, Supply::Sent(FRAGMENT))
+                .unwrap()
+                .is_ok()
+        );
     });
 }
 
@@ -377,5 +381,40 @@ fn a_crowded_chunk_names_a_later_generation_with_the_highest_counter_of_any() {
         book.write(&later, FRAGMENT).unwrap();
         let (highest, _) = book.versions_around(&header(5000, 0..CROWD + 1)).unwrap();
         assert!(highest.counter >= dead.version.counter, "{highest:?}");
+    });
+}
+
+#[test]
+fn a_staged_fragment_is_unknown_but_counts_against_its_user() {
+    with_book(|book| {
+        (1..=3).for_each(|counter| book.stage(&header(counter, 0..4), FRAGMENT).unwrap());
+        assert!(!knows(book, &header(1, 0..4)) && !book.has_unsettled(FILE, Epoch::FIRST).unwrap());
+        let admit = |counter| Unfinished::default().admit(book, &header(counter, 0..4), 2).unwrap();
+        assert_eq!([admit(4), admit(3)], [Some(FILE), None], "a write that is staged may finish");
+    });
+}
+
+#[test]
+fn a_staged_fragment_becomes_the_record_when_that_is_sent_filled_in_or_marked() {
+    with_book(|book| {
+        let headers = [0, 4, 8].map(|start| header(1, start..start + 4));
+        headers.iter().for_each(|header| book.stage(header, FRAGMENT).unwrap());
+        let staged = headers.each_ref().map(|header| book.staged(header).unwrap());
+        book.write_if_room(&headers[0], Supply::Staged).unwrap().unwrap();
+        book.fill(&headers[1], FRAGMENT).unwrap();
+        book.mark(&headers[2], Seats::default()).unwrap();
+        assert_eq!(headers.map(|header| book.entry(&header).unwrap().unwrap().fragment), staged);
+        assert!(book.staged_page(None).unwrap().is_empty());
+    });
+}
+
+#[test]
+fn a_dropped_record_leaves_its_fragment_staged_only_if_it_overwrites() {
+    with_book(|book| {
+        let (saved, overwrite, first) = (header(1, 0..4), header(2, 2..6), header(3, 6..10));
+        [&saved, &overwrite, &first].into_iter().for_each(|header| _ = book.write(header, FRAGMENT).unwrap());
+        [&overwrite, &first].into_iter().for_each(|header| book.discard(header).unwrap());
+        assert!(!knows(book, &overwrite));
+        assert_eq!(book.staged_page(None).unwrap(), [overwrite]);
     });
 }

@@ -50,6 +50,8 @@ const NOTABLE_PILE: usize = 1000;
 pub(super) struct Finding {
     pub(super) header: Header,
     pub(super) evidence: Evidence,
+    /// The members that have a staged fragment.
+    pub(super) stagers: Seats,
     /// `None` if a member has marks that cover the record. They will reach the others, who will reclaim it.
     pub(super) verdict: Option<Verdict>,
     /// There is no verdict only because a member has not finished looking for such marks.
@@ -326,7 +328,7 @@ pub(super) async fn count_holders(post: &Post, headers: Vec<Header>) -> (Seats, 
 pub(super) async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Polled> {
     // At random, so that records which stay undecided cannot keep the others from being examined.
     let first = if headers.len() > 1 { post.server.host.random() as u32 } else { 0 };
-    let call = Poll { at: post.group.at(), headers: headers.to_vec(), first };
+    let call = Poll { at: post.group.at(), headers: headers.to_vec(), first, adopts: false };
     let ask = async |seat| (seat, post.ask(seat, call.clone(), Bytes::new()).await);
     let mut calls: FuturesUnordered<_> = post.group.code.seats().map(ask).collect();
     let mut answers = BTreeMap::new();
@@ -381,6 +383,8 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: S
         !evidence.holders.contains(seat) && polled.room < header.stripe.sealed_len(seat).max(1) as u64
     };
     let meets_full_disk = answers.iter().any(is_full);
+    let stagers = answers.iter().filter(|(_, polled)| polled.staged.contains(&header.version));
+    let stagers = stagers.map(|(&seat, _)| seat).collect();
     let is_unsure = unsure && !covered && verdict != Verdict::Complete;
     Finding {
         verdict: (!covered && !is_unsure).then_some(verdict),
@@ -388,6 +392,7 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: S
         may_fill,
         header,
         evidence,
+        stagers,
         is_from_caught_up,
         meets_full_disk,
     }
@@ -450,6 +455,7 @@ mod tests {
             standing: Standing::CaughtUp,
             votes: vec![holding.map_or(Vote::Lacks, |holding| Vote::Knows { holding, marked: false })],
             settled: BTreeSet::from([version]),
+            staged: BTreeSet::new(),
             room: u64::MAX,
             entrusted: BTreeSet::from_iter(is_entrusted.then_some(version)),
         };

@@ -11,6 +11,7 @@ mod isolation;
 mod reclaim;
 mod scrub;
 mod settle;
+mod staged;
 mod succeed;
 mod wake;
 
@@ -62,13 +63,14 @@ fn is_sound(post: &Post, header: &Header, fragment: &[u8]) -> bool {
 }
 
 /// The chores of one seat in one epoch.
-pub(crate) fn start_for_seat(post: &Post) -> [Task; 4] {
+pub(crate) fn start_for_seat(post: &Post) -> [Task; 5] {
     let host = &post.server.host;
     [
         host.spawn(follow::run(post.clone())),
         host.spawn(heal::run(post.clone())),
         host.spawn(decide::run(post.clone())),
         host.spawn(intents::run(post.clone())),
+        host.spawn(staged::run(post.clone())),
     ]
 }
 

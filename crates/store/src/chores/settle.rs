@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::quorum::Verdict;
-use protocol::store::{Answer, Discard, Fill, Priority, Rebuild, Refusal, Settle};
+use protocol::store::{Answer, Discard, Fill, Poll, Priority, Rebuild, Refusal, Settle};
 use protocol::{At, Header, Seat, Seats, Version};
 use tokio::time::{Duration, timeout};
 
@@ -55,13 +55,20 @@ impl Server {
             return Err(Refusal::NotReady);
         }
         let (heard, open) = count_holders(&post, headers).await;
-        let (mut to_fill, mut to_drop) = (Vec::new(), Vec::new());
+        let (mut to_fill, mut to_drop, mut to_adopt) = (Vec::new(), Vec::new(), Vec::new());
         for finding in open {
             match decide(&post, &finding)? {
                 Some(Decision::Fill) => to_fill.push(finding),
                 Some(Decision::Drop) => to_drop.push(finding.header),
+                None if awaits_stagers(&post, &finding) => to_adopt.push(finding.header),
                 None => {}
             }
+        }
+        // The members that know these records will bring them again.
+        if !to_adopt.is_empty() {
+            let poll = Poll { at, headers: to_adopt, first: 0, adopts: true };
+            join_all(heard.iter().map(|seat| timeout(PATIENCE, post.ask(seat, poll.clone(), Bytes::new()))))
+                .await;
         }
         if !to_drop.is_empty() {
             let discard = Discard { at, headers: to_drop };
@@ -107,15 +114,11 @@ impl Server {
 }
 
 /// An absent record is dropped even if it could be filled in, since readers have been passing over it.
-fn decide(
-    post: &Post,
-    Finding { header, evidence, verdict, may_fill, .. }: &Finding,
-) -> Answer<Option<Decision>> {
-    let is_source = |&seat: &Seat| evidence.may_supply(seat) || !post.group.member(seat).formers.is_empty();
-    // A record with no bytes, as from `fallocate`, needs no fragment to be filled in. But k members must know of it, or
-    // the other m + 1 could report its file as settled, and let a lock pass on, while the fills are on their way.
-    let knowers = if header.range().is_empty() { evidence.knowers() } else { 0 };
-    let sources = post.group.code.seats().filter(is_source).count().max(knowers);
+fn decide(post: &Post, finding: &Finding) -> Answer<Option<Decision>> {
+    let Finding { header, evidence, verdict, may_fill, .. } = finding;
+    // Each source must know of the record. Otherwise m + 1 members could report its file as settled, and let a lock pass
+    // on, while the fills are on their way.
+    let sources = count_sources(post, finding, |seat| evidence.is_known_to(seat));
     let fitting = match verdict {
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
@@ -133,6 +136,25 @@ fn decide(
         }
         Ok(decision)
     })
+}
+
+/// How many seats may supply a fragment. A staged one counts only if its seat passes the test. So does that of a record
+/// with no bytes, as from `fallocate`, which every member can make.
+fn count_sources(post: &Post, finding: &Finding, test: impl Fn(Seat) -> bool) -> usize {
+    let is_source = |&seat: &Seat| {
+        finding.evidence.may_supply(seat)
+            || !post.group.member(seat).formers.is_empty()
+            || (finding.stagers.contains(seat) || finding.header.range().is_empty()) && test(seat)
+    };
+    post.group.code.seats().filter(is_source).count()
+}
+
+/// Whether an undecided record could be filled in, if the members that have staged it knew of it.
+fn awaits_stagers(post: &Post, finding: &Finding) -> bool {
+    finding.verdict == Some(Verdict::Undecided)
+        && finding.may_fill
+        && !finding.stagers.is_empty()
+        && count_sources(post, finding, |_| true) >= post.group.code.k()
 }
 
 /// A former that was counted on did not have its fragment, or a holder has lost its own. The record should be

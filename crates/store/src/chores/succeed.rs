@@ -12,7 +12,7 @@
 //! blank only on evidence of a loss. Each former either [is lost](Former::is_lost) or has handed over
 //! all that it has, and something is still missing. A former that is merely silent is awaited for ever.
 //!
-//! It also copies their fragments of unmarked records, each with its mark if the former has one. So they can be let go, and take another seat, before those
+//! It also copies their fragments of unmarked records, staged ones too, each with its mark if the former has one. So they can be let go, and take another seat, before those
 //! records are decided.
 
 use std::collections::BTreeSet;
@@ -24,8 +24,8 @@ use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Follow, HandOver, News, Page, Refusal, Start};
-use protocol::{Former, Header, Holding, Seats};
-use tokio::time::sleep;
+use protocol::{Former, Header, Holding, Seats, Version};
+use tokio::time::{sleep, timeout};
 
 use super::Post;
 use super::follow::{await_graves, page_of};
@@ -37,6 +37,8 @@ use crate::server::{Server, refusal};
 const PAUSE: Duration = Duration::from_secs(1);
 /// How many fragments are asked of a former at a time.
 const COPIES: usize = 4;
+/// How long taking over waits for a former's staged fragments. Safety needs none of them.
+const STAGED_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) async fn run(post: &Post) {
     let formers = &post.group.member(post.seat).formers;
@@ -60,6 +62,18 @@ async fn copy_unmarked(post: &Post, former: &Former) {
         }
         sleep(PAUSE).await;
     }
+}
+
+/// Asks a former for what it may have staged of the records that it does not hold. Once this member has taken over, it no
+/// longer asks for those, and the former may be let go.
+async fn copy_staged(post: &Post, former: &Former, held: &BTreeSet<Version>) -> Option<()> {
+    let mut entries = post.step(|member, book| book::inherited_blank(book.tables, member.tenure)).ok()?;
+    entries.retain(|entry| !held.contains(&entry.header.version));
+    let copies = entries.into_iter().map(async |entry| copy(post, former, &entry.header).await);
+    if timeout(STAGED_PATIENCE, stream::iter(copies).buffer_unordered(COPIES).count()).await.is_err() {
+        tracing::debug!(group = %post.group.id, former = %former.server, "goes on without a former's staged fragments");
+    }
+    Some(())
 }
 
 /// Succeeds if the fragment is copied, or the former says that it has no sound one.
@@ -104,6 +118,7 @@ async fn take_over(post: &Post, formers: &[Former]) -> Option<()> {
         held.extend(those(Holding::Fragment).chain(those(Holding::Inherited(Standing::Blank))));
         // An earlier former may have held these.
         let doubtful: BTreeSet<_> = those(Holding::Inherited(Standing::Waiting)).collect();
+        copy_staged(post, former, &held).await?;
         let is_last = standing != Standing::Blank && !fenced && doubtful.is_empty();
         let step = post.step(|member, book| {
             member.formers_read = member.formers_read.max(if is_last { formers.len() } else { nth + 1 });

@@ -321,7 +321,7 @@ async fn a_guest_cannot_disturb_a_group() {
             })
             .await,
         guest.refusal(Follow { at, seat: Seat(1), from: Start::Log(Cursor::default()) }).await,
-        guest.refusal(Poll { at, headers: headers(), first: 0 }).await,
+        guest.refusal(Poll { at, headers: headers(), first: 0, adopts: false }).await,
         guest
             .refusal(Rebuild {
                 group,

@@ -1,0 +1,101 @@
+//! The fragments of overwrites that have been sent ahead of their records: see [`WriteMode::Stage`].
+//!
+//! A staged fragment is only a source. No lookup, size or header log shows it, and it makes its member neither a holder
+//! of the record nor one that knows it. So it never takes effect by itself, and to lose one can cost only a wait.
+//!
+//! [`WriteMode::Stage`]: protocol::store::WriteMode::Stage
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use protocol::{Epoch, FileId, Header};
+use vault::{Blob, Tables};
+
+use super::schema::{RecordKey, STAGED, Staged};
+use super::{Book, Result, Tenure};
+
+/// The staged fragment of a record in any book, a former's too.
+pub(crate) fn staged(tables: &Tables, tenure: Tenure, header: &Header) -> Result<Option<Blob>> {
+    let row = tables.get(STAGED, &RecordKey::of(tenure, header))?;
+    Ok(row.filter(|row| row.header == *header).map(|row| row.fragment))
+}
+
+impl Book<'_, '_> {
+    pub(crate) fn staged(&self, header: &Header) -> Result<Option<Blob>> {
+        staged(self.tables, self.tenure, header)
+    }
+
+    /// Whether the book has a sound fragment of the record, staged or not.
+    pub(crate) fn has_fragment(&self, header: &Header) -> Result<bool> {
+        Ok(self.staged(header)?.is_some() || self.entry(header)?.is_some_and(|it| it.fragment.is_some()))
+    }
+
+    /// Keeps a fragment aside, unless the book has it already.
+    pub(crate) fn stage(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+        if self.has_fragment(header)? {
+            return Ok(());
+        }
+        let fragment = self.tables.append_blob(fragment)?;
+        self.keep_staged(header, fragment)
+    }
+
+    pub(super) fn keep_staged(&mut self, header: &Header, fragment: Blob) -> Result<()> {
+        let key = RecordKey::of(self.tenure, header);
+        if let Some(replaced) = self.tables.get(STAGED, &key)? {
+            self.tables.free_blob(replaced.fragment);
+        }
+        self.tables.put(STAGED, &key, &Staged { header: header.clone(), fragment });
+        self.effects.staged = true;
+        Ok(())
+    }
+
+    /// Hands a staged fragment over to the caller, who must keep or free it.
+    pub(super) fn take_staged(&mut self, header: &Header) -> Result<Option<Blob>> {
+        let fragment = self.staged(header)?;
+        if fragment.is_some() {
+            self.tables.delete(STAGED, &RecordKey::of(self.tenure, header));
+        }
+        Ok(fragment)
+    }
+
+    pub(crate) fn free_staged(&mut self, header: &Header) -> Result<()> {
+        self.take_staged(header)?.into_iter().for_each(|fragment| self.tables.free_blob(fragment));
+        Ok(())
+    }
+
+    /// Frees the staged fragment of a record that will never be complete.
+    pub(crate) fn abandon_staged(&mut self, header: &Header) -> Result<()> {
+        tracing::debug!(rare = "freed an abandoned staged fragment", ?header);
+        self.free_staged(header)
+    }
+
+    /// Frees a file's staged fragments of this epoch and earlier ones.
+    pub(crate) fn free_staged_up_to(&mut self, file: FileId, epoch: Epoch) -> Result<()> {
+        let rows = self.tables.range(STAGED, RecordKey::of_files(self.tenure, file.0..=file.0));
+        let rows = rows.collect::<Result<Vec<_>>>()?;
+        let mut headers = rows.iter().map(|(_, row)| &row.header).filter(|header| header.epoch <= epoch);
+        headers.try_for_each(|header| self.abandon_staged(header))
+    }
+
+    /// Inherits the header of a record that another member knows, if its fragment is staged here.
+    pub(crate) fn adopt(&mut self, header: &Header) -> Result<()> {
+        if self.staged(header)?.is_some() && !self.is_buried(header.file)? {
+            self.inherit(header, false)?;
+        }
+        Ok(())
+    }
+
+    /// A page of the records that have a staged fragment, after one of them.
+    pub(crate) fn staged_page(&self, after: Option<&Header>) -> Result<Vec<Header>> {
+        let rows = self.tables.range(STAGED, self.keys_after(after));
+        rows.take(self.tuning.page_limit).map(|row| Ok(row?.1.header)).collect()
+    }
+
+    /// Frees at most `most` staged fragments of a run of files. Returns true if they were the last.
+    pub(super) fn purge_staged(&mut self, files: RangeInclusive<u64>, most: usize) -> Result<bool> {
+        let rows = self.tables.range(STAGED, RecordKey::of_files(self.tenure, files)).take(most);
+        let rows = rows.collect::<Result<Vec<_>>>()?;
+        rows.iter().try_for_each(|(_, row)| self.free_staged(&row.header))?;
+        Ok(rows.len() < most)
+    }
+}

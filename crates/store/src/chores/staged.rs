@@ -1,0 +1,90 @@
+//! Frees the staged fragments whose records have not come: see [`protocol::store::WriteMode::Stage`].
+//!
+//! One is of no more use once its record is covered, or once no member knows that record and none can take it from its
+//! writer. To free one sooner would be safe too, but the bytes beneath its record might then have to wait for an operator.
+
+use std::time::Duration;
+
+use protocol::quorum::Standing;
+use protocol::store::{Answer, Vote};
+use protocol::{Header, Holding, Seats};
+use tokio::time::{Instant, sleep};
+
+use super::Post;
+use super::decide::{ask_for_epoch, poll};
+
+/// Between two pages.
+const PERIOD: Duration = Duration::from_secs(1);
+/// A staged fragment ends an epoch only once it has been left for this many times `settle_after`, so no user can end
+/// epochs more often than that.
+const PATIENCE_FACTOR: u32 = 4;
+
+pub(super) async fn run(post: Post) {
+    // It fails only when the epoch is over, or the vault has stopped.
+    let _ = free_leftovers(&post).await;
+}
+
+async fn free_leftovers(post: &Post) -> Answer<()> {
+    let tuning = &post.server.config.tuning;
+    // One fragment of this epoch at a time is watched, to see whether its writer has given it up.
+    let mut watched: Option<(Header, Instant)> = None;
+    let mut after = None;
+    loop {
+        sleep(PERIOD).await;
+        let page = post.step(|_, book| book.staged_page(after.as_ref()))?;
+        if page.is_empty() && after.is_none() {
+            post.bells.staged.notified().await;
+            continue;
+        }
+        after = page.last().filter(|_| page.len() == tuning.page_limit).cloned();
+        let (earlier, current): (Vec<_>, Vec<_>) =
+            free_needless(post, page)?.into_iter().partition(|header| header.epoch < post.group.epoch);
+        if !earlier.is_empty() && post.group.members.iter().all(|member| member.formers.is_empty()) {
+            free_unknown(post, &earlier).await?;
+        }
+        match &watched {
+            Some((header, since)) if post.step(|_, book| book.staged(header))?.is_some() => {
+                if since.elapsed() >= tuning.settle_after * PATIENCE_FACTOR {
+                    ask_for_epoch(post, Seats::default(), false).await;
+                }
+            }
+            _ => watched = current.into_iter().next().map(|header| (header, Instant::now())),
+        }
+    }
+}
+
+/// Frees the fragments of the records that this member holds or knows to be covered. Returns the other records.
+fn free_needless(post: &Post, headers: Vec<Header>) -> Answer<Vec<Header>> {
+    let first = post.server.host.random() as u32 as usize;
+    post.step(|member, book| {
+        let votes = book.votes(&headers, first, &mut member.term.covered_prefixes)?;
+        let mut others = Vec::new();
+        for (header, vote) in headers.into_iter().zip(votes) {
+            match vote {
+                Vote::Covered | Vote::Knows { holding: Holding::Fragment, .. } => {
+                    book.free_staged(&header)?
+                }
+                _ => others.push(header),
+            }
+        }
+        Ok(others)
+    })
+}
+
+/// Frees the fragments of those records of earlier epochs that every member lacks. A silent member or a former may
+/// hold such a record, and a member that has not caught up may yet inherit it.
+async fn free_unknown(post: &Post, headers: &[Header]) -> Answer<()> {
+    let (answers, vacant) = (poll(post, headers).await, post.group.vacant_seats());
+    let has_spoken = |seat| answers.get(&seat).is_some_and(|polled| polled.standing == Standing::CaughtUp);
+    if !post.group.code.seats().all(|seat| has_spoken(seat) || vacant.contains(seat)) {
+        return Ok(());
+    }
+    post.step(|_, book| {
+        for (nth, header) in headers.iter().enumerate() {
+            if answers.values().all(|polled| polled.votes[nth] == Vote::Lacks) {
+                book.abandon_staged(header)?;
+            }
+        }
+        Ok(())
+    })
+}
