@@ -39,6 +39,8 @@ With only half of the reserve left, that still stopped nodes, for several reason
 - Fragments took the room that the voter on the same disk needed for its own row log. They now leave half of it, beside the ballast.
 - Seats were moved onto full servers, which then inherited every cut of the group.
 
+The shares of the reserve were found by trial, at a reserve of 512 KiB. While settled epochs had the whole allowance of cuts, a store still ran out of room in the test of the dead client. With a quarter, six seeds of six pass.
+
 ## What is left
 
 None of these loses data or gives a wrong answer.
