@@ -1,6 +1,6 @@
 # M60. A restore that nobody noticed forgot opens and closes
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -15,15 +15,21 @@ The servers' stamps are up to a second old. Copies that were put back by hand an
 Each answer about names carries the leader's stamp, and the client shows the last one with each request. A leader of that era which lacks it begins a new one, which ends every lease. A client always has
 a renewal under way, so that happens as soon as it finds the leader.
 
-A client that is paused or cut off shows nothing, and meanwhile it and another node could miss each other's buffered writes. To the service, such a copy is the same as a power cut at the moment
-when it was taken. So an open is now answered only once half of the servers have stored a stamp that reveals it, and a permit once most have. [M12](M12-file-ids-unique-by-chance.md) has the one case in which
-a majority cannot tell.
+## What is left
+
+A client that is paused or cut off shows nothing until it returns. Meanwhile another node can get a permit to buffer a file whose open was forgotten, or open a file
+without recalling a permit that was forgotten.
+
+To the service, such a copy is the same as a power cut at the moment when it was taken. So there are two ways to close this. Every open could wait until most servers
+have stored a stamp, which adds a round and a sync on all of them to each. Or after every power cut, opens could wait for each client to return or lapse, and no older file be buffered again if one lapsed.
+
+The first was built: an open waited for a testament on half of the servers, and a permit for one on most. That closed the staged case, and an open took about 4 ms longer.
+But `a_client_that_dies_with_very_many_locks_does_not_eat_the_reserve` then failed, so it was taken back. The cause was not traced; each open made full servers write a testament. The second was not built.
 
 ## Test
 
-`a_restore_that_only_a_client_can_show_is_noticed` and the two tests after it, in the tests of `node`.
+`a_restore_that_only_a_client_can_show_does_not_let_its_open_file_be_freed` and `known_bug_m60_…`, in the tests of `node`.
 
 ## Cost
 
-A stamp in each request and answer. Each open waits for a heartbeat and a sync on half of the servers, which opens that arrive together share. On twelve servers of one busy machine, an open took 11.6 ms
-where it had taken 7.6, and a create 13.5 where it had taken 9.8. This was not measured on a large cluster, or on busy disks. Buffered opens wait while half of the servers with seats are down.
+A stamp in each request and answer.
