@@ -1,6 +1,6 @@
 # A10. A first write in doubt waits for an operator, and then leaves neither its bytes nor nothing
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -19,16 +19,23 @@ The promise check did not show it, because its operator removed the server and P
 
 ## Fix
 
-None yet. No answer of a reader mends it afterwards. Zeros are L6. A short read up to the range would be taken for the end of the file. A size that shrinks leaves the gap if later appends have followed.
-So the doubt must not arise: every write would have to stage its fragments before any member holds it.
+No answer of a reader mends it afterwards. Zeros are L6. A short read up to the range would be taken for the end of the file. A size that shrinks leaves the gap if later appends have followed.
+So the doubt must not arise: **every write that carries bytes is staged on k + 1 members before any may hold it**, as L4 did for overwrites. The one-round write to a vacant range is deleted.
 
-A trial did so, and `losses` then broke no promise with no operator, where it broke five if only overwrites were staged. It cost a small checkpoint about 30% (a debug build on a busy machine, four runs of each).
-It is not finished. A killed process's buffer was dropped if its first round was under way (to fall back on one round then did not help), a test of shortening files on full disks failed, and the tests that need a write in doubt must make one in another way.
+That write was also how a buffer landed once its process had gone ([L3](L3-dead-write-replaces-later-one.md)). Such a buffer is now staged like any other, and its record is sent only if no member of that quorum knew
+another record or intent in its range. Every other writer's first quorum meets that one in a member that had the buffer's intent first, so it goes above. An intent that is sent again is no rival to itself,
+unless it has taken another's place. This also works at 1+2, where such buffers were all lost.
+
+A write can still be in doubt if a second disk is lost or old, and in the case that is left of L4. So `Unwritten`, the awaited server and `server remove --force` stay. For 1+2, see [A12](A12-three-copies-wait-after-one-loss.md).
 
 ## Test
 
-`known_bug_a10_…` in `sim/src/doubts.rs`. In `audit/runs`, `losses` meets it in most runs.
+In `sim/src/overwrites.rs`: `a_first_write_that_a_loss_and_a_power_cut_interrupt_leaves_its_bytes_or_nothing`, and `a_power_cut_at_any_moment_of_a_stream_of_first_writes_needs_no_operator`.
+In `node/tests/service/dead_writers.rs`: `a_buffer_that_its_process_left_behind_…`. In the model, `staged-*` and `dead-buffer-*` pass, and each of three weaker rules for buffers fails S8.
+In a storm, the simulator's operator no longer forces a removal unless k = 1. The tests that need a write in doubt now add an old disk.
 
 ## Cost
 
-None.
+Every write takes two round trips, and waits for the disks in each. A small checkpoint on 12 servers lost about 30% (594 to 409 MiB/s: the medians of four runs of a trial, a debug build on a busy machine).
+A member that misses the first quorum is sent its fragment twice, which is up to m - 1 fragments more. No fragment is stored twice, unless the write has to go above a higher version.
+Two write modes have left the wire.

@@ -14,8 +14,17 @@ they do after a power cut that has destroyed the third. So no rule of the reader
 
 ## Fix
 
-None yet. Only the writers can change this: a write would have to wait for all three copies, or for a new epoch that records which member it left out and that cannot itself go back in time.
-The first makes every slow or dead server stop its groups' writes. The second puts the metadata service on the path of a write. Until then, 2+2 avoids it, and is the default from five failure domains.
+None yet, but it is not impossible. The two cases differ only on the silent disk and on the one that went back. So before a write returns without its third copy, some other machine must know of it.
+
+| who else knows | verdict |
+|---|---|
+| The third member: the write waits for it. | One slow or dead server stops its groups' writes (P17, P54). |
+| The metadata service, by an epoch that names the member that was left out. | Writes depend on the service (P30). |
+| The writer. | It dies in the same power cut. |
+| A fourth storage server, which every cluster has. It has a seat that keeps headers only, and a write needs three of the four. | This breaks no promise. Any three that answer include two that knew of the write, and only one has gone back. |
+
+The last has the quorums of 2+2, which the model checks. It is not built or modelled: a seat that holds no bytes would be new to placement, healing and removal, and four servers would have no spare for it.
+2+2 gives the same safety today, in less room, and is the default from five failure domains.
 
 ## Test
 

@@ -32,7 +32,9 @@ A review found two holes, both closed:
   record then replaced the append. A later generation is now named with the highest counter around, which the append goes above. [L42](L42-later-generation-hides-a-counter.md) closed three gaps in that.
   The model has no generations beside intents. An append that is told nothing is its `without-named-intents`.
 - A dead first attempt could take the place of a later writer's intent, and then find the range vacant if it was sent again. Its own intent now occupies the range too.
-  The model has that too (`without-own-intent`).
+  The model has that too (`without-merged-intent`).
+
+The first attempt has since gone, and its two rules with it: every write begins with an intent. [A10](A10-first-write-in-doubt.md) says why, and how a dead process's buffer is stored now.
 
 Two things are impossible. A job that nobody has seen die cannot be told from a live one. And a dead write may appear late where nobody has written
 since: to prevent that, every read would have to fence it. [SEMANTICS.md](../../docs/SEMANTICS.md#writes-that-failed) says both.
@@ -41,16 +43,13 @@ since: to prevent that, every read would have to fence it. [SEMANTICS.md](../../
 
 `dead_writers::` in `crates/sim` (five codes) and in `crates/node/tests/service`. The sabotages `SkipIntent`, `ForgetIntents` and `WriteForDeadCaller` are caught.
 On real mounts, `the_disjoint_buffer_of_a_dead_process_…` kills a process or lets it exit, and fails if either wait is taken out.
-In the model, `dead-writer-*` pass, and each of eight weaker rules fails S8. An exhaustive run with a replacement and three epochs at 2+2 did not finish;
+In the model, `dead-writer-*` pass, and each weaker rule fails S8. An exhaustive run with a replacement and three epochs at 2+2 did not finish;
 random walks cover that.
 
 Scenarios that cut a writer off before an overwrite no longer sent its record. They now strike between its rounds (`after_intent` in `sim/src/traps.rs`).
-On real mounts, `late_calls.rs` and `doubts.rs` write where nothing has been written. At 1+2 even that stops at the intent, so there `doubts.rs` tests only the wait for the server.
 
 ## Cost
 
-- A first write takes one round, as before, and one more lookup in the chunk's summary.
-- An overwrite takes a round of headers more, which waits for no disk, or two if another's version is higher. The first overwrite after a first write sends its bytes twice.
-- With k < m, such as 1+2, every write takes that round. So does one that meets a member which is catching up.
+- A write takes a round more, or two if another's version is higher, and one more lookup in the chunk's summary.
 - A version has 8 more bytes in the index. The wire and disk formats change.
 - Under `--disjoint`, a killed process can take 5 s to go while the cluster is stalled, and its unsynced overwrites are then lost.

@@ -13,14 +13,13 @@ k - 1 survivors hold the record. The member that restarted may have an old disk,
 
 ## Fix
 
-- (1) An overwrite is **staged**: its intent carries the fragments, and k + 1 members have them on disk before any may hold the record. So whatever a member holds can be decoded with one server lost, and the settler
+- (1) A write is **staged**: its intent carries the fragments, and k + 1 members have them on disk before any may hold the record. So whatever a member holds can be decoded with one server lost, and the settler
   fills it in. Nothing is dropped that was not before. [ARCHITECTURE.md](../../ARCHITECTURE.md#records) has the protocol. The model showed that it needs these rules too:
 
   | rule | otherwise |
   |---|---|
-  | A first attempt that is refused is not staged. | A dead one could be decoded, and land over a later write ([L3](L3-dead-write-replaces-later-one.md)). |
   | A staged fragment counts only on a member that knows the record. A member that reports a lock's epoch as settled frees its staged fragments in that step. | The record could land after its lock had passed on, or be read and then dropped. It is not enough that any k members know it, because one that restarts inherits the header. |
-  | A member that drops an overwrite stages its fragment again. | A member that missed the drop could bring back a record that nobody can decode. |
+  | A member that drops a record stages its fragment again. | A member that missed the drop could bring back a record that nobody can decode. |
   | A leftover is freed only when all n members have caught up in a later epoch, have no formers, and lack the record. | Likewise. |
 
 - (2) A record with no bytes is filled in with no fragments. k members must know of it, so that m + 1 others cannot report it as settled meanwhile.
@@ -29,13 +28,8 @@ k - 1 survivors hold the record. The member that restarted may have an old disk,
 
 ## What is left
 
-A first write is not staged: see [A10](A10-first-write-in-doubt.md). And (1) can still wait in these cases, each of which takes one more coincidence:
-
-- If k = m, a member that has not heard of the saved write finds the range vacant, and stores the overwrite's first attempt. That cannot be staged. If k > m, the other members rule it out.
-- The record was found absent, and a lock's fence has called its epoch settled, or a former with a staged fragment has been let go. The loss and the restart then come before its holder has dropped it.
-- The saved write began and ended between two rounds of the dead one, which had found the range vacant.
-
-The first could be closed by never sending a first attempt if k = m, which would cost every first write a round.
+(1) can still wait if the record was found absent, and a lock's fence has called its epoch settled, or a former with a staged fragment has been let go. The loss and the restart must then come before its holder has
+dropped it. [A10](A10-first-write-in-doubt.md) closed the other cases, by staging first writes too.
 
 Another rule was tried in the model: an overwrite returns only once k + 1 members have its mark, and the settler drops one that none of n - 1 members has marked. No acknowledged write is lost (`marks-first-writer`).
 But a reader can see the write and then the older bytes, with one old disk and one server that is only silent:
@@ -51,14 +45,13 @@ To mend that, reading and reclaiming would both have to wait for a second kind o
 
 ## Test
 
-`sim/src/overwrites.rs` has (1), beside a restart, a drain and a power cut, at 1+2 to 8+2, and `known_bug_l4_…` for the first case that is left. In the model, `staged-*`.
+`sim/src/overwrites.rs` has (1), beside a restart, a drain and a power cut, at 1+2 to 8+2, and `known_bug_l4_…` for what is left. In the model, `staged-*`.
 In `sim/src/doubts.rs`: `a_fallocate_in_doubt_is_filled_in_with_no_operator`, `a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer`,
 `a_member_that_no_spare_can_replace_is_awaited_and_its_removal_ends_the_doubt`.
 
 ## Cost
 
-An overwrite waits for two syncs, and the first one through a descriptor takes three rounds. The slowest member is sent its fragment twice. The first write after an overwrite is staged needlessly, and other first writes
-pay nothing. A dead writer's staged fragments take room, and count against its user, for about a minute, or for as long as a member is silent. Two write modes, a table, and a field each in `Poll`, `Polled` and `CheckSettled` are new, and a lock's fence takes one more round.
+For what a write pays, see [A10](A10-first-write-in-doubt.md#cost). A dead writer's staged fragments take room, and count against its user, for about a minute, or for as long as a member is silent. Two write modes, a table, and a field each in `Poll`, `Polled` and `CheckSettled` are new, and a lock's fence takes one more round.
 
 For (2) to (4), a new command, a flag in each lease's row, and a field in `SeatReport`. A lapse that is stuck asks each server once every 2 s. These still wait for an operator: the bytes of a write in doubt; the locks and opens
 of its file, if its dead writer had it locked or buffered; and that writer's exclusive locks on other files. A new leader does not know a dead client's locks, so it takes each file that the client had open for locked.

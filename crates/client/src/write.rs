@@ -4,14 +4,11 @@
 //! later, though its messages may arrive at any time. No clock can see to that, so the rule is this: **a record never
 //! lands above another unless its version was on a quorum while its caller still lived.** Later writers then hear of it.
 //!
-//! | the write | rounds |
-//! |---|---|
-//! | overwrites nothing | The record, which members store because the range is vacant. |
-//! | overwrites, and has the highest version | Its intent with the fragments, which members stage, and then the record. |
-//! | overwrites, and hears of a higher version | Its intent, a higher intent with the fragments, and then the record. |
+//! So a write takes two rounds: its intent with the fragments, which members stage, and then the record. If it hears of a
+//! higher version, it goes above that and stages again. See [`WriteMode`].
 //!
-//! A record that finds its range occupied counts as the first intent, but stages nothing. It may be a dead writer's, and
-//! a settler must not be able to decode it. See [`WriteMode`].
+//! A buffered write has returned, so it may outlive its caller. It then goes on only if its intent found the range vacant
+//! on a whole quorum. Every other writer's quorum meets that one, and so hears of it.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -26,7 +23,7 @@ use layout::Stripe;
 use parking_lot::Mutex;
 use protocol::guest::Receipt;
 use protocol::namespace::BAR_USE_TIMEOUT;
-use protocol::quorum::{Standing, Tally, may_write_if_vacant};
+use protocol::quorum::{Standing, Tally};
 use protocol::read_lease::SERVER_TERM;
 use protocol::size::Reach;
 use protocol::store::{Ack, Refusal, Write, WriteMode};
@@ -69,8 +66,6 @@ pub(crate) struct Writer {
     last: Mutex<Version>,
     /// Its records' times are later than this, whatever its clock says.
     after: Mutex<Timestamp>,
-    /// Whether its last write overwrote. The next one then begins by staging, so as not to send its bytes twice.
-    expects_overwrite: AtomicBool,
     /// The file reaches at least this far, by the sizes that were seen and the records that were written.
     reach: Mutex<Reach>,
 }
@@ -133,7 +128,6 @@ impl Writer {
             file,
             last: Mutex::new(Version { generation, writer: id, ..Version::default() }),
             after: Mutex::new(after),
-            expects_overwrite: AtomicBool::new(false),
             reach: Mutex::default(),
         }
     }
@@ -192,10 +186,9 @@ impl Writer {
         roster: &Arc<Roster>,
         draft: &Draft,
     ) -> std::result::Result<Header, Stop> {
-        let attempt = async |header: &Header, mode, progress| {
+        let attempt = async |header: &Header, mode, stagers, is_harmless: bool| {
             draft.turn.wait(header.version.generation, self.reach()).await;
             // The version is fixed before this look, so it owes nothing to what began after the caller's death.
-            let is_harmless = mode == WriteMode::IfVacant && Liveness::current().has_returned();
             if !is_harmless && !sabotaged(Sabotage::WriteForDeadCaller) {
                 Liveness::check()?;
             }
@@ -203,7 +196,7 @@ impl Writer {
                 tracing::debug!(rare = "fragments sent to be staged", ?header);
             }
             let mut heard =
-                send(servers, roster, header, &draft.fragments, &draft.held_back, mode, progress).await?;
+                send(servers, roster, header, &draft.fragments, &draft.held_back, mode, stagers).await?;
             if draft.precedes(heard.floor) {
                 return Err(Error::Overtaken.into());
             }
@@ -213,27 +206,25 @@ impl Writer {
             }
             Ok::<_, Stop>(heard)
         };
-        let (mut header, mode) =
-            (self.header(servers, roster, draft, Version::default()), self.first_mode(draft));
-        let first = attempt(&header, mode, Progress::default()).await?;
-        self.expects_overwrite.store(first.overwrites, Relaxed);
-        // Whatever else a later round hears of is concurrent with this write, so any order will do.
-        let mut above =
-            if sabotaged(Sabotage::SkipSecondRound) { first.floor } else { first.highest.max(first.floor) };
-        if first.is_complete && above <= header.version {
-            return Ok(header);
-        }
-        // A write that hides no saved byte may as well be left in doubt.
-        let intent = if first.overwrites { WriteMode::Stage } else { WriteMode::Intent };
-        let mut progress = first.progress;
-        if first.overwrites && mode != WriteMode::Stage && above <= header.version {
-            let heard = attempt(&header, WriteMode::Stage, progress).await?;
-            (above, progress) = (heard.floor, heard.progress);
-        }
+        let mut has_returned = Liveness::current().has_returned();
+        let mut header = self.header(servers, roster, draft, Version::default());
+        // Whatever higher version a later round hears of is concurrent with this write, so any order will do.
+        let mut is_first = !sabotaged(Sabotage::SkipSecondRound);
+        let mut to_beat = |heard: &Heard| {
+            if mem::take(&mut is_first) { heard.highest.max(heard.floor) } else { heard.floor }
+        };
         loop {
+            let (mut above, mut stagers, mut is_harmless) = Default::default();
+            if draft.needs_intent() {
+                let heard = attempt(&header, WriteMode::Stage, Seats::default(), has_returned).await?;
+                (above, stagers, is_harmless) =
+                    (to_beat(&heard), heard.from, has_returned && !heard.overwrites);
+            }
             if above <= header.version {
-                tracing::debug!(rare = "record sent after its intent", ?header);
-                above = attempt(&header, WriteMode::Unconditional, mem::take(&mut progress)).await?.floor;
+                if draft.needs_intent() {
+                    tracing::debug!(rare = "record sent after its intent", ?header);
+                }
+                above = to_beat(&attempt(&header, WriteMode::Unconditional, stagers, is_harmless).await?);
                 if above <= header.version {
                     return Ok(header);
                 }
@@ -242,27 +233,9 @@ impl Writer {
             if above.epoch > roster.group.epoch {
                 return Err(Stop::Again);
             }
+            // What it goes above may be a truncate, which leaves the range vacant. So from here on it needs its caller.
+            has_returned = false;
             header = self.header(servers, roster, draft, above);
-            (above, progress) = Default::default();
-            if draft.needs_intent() {
-                let heard = attempt(&header, intent, Progress::default()).await?;
-                (above, progress) = (heard.floor, heard.progress);
-            }
-        }
-    }
-
-    fn first_mode(&self, draft: &Draft) -> WriteMode {
-        if !draft.needs_intent() {
-            WriteMode::Unconditional
-        } else if may_write_if_vacant(draft.stripe.code)
-            // With its caller gone, a buffered write can land in no other way.
-            && (!self.expects_overwrite.load(Relaxed) || Liveness::check().is_err())
-        {
-            WriteMode::IfVacant
-        } else if self.expects_overwrite.load(Relaxed) {
-            WriteMode::Stage
-        } else {
-            WriteMode::Intent
         }
     }
 
@@ -322,15 +295,6 @@ impl Servers {
 
 type Acks = BTreeMap<Seat, Ack>;
 
-/// What the earlier rounds of one version have left on the members.
-#[derive(Default)]
-struct Progress {
-    /// Those that hold the record, and need not be sent it again.
-    holders: Acks,
-    /// Those that have staged their fragments, and need not be sent the bytes again.
-    stagers: Seats,
-}
-
 /// What a quorum has said in one round.
 pub(crate) struct Heard {
     /// The highest versions that any acknowledgement named.
@@ -338,12 +302,10 @@ pub(crate) struct Heard {
     floor: Version,
     /// For a record that cannot rise to `highest`: see [`Version::highest_of`].
     highest_counter: u64,
-    /// Whether the range has another record or intent. Only the first round of a write can tell.
+    /// Whether any of them knows another record or intent in the range. Only [`WriteMode::Stage`] asks that.
     overwrites: bool,
-    /// Whether those that took the record are a quorum by themselves.
-    is_complete: bool,
-    /// If not, what the next round can build on.
-    progress: Progress,
+    /// Those that have answered.
+    from: Seats,
 }
 
 /// One round, for a record that changes no byte, and so needs no intent.
@@ -353,19 +315,12 @@ pub(crate) async fn send_harmless(
     header: &Header,
     fragments: &[Bytes],
 ) -> std::result::Result<Heard, Stop> {
-    send(
-        servers,
-        roster,
-        header,
-        fragments,
-        &HeldBack::default(),
-        WriteMode::Unconditional,
-        Progress::default(),
-    )
-    .await
+    send(servers, roster, header, fragments, &HeldBack::default(), WriteMode::Unconditional, Seats::default())
+        .await
 }
 
-/// One round: returns when a quorum has the record or its intent, and the stragglers may be left behind.
+/// One round: returns when a quorum has the record or its intent, and the stragglers may be left behind. The `stagers`
+/// need not be sent their bytes again.
 async fn send(
     servers: &Servers,
     roster: &Arc<Roster>,
@@ -373,28 +328,21 @@ async fn send(
     fragments: &[Bytes],
     held_back: &HeldBack,
     mode: WriteMode,
-    Progress { holders: acks, stagers }: Progress,
+    stagers: Seats,
 ) -> std::result::Result<Heard, Stop> {
-    let (round, deferred) = (Round::new(servers, roster, RETRY), Deferred::default());
+    let (round, acks, deferred) = (Round::new(servers, roster, RETRY), Acks::new(), Deferred::default());
     let mut sending = Sending { servers, roster, header, fragments, mode, round, acks, stagers, deferred };
     sending.reach_quorum(held_back).await?;
     let acks = || sending.acks.values();
-    let takers: Tally = acks().filter(|ack| !ack.is_intent).map(|ack| ack.standing).collect();
-    let mut heard = Heard {
+    let heard = Heard {
         highest: acks().map(|ack| ack.highest).max().unwrap_or_default(),
         floor: acks().map(|ack| ack.floor).max().unwrap_or_default(),
         highest_counter: acks().map(|ack| ack.highest.counter).max().unwrap_or_default(),
         overwrites: acks().any(|ack| ack.overwrites),
-        is_complete: takers.completes_write(roster.group.code),
-        progress: Progress::default(),
+        from: sending.acks.keys().copied().collect(),
     };
-    if heard.is_complete {
+    if mode != WriteMode::Stage {
         sending.leave_stragglers().await;
-    } else {
-        if mode == WriteMode::Stage {
-            heard.progress.stagers = sending.acks.keys().copied().collect();
-        }
-        heard.progress.holders.extend(sending.acks.into_iter().filter(|(_, ack)| ack.holds(header)));
     }
     Ok(heard)
 }
@@ -441,15 +389,14 @@ impl Deferred {
 impl Sending<'_> {
     async fn reach_quorum(&mut self, held_back: &HeldBack) -> std::result::Result<(), Stop> {
         let code = self.roster.group.code;
-        let holders: Seats = self.acks.keys().copied().collect();
         for (seat, target) in stragglers::choose(self.roster) {
             // A header alone is too small to burden a slow member.
-            if self.mode_for(seat).has_bulk() && !holders.contains(seat) {
+            if self.mode_for(seat).has_bulk() {
                 self.defer(seat, target);
             }
         }
         let deferred = self.round.waiting();
-        let prompt = code.seats().filter(|&seat| !deferred.contains(seat) && !holders.contains(seat));
+        let prompt = code.seats().filter(|&seat| !deferred.contains(seat));
         prompt.for_each(|seat| self.offer(seat));
         let mut full = Seats::default();
         while !self.acks.values().map(|ack| ack.standing).collect::<Tally>().completes_write(code) {
@@ -496,7 +443,7 @@ impl Sending<'_> {
     fn offer(&mut self, seat: Seat) {
         let (peer, mut write) = (self.roster.peer(seat), self.request(seat));
         // An intent takes no marks, because nobody waits for a late one.
-        if !matches!(write.mode, WriteMode::Intent | WriteMode::Stage) {
+        if write.mode != WriteMode::Stage {
             write.marks = peer.take_marks();
         }
         match write.mode.has_bulk() {

@@ -104,14 +104,6 @@ pub fn is_complete(code: Code, holders: usize) -> bool {
     holders > code.k() || sabotaged(Sabotage::AckAtK) && holders == code.k()
 }
 
-/// Whether a writer may send a record before its version is on a quorum: [`crate::store::WriteMode::IfVacant`].
-///
-/// If that writer is dead, the k + 1 members that acknowledge a later write refuse its record. The other m - 1 may
-/// take it, and they must be too few for a settler to decode it from.
-pub fn may_write_if_vacant(code: Code) -> bool {
-    code.m() <= code.k()
-}
-
 impl Header {
     /// Whether the record may be marked once this many members hold it.
     pub fn is_complete_on(&self, holders: usize) -> bool {

@@ -138,32 +138,23 @@ pub enum Priority {
 /// version, and goes above it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteMode {
-    /// Store the record if the member has caught up, and knows no other record or intent that overlaps it. Otherwise
-    /// treat this as [`Self::Intent`]. See [`crate::quorum::may_write_if_vacant`].
-    IfVacant,
-    /// Store nothing, but remember the range and the version for the rest of the epoch. There is no bulk.
-    Intent,
-    /// Store the record. Its version is on a quorum, or it changes no byte.
-    Unconditional,
-    /// As [`Self::Intent`], but also keep the fragment aside, on disk, as a source for the settler.
+    /// Remember the range and the version for the rest of the epoch, as an intent. Keep the fragment aside, on disk, as a
+    /// source for the settler.
     ///
-    /// An overwrite is staged on k + 1 members before any may hold it. So if its writer dies and one server is lost, it can
-    /// be filled in. Otherwise it might be neither decoded nor ruled out, and would hide the saved bytes beneath it.
+    /// A write is staged on k + 1 members before any may hold it. So if its writer dies and one server is lost, it can
+    /// be filled in. Otherwise it might be neither decoded nor ruled out.
     Stage,
     /// As [`Self::Unconditional`], with the fragment that was staged. There is no bulk. A member that no longer has the
     /// fragment says [`Refusal::Missing`].
     Staged,
+    /// Store the record. It is staged on a quorum, or it changes no byte.
+    Unconditional,
 }
 
 impl WriteMode {
-    /// Whether the member is to store the record, whatever it overlaps.
-    pub fn is_unconditional(self) -> bool {
-        matches!(self, Self::Unconditional | Self::Staged)
-    }
-
     /// Whether the fragment comes as the bulk.
     pub fn has_bulk(self) -> bool {
-        !matches!(self, Self::Intent | Self::Staged)
+        self != Self::Staged
     }
 }
 
@@ -188,15 +179,15 @@ pub struct Ack {
     /// The member's standing.
     pub standing: Standing,
     /// No cut that it knows, and no record that it knows to overlap this one, is above both this version and the record's own.
-    /// Intents count too, except for [`WriteMode::Unconditional`]. See also [`Version::highest_of`].
+    /// For [`WriteMode::Stage`], intents count too. See also [`Version::highest_of`].
     pub highest: Version,
     /// The chunk's floor.
     pub floor: Version,
     /// For a guest, which needs it to mark the record.
     pub receipt: Receipt,
-    /// The member has only noted the writer's intent, and staged the fragment if it was asked to.
+    /// The member has only noted the writer's intent, and staged the fragment.
     pub is_intent: bool,
-    /// It knows another record or intent that overlaps this one. It does not look for [`WriteMode::Unconditional`].
+    /// It knows another record or intent that overlaps this one. It looks only for [`WriteMode::Stage`].
     pub overwrites: bool,
 }
 

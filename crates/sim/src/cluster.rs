@@ -65,6 +65,8 @@ pub(crate) struct Cluster {
     pub(crate) recovery: Cell<protocol::history::RecoveryId>,
     /// Whether [`crate::operator`] acts.
     pub(crate) has_operator: Cell<bool>,
+    /// Whether that operator, too, must leave an awaited server alone.
+    pub(crate) forbids_force: Cell<bool>,
 }
 
 impl Cluster {
@@ -83,6 +85,7 @@ impl Cluster {
             unmounted: RefCell::default(),
             recovery: Cell::default(),
             has_operator,
+            forbids_force: Cell::default(),
         };
         (0..plan.metadata_nodes).for_each(|_| cluster.add(Role::Meta));
         (0..plan.servers.max(MIN_DOMAINS)).for_each(|_| cluster.add(Role::Store));

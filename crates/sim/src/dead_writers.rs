@@ -173,7 +173,7 @@ mod tests {
     }
 
     #[test]
-    fn first_writes_that_do_not_overlap_take_one_round_even_in_one_chunk_and_after_a_truncate() {
+    fn first_writes_that_do_not_overlap_are_staged_once_even_in_one_chunk_and_after_a_truncate() {
         passes(
             2,
             |dice| plan(dice, "4+2"),
@@ -183,7 +183,7 @@ mod tests {
                     let writes =
                         (0..20).map(|nth| [&scene.dead, &scene.next][nth % 2].write(nth as u64 * 5, 5));
                     assert!(futures::future::join_all(writes).await.iter().all(Option::is_some));
-                    assert_eq!(cluster.world.count_rare("record sent after its intent"), 0);
+                    assert_eq!(cluster.world.count_rare("second round"), 0);
                     scene.next.truncate(0).await.expect("all is well");
                     scene.dead.create("a", false).await.expect("it learns of the truncate");
                 }

@@ -1,6 +1,7 @@
-//! Staged like the [`crate::regressions`]: a power cut in the middle of a write, from which one server does not return.
+//! Staged like the [`crate::regressions`]: a power cut in the middle of a write, from which one server does not return,
+//! and another returns with an old disk. It takes both, since the write was staged: see [`crate::overwrites`].
 //!
-//! The write is on k - 1 of the survivors. The silent server and an old disk could have completed it, so it is *in
+//! The write is on k - 1 of the survivors. The silent server and the old disk could have completed it, so it is *in
 //! doubt*. Only its bytes and its writer's lock may wait, and everything must heal once the server is back or has been removed.
 
 use std::ops::Range;
@@ -10,7 +11,7 @@ use client::namespace::{Lock, LockFamily, LockMode, OpenOptions, Permissions, RO
 use futures::future::join;
 use protocol::cluster::{Objection, Retire, Retirement};
 use protocol::status::Health;
-use simhost::{Dice, Node};
+use simhost::{Dice, Image, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon, Role};
@@ -39,10 +40,22 @@ async fn cut_power_during_a_write(cluster: &Cluster, workload: &Workload) -> Rc<
     let lock = writer.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
     writer.open.as_ref().expect("it is open").lock(lock).await.expect("all is well");
 
-    let (all, writers) = (members_then_spares(cluster, &writer), [machine]);
-    set_paths(cluster, false, &all[cluster.plan.code.k()..], &writers);
-    assert!(timeout(SECOND / 2, writer.write(SIZE, IN_DOUBT)).await.is_err(), "it reaches only k members");
-    cut_power(cluster, &writers[0], &all[0])
+    let all = members_then_spares(cluster, &writer);
+    let image = reach_k_members(cluster, &writer, &machine, &all).await;
+    let absent = cut_power(cluster, &machine, &all[0]);
+    all[cluster.plan.code.k()].restore(image);
+    absent
+}
+
+/// Makes a write that the first k servers hold, and that only the next one has staged. Returns that one's disk as it was before.
+async fn reach_k_members(cluster: &Cluster, writer: &Worker, machine: &Node, all: &[Node]) -> Image {
+    let k = cluster.plan.code.k();
+    let image = all[k].snapshot();
+    set_paths(cluster, false, &all[k + 1..], std::slice::from_ref(machine));
+    let write = timeout(SECOND / 2, writer.write(SIZE, IN_DOUBT));
+    let write = after_intent(cluster, machine, write, || cluster.world.cut(machine, &all[k]));
+    assert!(write.await.is_err(), "it reaches only k members");
+    image
 }
 
 fn cut_power(cluster: &Cluster, writer: &Node, absent: &Node) -> Rc<Daemon> {
@@ -297,17 +310,14 @@ fn a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer() {
         shared.lock(lock(&writer, LockMode::Shared)).await.expect("all is well");
         guard.lock(lock(&writer, LockMode::Exclusive)).await.expect("all is well");
 
-        // One member restarts and another is lost. The leader stays, and so knows the locks.
+        // One member goes back in time and another is lost. The leader stays, and so knows the locks.
         let (all, writers) = (members_then_spares(cluster, &writer), [machine]);
-        set_paths(cluster, false, &all[2..], &writers);
-        assert!(
-            timeout(SECOND / 2, writer.write(SIZE, IN_DOUBT)).await.is_err(),
-            "it reaches only k members"
-        );
+        let image = reach_k_members(cluster, &writer, &writers[0], &all).await;
         writers[0].power_off();
         writers[0].reset_connections(1.0);
         let silent = cluster.daemons().into_iter().find(|it| it.node == all[0]).expect("it is a server");
-        [&all[0], &all[2]].into_iter().for_each(Node::power_off);
+        all[0].power_off();
+        all[2].restore(image);
 
         let next = workload.worker(cluster).await;
         let locks = async |name| {
@@ -395,31 +405,8 @@ fn a_dropped_write_that_no_size_has_covered_leaves_nothing_behind() {
     });
 }
 
-/// The file is opened while the write is in doubt. Whatever the operator does next, it must be readable to its end.
-#[test]
-#[should_panic(expected = "A10: a failed write has left neither its bytes nor nothing")]
-fn known_bug_a10_a_first_write_in_doubt_leaves_its_bytes_or_nothing() {
-    passes(1, plan("2+2", 5), async |cluster, workload| {
-        let dead = cut_power_during_a_write(cluster, workload).await;
-        cluster.scrap(&dead);
-        sleep(SECOND * 120).await;
-        let mut worker = workload.worker(cluster).await;
-        worker.create("a", false).await.expect("it opens");
-        if !awaited(cluster).await.is_empty() {
-            remove_awaited(cluster).await;
-        }
-        inspection::await_health(cluster).await?;
-        assert_eq!(
-            unwritten(&worker).await,
-            None,
-            "A10: a failed write has left neither its bytes nor nothing"
-        );
-        Ok(())
-    });
-}
-
-/// Something else has taken most of the reserve on one disk, and another member is down. An append then reaches k
-/// members, and can be neither filled in nor ruled out.
+/// Something else has taken most of the reserve on one disk, and another member goes down between an append's rounds. The
+/// append then reaches k members, and can be neither filled in nor ruled out.
 #[test]
 fn a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_deleted() {
     let plan = |dice: &Dice| Plan { shrunken: true, ..plan("2+2", 4)(dice) };
@@ -433,13 +420,17 @@ fn a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_delete
         all[0].set_foreign_bytes(1 << 30);
         let down =
             cluster.daemons().into_iter().find(|daemon| daemon.node == all[1]).expect("it is a server");
-        down.node.power_off();
+        // It also takes whatever the server gives up.
+        for _ in 0..40 {
+            all[0].set_capacity(all[0].used() + vault::Options::tiny().reserve_bytes * 3 / 8);
+            sleep(SECOND).await;
+        }
+        let outage = async {
+            cluster.world.next_rare("record sent after its intent").await;
+            down.node.power_off();
+            cluster.hold_down(&down, SECOND * 360).await;
+        };
         let calls = async {
-            // It also takes whatever the server gives up.
-            for _ in 0..40 {
-                all[0].set_capacity(all[0].used() + vault::Options::tiny().reserve_bytes * 3 / 8);
-                sleep(SECOND).await;
-            }
             assert!(worker.write(SIZE, IN_DOUBT).await.is_none(), "only k members can take it");
             sleep(SECOND * 60).await;
             assert_eq!(worker.stat().await, Some(SIZE + IN_DOUBT), "the size waits for room");
@@ -450,7 +441,7 @@ fn a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_delete
             worker.read(0, SIZE + IN_DOUBT).await.expect("the write is cut off");
             worker.unlink("a").await.expect("that needs no room");
         };
-        join(cluster.hold_down(&down, SECOND * 400), calls).await;
+        join(outage, calls).await;
         all[0].set_capacity(Node::DEFAULT_CAPACITY);
         Ok(())
     });

@@ -152,8 +152,7 @@ mod tests {
             let times = futures::future::join_all(ranks.iter().enumerate().map(write)).await;
             // Even the first rank, which extends the file from its end until it looks at the size again.
             assert!(times.iter().all(|&time| time * 2 < in_order), "{times:?}, against {in_order:?}");
-            for path in ["record sent after its intent", "reader waits for a settler", "new epoch to settle"]
-            {
+            for path in ["second round", "reader waits for a settler", "new epoch to settle"] {
                 assert_eq!(cluster.world.count_rare(path), 0, "{path}");
             }
             for name in ["checkpoint", "alone"] {

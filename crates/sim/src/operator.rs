@@ -1,5 +1,6 @@
 //! An operator who removes a server, as a careful one would: only if its disk has really been destroyed. Force is used
-//! only once `status` has named the server as awaited for a while.
+//! only once `status` has named the server as awaited for a while. In a storm, where each loss heals before the next, that
+//! is allowed only with three copies, or the like.
 //!
 //! A run with one fault at a time has no operator while a fault lasts, nor has a staged scenario unless it asks. Those
 //! must heal unaided. Afterwards, a server that came back wiped is taken off the list, as `status` advises.
@@ -74,7 +75,8 @@ async fn remove_servers(cluster: &Cluster) -> Infallible {
         let Ok(status) = inspection::status(cluster).await else { continue };
         let is_destroyed =
             |it: &ServerStatus| is_wiped(cluster, it) || cluster.scrapped.borrow().contains(&it.address);
-        let awaited = status.servers.iter().filter(|it| it.awaited && is_destroyed(it));
+        let awaited =
+            status.servers.iter().filter(|it| it.awaited && is_destroyed(it) && !cluster.forbids_force.get());
         let named: BTreeSet<_> = awaited.map(|server| server.id).collect();
         for &server in named.intersection(&named_before) {
             let answer = cluster.service().call(Retire { server, how: Retirement::Force }).await;

@@ -1,4 +1,4 @@
-//! Staged like the [`crate::doubts`], but the write that is cut short is an overwrite. Its fragments were staged first, so
+//! Staged like the [`crate::doubts`], but with no old disk. The fragments of the write that is cut short were staged first, so
 //! with one server lost and no operator it is decided, the saved bytes can be read, and its writer's lock passes on.
 
 use std::ops::Range;
@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Daemon};
 use crate::regressions::passes;
-use crate::traps::{SECOND, after_intent, members_then_spares, servers, set_paths};
+use crate::traps::{SECOND, after_intent, members_then_spares, set_paths};
 use crate::workload::{Worker, Workload};
 use crate::{Plan, inspection};
 
@@ -46,8 +46,8 @@ impl<'a> Scene<'a> {
         Self { cluster, machine, writer, all }
     }
 
-    /// The writer dies in an overwrite whose record has reached only the first `reached` servers.
-    async fn die_in_overwrite(&self, range: Range<u64>, reached: usize) {
+    /// The writer dies in a write whose record has reached only the first `reached` servers.
+    async fn die_in_write(&self, range: Range<u64>, reached: usize) {
         let cut =
             || self.all[reached..].iter().for_each(|server| self.cluster.world.cut(&self.machine, server));
         let write = self.writer.write(range.start, range.end - range.start);
@@ -91,7 +91,7 @@ fn saved_bytes_can_be_read_under_a_dead_overwrite_after_a_loss_and_a_restart() {
         passes(2, plan(code, count), async |cluster, workload| {
             let (k, chunk) = (cluster.plan.code.k(), cluster.plan.chunk.into());
             let scene = Scene::set(cluster, workload, chunk).await;
-            scene.die_in_overwrite(0..chunk, k).await;
+            scene.die_in_write(0..chunk, k).await;
             scene.all[k].power_off();
             scene.destroy(0);
             use_unaided(cluster, workload, chunk).await;
@@ -109,7 +109,7 @@ fn a_power_cut_that_destroys_a_server_during_an_overwrite_needs_no_operator() {
             passes(1, plan, async |cluster, workload| {
                 let quarter = u64::from(cluster.plan.chunk) / 4;
                 let scene = Scene::set(cluster, workload, saved * quarter).await;
-                scene.die_in_overwrite(start * quarter..end * quarter, cluster.plan.code.k()).await;
+                scene.die_in_write(start * quarter..end * quarter, cluster.plan.code.k()).await;
                 scene.cut_power();
                 scene.destroy(0);
                 use_unaided(cluster, workload, saved * quarter).await;
@@ -151,7 +151,7 @@ fn saved_bytes_can_be_read_under_a_dead_overwrite_after_a_loss_during_a_drain() 
                 status.servers.iter().find(|it| it.address == address).expect("it has registered").id;
             // Only the drained member has a fragment to add to those of the holders.
             set_paths(cluster, false, &scene.all[k + 1..k + 2], std::slice::from_ref(&scene.machine));
-            scene.die_in_overwrite(0..chunk, k).await;
+            scene.die_in_write(0..chunk, k).await;
             set_paths(cluster, false, &scene.all[..1], &scene.all[1..]);
             assert_eq!(cluster.service().call(Retire { server, how: Retirement::Drain }).await, Ok(Ok(())));
             sleep(SECOND * 2).await;
@@ -169,7 +169,7 @@ fn saved_bytes_can_be_read_under_a_dead_overwrite_after_a_loss_during_a_drain() 
 fn with_three_copies_a_dead_overwrite_outlives_its_only_holder() {
     passes(3, plan("1+2", 5), async |cluster, workload| {
         let scene = Scene::set(cluster, workload, 200).await;
-        scene.die_in_overwrite(0..200, 1).await;
+        scene.die_in_write(0..200, 1).await;
         set_paths(cluster, false, &scene.all[..2], &scene.all[2..3]);
         scene.all[1].power_off();
         cluster.world.next_rare("inherited a header").await;
@@ -191,7 +191,7 @@ fn fragments_that_were_only_staged_never_take_effect_and_are_freed() {
             reader.create("a", false).await.expect("all is well");
             let read = async || reader.open.as_ref().expect("it is open").read(0, chunk as usize).await;
             let saved = read().await.expect("all is well");
-            scene.die_in_overwrite(0..chunk, 0).await;
+            scene.die_in_write(0..chunk, 0).await;
             sleep(SECOND * 120).await;
             let freed = cluster.world.count_rare("freed an abandoned staged fragment");
             assert_eq!(freed, cluster.plan.code.n() as u64);
@@ -242,23 +242,46 @@ fn staged_fragments_are_kept_while_a_silent_member_may_hold_their_record() {
     });
 }
 
+/// The file is opened before the write is decided, so its size covers that. The checker judges the bytes.
 #[test]
-fn a_first_write_stages_nothing() {
-    for code in ["1+2", "2+2", "8+2"] {
-        passes(1, plan(code, 10), async |cluster, workload| {
-            let scene = Scene::set(cluster, workload, 100).await;
-            scene.writer.write(100, 1000).await.expect("all is well");
-            servers(cluster)[0].power_off();
-            scene.writer.truncate(0).await.expect("all is well");
-            sleep(SECOND * 30).await;
-            scene.writer.write(0, 1000).await.expect("all is well");
-            assert_eq!(cluster.world.count_rare("fragments sent to be staged"), 0);
+fn a_first_write_that_a_loss_and_a_power_cut_interrupt_leaves_its_bytes_or_nothing() {
+    for (code, count) in [("2+2", 5), ("4+2", 7), ("8+2", 12), ("3+3", 7), ("2+1", 5)] {
+        passes(2, plan(code, count), async |cluster, workload| {
+            let (k, chunk) = (cluster.plan.code.k(), cluster.plan.chunk.into());
+            let scene = Scene::set(cluster, workload, 1).await;
+            scene.die_in_write(1..chunk, k).await;
+            scene.cut_power();
+            scene.destroy(0);
+            use_unaided(cluster, workload, chunk).await;
             Ok(())
         });
     }
 }
 
-/// One member has missed the saved write, so it finds the range vacant, and stores the overwrite's first attempt.
+#[test]
+fn a_power_cut_at_any_moment_of_a_stream_of_first_writes_needs_no_operator() {
+    for (code, count, seeds) in [("2+2", 6, 16), ("8+2", 12, 4)] {
+        let plan = |dice: &Dice| Plan { span: 8000, ..plan(code, count)(dice) };
+        passes(seeds, plan, async |cluster, workload| {
+            let (dice, span) = (cluster.world.dice().fork(), cluster.plan.span);
+            let scene = Scene::set(cluster, workload, 1).await;
+            let rank = async |nth: u64| {
+                for offset in (nth * span / 4..(nth + 1) * span / 4).step_by(250) {
+                    scene.writer.write(offset + 1, 249).await.expect("all is well");
+                }
+            };
+            let ranks = futures::future::join_all((0..4).map(rank));
+            _ = timeout(dice.millis(1..=12), ranks).await;
+            scene.die();
+            scene.cut_power();
+            scene.destroy(0);
+            use_unaided(cluster, workload, span).await;
+            Ok(())
+        });
+    }
+}
+
+/// One member has missed the saved write, so it finds the range vacant. Only that member hears of the overwrite.
 async fn overwrite_on_a_member_that_lags(cluster: &Cluster, workload: &Workload) -> Option<()> {
     let scene = Scene::set(cluster, workload, 1).await;
     let (machine, len) = (std::slice::from_ref(&scene.machine), u64::from(cluster.plan.chunk) - 1);
@@ -279,21 +302,36 @@ async fn overwrite_on_a_member_that_lags(cluster: &Cluster, workload: &Workload)
 }
 
 #[test]
-fn a_first_attempt_on_a_member_that_lags_is_ruled_out_if_k_exceeds_m() {
-    passes(2, plan("4+2", 7), async |cluster, workload| {
-        overwrite_on_a_member_that_lags(cluster, workload)
-            .await
-            .expect("the saved bytes wait for an operator");
-        Ok(())
-    });
+fn a_first_round_that_reaches_only_a_member_that_lags_is_ruled_out() {
+    for (code, count) in [("2+2", 6), ("4+2", 7), ("3+3", 7)] {
+        passes(2, plan(code, count), async |cluster, workload| {
+            overwrite_on_a_member_that_lags(cluster, workload)
+                .await
+                .expect("the saved bytes wait for an operator");
+            Ok(())
+        });
+    }
 }
 
+/// The record's one holder is cut off from its peers while the dead writer's lock passes on, and they free what they have
+/// staged. The power then fails, and one of them is lost.
 #[test]
-#[should_panic(expected = "L4: saved bytes under a first attempt wait for an operator")]
-fn known_bug_l4_a_first_attempt_on_a_member_that_lags_is_decided_if_k_equals_m() {
-    passes(1, plan("2+2", 6), async |cluster, workload| {
-        let read = overwrite_on_a_member_that_lags(cluster, workload).await;
-        assert!(read.is_some(), "L4: saved bytes under a first attempt wait for an operator");
+#[should_panic(expected = "L4: saved bytes under a record of a settled epoch wait for an operator")]
+fn known_bug_l4_a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 90, ..plan("2+2", 6)(dice) };
+    passes(1, plan, async |cluster, workload| {
+        let scene = Scene::set(cluster, workload, 500).await;
+        let mut worker = workload.worker(cluster).await;
+        worker.create("a", false).await.expect("all is well");
+        scene.die_in_write(0..500, 1).await;
+        scene.all[0].pause();
+        let lock = worker.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
+        worker.open.as_ref().expect("it is open").lock(lock).await.expect("one server may be silent");
+        scene.cut_power();
+        scene.destroy(1);
+        sleep(SECOND * 240).await;
+        let read = worker.read(0, 500).await;
+        assert!(read.is_some(), "L4: saved bytes under a record of a settled epoch wait for an operator");
         Ok(())
     });
 }

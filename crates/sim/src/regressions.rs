@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
 use crate::traps::members_then_spares;
 pub(crate) use crate::traps::{SECOND, servers};
-use crate::workload::Workload;
+use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan, inspection, traps};
 
 pub(crate) fn passes(
@@ -41,29 +41,38 @@ pub(crate) async fn fill(workload: &Workload) {
 
 /// Leaves records on all the servers but the `unreached`, with no writer to finish them.
 pub(crate) async fn abandon_a_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
-    abandon(cluster, workload, unreached, true).await;
+    abandon(cluster, workload, unreached, async |writer, worker, hold_up| {
+        traps::after_intent(cluster, writer, timeout(SECOND, worker.write(0, cluster.plan.span)), hold_up)
+            .await
+            .is_err()
+    })
+    .await;
 }
 
-/// The same in a range that is vacant, so that no server has a staged fragment.
-async fn abandon_a_first_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
-    abandon(cluster, workload, unreached, false).await;
+/// The same from a writer that stages nothing, as a guest may. The others then have no fragment, as after an old disk.
+#[cfg(feature = "sabotage")]
+async fn abandon_an_unstaged_write(cluster: &Cluster, workload: &Workload, unreached: &[Node]) {
+    abandon(cluster, workload, unreached, async |_, worker, hold_up| {
+        hold_up();
+        protocol::SABOTAGE.set(Some(protocol::Sabotage::SkipIntent));
+        let stalled = timeout(SECOND, worker.write(0, cluster.plan.span)).await.is_err();
+        protocol::SABOTAGE.set(None);
+        stalled
+    })
+    .await;
 }
 
-async fn abandon(cluster: &Cluster, workload: &Workload, unreached: &[Node], overwrites: bool) {
+async fn abandon(
+    cluster: &Cluster,
+    workload: &Workload,
+    unreached: &[Node],
+    stalls: impl AsyncFn(&Node, &Worker, &dyn Fn()) -> bool,
+) {
     let (writer, mut worker) = (cluster.world.node("admin"), workload.worker(cluster).await);
     worker.create("a", false).await.expect("all is well");
     worker.write(0, cluster.plan.span).await.expect("all is well");
     let hold_up = || unreached.iter().for_each(|server| cluster.world.cut(&writer, server));
-    let write = async || timeout(SECOND, worker.write(0, cluster.plan.span)).await;
-    let stalled = if overwrites {
-        traps::after_intent(cluster, &writer, write(), hold_up).await.is_err()
-    } else {
-        worker.truncate(0).await.expect("all is well");
-        worker.truncate(cluster.plan.span).await.expect("all is well");
-        sleep(SECOND).await;
-        hold_up();
-        write().await.is_err()
-    };
+    let stalled = stalls(&writer, &worker, &hold_up).await;
     // With more servers than that within reach, the file's groups may have none of the unreached.
     let too_few = cluster.plan.servers - unreached.len() <= cluster.plan.code.k();
     assert!(stalled || !too_few, "a write returned without k + 1 servers");
@@ -231,13 +240,14 @@ fn the_scrubber_mends_the_format_file() {
 }
 
 #[test]
+#[cfg(feature = "sabotage")]
 fn a_record_that_only_a_lost_former_could_have_completed_is_dropped() {
     passes(
         4,
         |dice| Plan::quiet(dice, "4+2", 6),
         async |cluster, workload| {
             let (world, servers) = (&cluster.world, servers(cluster));
-            abandon_a_first_write(cluster, workload, &servers[3..]).await;
+            abandon_an_unstaged_write(cluster, workload, &servers[3..]).await;
             servers[5].pause();
             servers[4].wipe();
             drop(timeout(SECOND * 30, world.next_rare("settled by filling in")).await);
@@ -313,6 +323,7 @@ fn a_truncate_that_two_losses_take_away_is_reported_until_the_file_is_truncated_
 }
 
 #[test]
+#[cfg(feature = "sabotage")]
 fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_gone() {
     passes(
         4,
@@ -321,7 +332,7 @@ fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_
             let (world, first) = (&cluster.world, servers(cluster));
             cluster.has_operator.set(true);
             // With one member lost and one restarted, the record is undecided until the lost one is replaced.
-            abandon_a_first_write(cluster, workload, &first[1..]).await;
+            abandon_an_unstaged_write(cluster, workload, &first[1..]).await;
             cluster.scrap(&cluster.with_role(Role::Store)[3]);
             first[2].kill();
             sleep(SECOND * 3).await;
@@ -367,6 +378,7 @@ fn a_successor_that_cannot_catch_up_reads_its_formers_book_only_once() {
 }
 
 #[test]
+#[cfg(feature = "sabotage")]
 fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
     passes(
         4,
@@ -374,7 +386,7 @@ fn a_header_that_a_former_only_inherited_does_not_keep_its_successor_blank() {
         async |cluster, workload| {
             let servers = servers(cluster);
             // One server is always away, so that the record stays undecided while two seats change hands.
-            abandon_a_first_write(cluster, workload, &servers[3..]).await;
+            abandon_an_unstaged_write(cluster, workload, &servers[3..]).await;
             servers[5].pause();
             servers[4].kill();
             sleep(SECOND * 3).await;

@@ -160,6 +160,7 @@ async fn storms(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
     let (plan, dice) = (&cluster.plan, cluster.world.dice().fork());
     let faults = Faults::new(cluster, workload);
     cluster.has_operator.set(!plan.gentle);
+    cluster.forbids_force.set(plan.other_codes.iter().chain([&plan.code]).all(|code| code.k() > 1));
     if plan.has(Fault::Restore) {
         Box::pin(restores::make_files(cluster, workload)).await?;
     }

@@ -124,8 +124,6 @@ fn a_server_is_spared_writes_only_once_it_has_lagged_for_long_and_until_it_recov
             }
             (count()[0] - before[0], count()[1] - before[1])
         };
-        // A first write that is overtaken by an overwrite is not stored, which would count as a skip.
-        worker.write(0, 100).await.expect("all is well");
         victim.pause();
         let (_, in_a_stall) = deferrals_and_skips_within(SECOND * 3).await;
         victim.resume();

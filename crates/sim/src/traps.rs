@@ -133,7 +133,7 @@ pub(crate) fn set_paths(cluster: &Cluster, open: bool, these: &[Node], those: &[
     }
 }
 
-/// Runs an overwrite from `machine`, and calls `trouble` when its intent has reached every server, its fragments are
+/// Runs a write from `machine`, and calls `trouble` when its intent has reached every server, its fragments are
 /// staged, and its record has yet to arrive. Trouble that came sooner would stop the write with no record sent.
 pub(crate) async fn after_intent<T>(
     cluster: &Cluster,

@@ -219,11 +219,16 @@ impl Trial {
     /// Kills a daemon, and keeps a copy of its directory.
     pub fn save_disk(&self, node: Node) -> Result<()> {
         self.cluster.kill(node)?;
+        self.save_idle_disk(node)
+    }
+
+    /// Keeps a copy of the directory of a daemon that is dead or paused.
+    pub fn save_idle_disk(&self, node: Node) -> Result<()> {
         let home = self.cluster.home(node);
         shell::run(&format!("rm -rf '{0}.old'; cp -a --sparse=always '{0}/.' '{0}.old'", home.display()))
     }
 
-    /// The same, and starts it again.
+    /// Kills a daemon, keeps a copy of its directory, and starts it again.
     pub fn copy_disk(&self, node: Node) -> Result<()> {
         self.save_disk(node)?;
         Ok(self.cluster.start(node)?)

@@ -22,6 +22,8 @@ struct Intent {
     range: Range<u32>,
     version: Version,
     user: u32,
+    /// Whether it may also stand for another, whose place it has taken.
+    is_merged: bool,
 }
 
 impl Intent {
@@ -48,11 +50,19 @@ impl Intents {
         versions.clone().next().map(|_| header.version.highest_of(versions))
     }
 
+    /// Whether any intent but a record's own overlaps it.
+    pub(crate) fn has_rival(&self, header: &Header) -> bool {
+        let (intents, range) = (self.by_chunk.get(&(header.file, header.chunk())), header.range());
+        let is_own = |it: &Intent| it.version == header.version && !it.is_merged;
+        intents.into_iter().flatten().any(|it| overlap(&it.range, &range).is_some() && !is_own(it))
+    }
+
     /// Remembers an intent, unless its user has `limit` of them already.
     pub(crate) fn note(&mut self, header: &Header, limit: usize) -> Result<(), Limit> {
         if self.per_user.get(&header.user).is_some_and(|&count| count >= limit) {
             return Err(Limit::Unfinished);
         }
+        let is_merged = self.has_rival(header);
         self.forget_implied(header);
         let (range, version) = (header.range(), header.version);
         let intents = self.by_chunk.entry((header.file, header.chunk())).or_default();
@@ -60,9 +70,10 @@ impl Intents {
             Some(last) => {
                 last.range = last.range.start.min(range.start)..last.range.end.max(range.end);
                 last.version = last.version.upper_bound(version);
+                last.is_merged = true;
             }
             None => {
-                intents.push(Intent { range, version, user: header.user });
+                intents.push(Intent { range, version, user: header.user, is_merged });
                 *self.per_user.entry(header.user).or_default() += 1;
             }
         }
@@ -123,13 +134,23 @@ mod tests {
         assert!(intents.by_chunk.is_empty() && intents.per_user.is_empty());
     }
 
-    /// Otherwise a dead writer's first attempt, sent twice, could be stored above a later write.
+    /// Otherwise the intent of a buffer that its caller has left, sent twice, could let it land above a later write.
     #[test]
     fn a_range_is_not_vacant_for_a_record_whose_intent_has_replaced_another() {
         let (mut intents, dead) = (Intents::default(), header(1, 9, 0..30));
         intents.note(&header(1, 5, 10..20), 9).unwrap();
-        intents.note(&dead, 9).unwrap();
-        assert!(intents.highest_beside(&dead).is_some());
+        for _ in 0..2 {
+            intents.note(&dead, 9).unwrap();
+            assert!(intents.has_rival(&dead));
+        }
+    }
+
+    #[test]
+    fn a_range_stays_vacant_for_a_record_whose_intent_is_sent_again() {
+        let (mut intents, own) = (Intents::default(), header(1, 9, 0..30));
+        intents.note(&header(1, 5, 30..40), 9).unwrap();
+        (0..2).for_each(|_| intents.note(&own, 9).unwrap());
+        assert!(!intents.has_rival(&own) && intents.has_rival(&header(1, 10, 0..1)));
     }
 
     #[test]

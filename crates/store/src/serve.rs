@@ -261,15 +261,16 @@ impl Server {
             };
             let pile_limit = self.config.tuning.pile_limit;
             let intent = match member.note_intent(book, &write, pile_limit)?.transpose() {
-                Ok(Some(ack)) if write.mode != WriteMode::Stage => return Ok(Ok(ack)),
                 Ok(intent) => intent,
                 Err(limit) => return refuse(limit, write.header.file),
             };
-            let is_at_hand = write.mode.is_unconditional() && book.has_fragment(&write.header)?;
+            let is_at_hand = intent.is_none() && book.has_fragment(&write.header)?;
             if write.mode == WriteMode::Staged && !is_at_hand {
                 return Ok(Err(Refusal::Missing));
             }
+            // One that is staged has been counted already.
             if !write.header.compacted
+                && !is_at_hand
                 && let Some(file) = member.unfinished.admit(book, &write.header, pile_limit)?
             {
                 return refuse(Limit::Unfinished, file);
@@ -298,12 +299,6 @@ impl Server {
             }
             Ok(Ok(ack))
         });
-        // An intent is only in memory, and its answer counts only in this epoch, which a restart would end.
-        if let Ok(Seen { value: Ok(ack @ Ack { is_intent: true, .. }), .. }) = stored
-            && write.mode != WriteMode::Stage
-        {
-            return Ok(ack);
-        }
         let ack = self.answer(stored).await?;
         if write.priority == Priority::Client && write.mode.has_bulk() {
             self.count_write(caller, share, bytes, began);
@@ -601,15 +596,11 @@ impl Member {
         Write { header, mode, .. }: &Write,
         limit: usize,
     ) -> book::Result<Option<Result<Ack, Limit>>> {
-        if mode.is_unconditional() {
+        if *mode != WriteMode::Stage {
             return Ok(None);
         }
         let rival = self.term.intents.highest_beside(header).filter(|_| !sabotaged(Sabotage::ForgetIntents));
-        let overwrites = rival.is_some() || book.is_occupied(header)?;
-        // One that has not caught up may not know of a write that has returned.
-        if *mode == WriteMode::IfVacant && !overwrites && self.standing == Standing::CaughtUp {
-            return Ok(None);
-        }
+        let overwrites = self.term.intents.has_rival(header) || book.is_occupied(header)?;
         let (highest, floor) = book.versions_around(header)?;
         let (standing, highest) =
             (self.word(), header.version.highest_of(rival.into_iter().chain([highest])));

@@ -28,8 +28,9 @@ fn set_paths(site: &Site, open: bool) {
     }
 }
 
-/// A process leaves `DEAD` in a stalled buffer, while another node has the file open. That node then writes at `offset`.
-async fn leave_a_buffer_and_write_at(site: &mut Site, offset: u64) -> (client::Result<()>, Vec<u8>) {
+/// A process leaves `DEAD` in a stalled buffer, while another node has the file open. Its clock is ahead. Returns both
+/// clients and their handles.
+async fn leave_a_buffer(site: &mut Site) -> ([Client; 2], Handle, Handle) {
     let clients = two_clients(site).await;
     let striping = Striping { buffered: Some(true), disjoint: Some(true), ..Striping::default() };
     clients[0].set_default_striping(ROOT, striping).await.unwrap();
@@ -37,10 +38,16 @@ async fn leave_a_buffer_and_write_at(site: &mut Site, offset: u64) -> (client::R
     while dead.buffering() != Buffering::WriteOnly {
         sleep(seconds(1)).await;
     }
+    site.world.node("dead").set_clock_error(3_600_000);
     set_paths(site, false);
     dead.write(0, b"DEAD").await.unwrap();
     dead.leave_buffered_writes(seconds(5)).await;
+    (clients, dead, next)
+}
 
+/// The other node then writes at `offset`.
+async fn leave_a_buffer_and_write_at(site: &mut Site, offset: u64) -> (client::Result<()>, Vec<u8>) {
+    let (clients, dead, next) = leave_a_buffer(site).await;
     next.write(offset, b"next").await.unwrap();
     next.sync().await.unwrap();
     set_paths(site, true);
@@ -63,6 +70,44 @@ fn a_buffer_that_its_process_left_behind_is_stored_if_it_overwrites_nothing() {
         let (stored, bytes) = leave_a_buffer_and_write_at(site, 4).await;
         assert_eq!(bytes, b"DEADnext");
         stored.unwrap();
+    });
+}
+
+/// The next job's record is not there yet when the buffer's intent arrives, but its intent is.
+#[test]
+fn a_buffer_that_its_process_left_behind_yields_to_a_write_that_is_between_its_rounds() {
+    scenario(async |site| {
+        let (clients, dead, next) = leave_a_buffer(site).await;
+        let (machine, servers) = (site.world.node("next"), SERVERS.map(|name| site.world.node(name)));
+        servers.iter().for_each(|server| site.world.cut(server, &machine));
+        let write = async {
+            next.write(0, b"next").await.unwrap();
+            next.sync().await.unwrap();
+        };
+        let let_go = async {
+            sleep(seconds(1)).await;
+            set_paths(site, true);
+            assert!(dead.sync().await.is_err(), "the loss is reported");
+            servers.iter().for_each(|server| site.world.mend(server, &machine));
+        };
+        join(write, let_go).await;
+        assert_eq!(open(&clients[1], Access::READ).await.read(0, 100).await.unwrap(), "next");
+    });
+}
+
+/// Its first round arrives, and the answers are lost. So it meets its own intent.
+#[test]
+fn a_buffer_that_its_process_left_behind_is_stored_though_its_first_round_is_sent_again() {
+    scenario(async |site| {
+        let (clients, dead, _next) = leave_a_buffer(site).await;
+        let (machine, servers) = (site.world.node("dead"), SERVERS.map(|name| site.world.node(name)));
+        servers.iter().for_each(|server| site.world.cut(server, &machine));
+        set_paths(site, true);
+        sleep(seconds(1)).await;
+        machine.reset_connections(1.0);
+        servers.iter().for_each(|server| site.world.mend(server, &machine));
+        dead.sync().await.unwrap();
+        assert_eq!(open(&clients[1], Access::READ).await.read(0, 100).await.unwrap(), "DEAD");
     });
 }
 
@@ -96,10 +141,7 @@ fn a_dead_write_does_not_replace_a_later_append_that_raced_with_a_truncate() {
         let mut raced = 0;
         for millis in (0..400).step_by(20) {
             scene.empty(0).await.unwrap();
-            // After an overwrite, the next write begins with an intent.
-            for _ in 0..2 {
-                scene.dying.write(0, OLD).await.unwrap();
-            }
+            scene.dying.write(0, OLD).await.unwrap();
             scene.machine.set_clock_error(3_600_000 * (millis as i64 + 1));
             servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
             let hold_up_record = async {

@@ -577,6 +577,7 @@ pub(crate) async fn lose_several(cluster: &Cluster) -> Result<(), Failure> {
     sleep(NOTICE).await;
     // A group takes only one stand-in on trust.
     cluster.has_operator.set(true);
+    cluster.forbids_force.set(false);
     inspection::await_health(cluster).await
 }
 

@@ -296,12 +296,11 @@ impl Book<'_, '_> {
         self.sweep_under(header)
     }
 
-    /// Drops a record that the settler found absent. An overwrite's fragment is staged again, because a member that
+    /// Drops a record that the settler found absent. Its fragment is staged again, because a member that
     /// misses this decision may bring the record to a later settler.
     pub(crate) fn discard(&mut self, header: &Header) -> Result<()> {
         let Some(mut entry) = self.entry(header)?.filter(|entry| !entry.is_marked()) else { return Ok(()) };
         if !header.compacted
-            && self.is_occupied(header)?
             && let Some(fragment) = entry.fragment.take()
         {
             self.keep_staged(&entry.header, fragment)?;

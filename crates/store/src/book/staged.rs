@@ -1,4 +1,4 @@
-//! The fragments of overwrites that have been sent ahead of their records: see [`WriteMode::Stage`].
+//! The fragments that have been sent ahead of their records: see [`WriteMode::Stage`].
 //!
 //! A staged fragment is only a source. No lookup, size or header log shows it, and it makes its member neither a holder
 //! of the record nor one that knows it. So it never takes effect by itself, and to lose one can cost only a wait.

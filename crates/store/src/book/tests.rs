@@ -409,12 +409,12 @@ fn a_staged_fragment_becomes_the_record_when_that_is_sent_filled_in_or_marked() 
 }
 
 #[test]
-fn a_dropped_record_leaves_its_fragment_staged_only_if_it_overwrites() {
+fn a_dropped_record_leaves_its_fragment_staged() {
     with_book(|book| {
         let (saved, overwrite, first) = (header(1, 0..4), header(2, 2..6), header(3, 6..10));
         [&saved, &overwrite, &first].into_iter().for_each(|header| _ = book.write(header, FRAGMENT).unwrap());
         [&overwrite, &first].into_iter().for_each(|header| book.discard(header).unwrap());
         assert!(!knows(book, &overwrite));
-        assert_eq!(book.staged_page(None).unwrap(), [overwrite]);
+        assert_eq!(book.staged_page(None).unwrap(), [overwrite, first]);
     });
 }

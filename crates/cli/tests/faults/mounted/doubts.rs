@@ -1,4 +1,5 @@
 //! Every node dies in the middle of a checkpoint, and one server stays away. It may know that a write had returned.
+//! With 4+2 a write is left in doubt only if another server also comes back with an old disk.
 
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
@@ -14,6 +15,26 @@ use serde_json::Value;
 use soak::Trial;
 
 use crate::scene::*;
+
+/// Keeps a copy of a server's disk, once its peers have nothing more to tell it.
+fn save_disk(trial: &Trial, node: Node) -> Result<()> {
+    await_stalled(trial)?;
+    trial.cluster.pause(node)?;
+    trial.save_idle_disk(node)?;
+    trial.cluster.resume(node);
+    Ok(())
+}
+
+/// Lets the writes that k members have staged become records on k members. `absent` wakes and `forgetful` freezes, so
+/// that one has only staged them.
+fn pass_the_first_round(trial: &Trial, forgetful: Node, absent: Node) -> Result<()> {
+    let calls = || trial.history().map_or(0, |history| history.events().len());
+    trial.cluster.pause(forgetful)?;
+    let before = calls();
+    trial.cluster.resume(absent);
+    harness::wait_until("a write to a group that has only one frozen member", || Ok(calls() > before))?;
+    await_stalled(trial)
+}
 
 /// Kills every node under load, and starts all but one server, which it returns once `status` names it as awaited.
 /// Two servers are frozen first, so that the last writes reach only k members.
@@ -33,26 +54,38 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
     let held = held.collect::<Result<Vec<_>>>()?;
     let mut first = Job::new(&mut trial, 32)?;
     first.checkpoint("interrupted")?;
-    // An overwrite would stall at its intent, and store nothing. So these slabs lie beyond the first ones. And every
+    // These slabs lie beyond the first ones, so that the writes in doubt decide the size. And every
     // rank opens the file first, because an open waits for a stalled write that decides the size.
     let mut job = Job::new(&mut trial, 64)?;
     let (base, gate) = (first.bytes(), Barrier::new(job.ranks() + 1));
     let await_pause = || (0..2).for_each(|_| _ = gate.wait());
+    let (absent, forgetful, has_old_disk) = (voters[0], others[0], code != "1+2");
+    let frozen = if has_old_disk { vec![absent, others[1]] } else { others };
+    if has_old_disk {
+        // Its truncates would move the header logs on. The peers would then see that a disk has gone back.
+        trial.stop_load()?;
+    }
     trial.excusing_errors(|trial| {
         thread::scope(|scope| {
             scope.spawn(|| job.checkpoint_at("interrupted", base, await_pause));
             gate.wait();
-            let paused = others.iter().try_for_each(|&node| trial.cluster.pause(node));
+            let paused = frozen.iter().try_for_each(|&node| trial.cluster.pause(node));
+            let saved = if has_old_disk { save_disk(trial, forgetful) } else { Ok(()) };
             gate.wait();
             paused?;
-            let stalled = await_stalled(trial);
+            let mut stalled = saved.and_then(|()| await_stalled(trial));
+            if has_old_disk {
+                stalled = stalled.and_then(|()| pass_the_first_round(trial, forgetful, absent));
+            }
             trial.cluster.kill_all(trial.cluster.plan().nodes())?;
             stalled
         })?;
         trial.kill_load()
     })?;
     drop((first, job, held));
-    let absent = voters[0];
+    if has_old_disk {
+        trial.restore_disk(forgetful)?;
+    }
     trial
         .cluster
         .plan()

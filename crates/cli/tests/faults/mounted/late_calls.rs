@@ -1,5 +1,6 @@
 //! A lock's holder is killed while its last write is held up. That write must not land under the next holder.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
@@ -24,7 +25,6 @@ struct Holder(Child);
 
 impl Holder {
     fn start(path: &Path, lock: &str, call: &str) -> Result<Self> {
-        // The holder writes into the hole. An overwrite would be held up at its intent, and never send its record.
         File::create(path)?.write_all_at(OLD, OLD.len() as u64)?;
         let script = format!(
             r#"open($locked, "+<", $ARGV[0]) and open($other, "+<", $ARGV[0]) or die; {lock};
@@ -38,21 +38,34 @@ impl Holder {
         Ok(holder)
     }
 
-    /// Returns once the process is gone, which must not wait for the network.
-    fn kill_in_write(mut self) -> Result<()> {
+    /// Returns once the process is in its call.
+    fn begin_write(&self) -> Result<()> {
         writeln!(self.0.stdin.as_ref().context("no pipe")?)?;
         let (syscall, proc) = (libc::SYS_write, format!("/proc/{}/syscall", self.0.id()));
         // The mount has long read a request by the second time that its caller is seen waiting.
         let mut seen = 0;
-        wait_until("the holder to be in its call", || {
+        Ok(wait_until("the holder to be in its call", || {
             seen += usize::from(
                 fs::read_to_string(&proc).is_ok_and(|call| call.starts_with(&format!("{syscall} "))),
             );
             Ok(seen > 1)
-        })?;
+        })?)
+    }
+
+    /// Returns once the process is gone, which must not wait for the network.
+    fn kill(mut self) -> Result<()> {
         self.0.kill()?;
         Ok(wait_until("the holder to die", || Ok(self.0.try_wait().is_ok_and(|status| status.is_some())))?)
     }
+}
+
+/// To how many storage servers the holder's mount has sent bytes that have not arrived.
+fn count_held_up(trial: &Trial) -> Option<usize> {
+    let sockets = fs::read_to_string(format!("/proc/{}/net/tcp", trial.cluster.pid(HOLDER)?)).ok()?;
+    let rows = sockets.lines().skip(1).map(|row| Vec::from_iter(row.split_whitespace()));
+    // The third column is the peer's address, and the fifth begins with the length of the queue.
+    let peers = rows.filter(|row| !row[4].starts_with("00000000")).map(|row| row[2].to_owned());
+    Some(BTreeSet::from_iter(peers).len())
 }
 
 fn open(path: &Path) -> Result<File> {
@@ -73,9 +86,14 @@ fn a_killed_holders_write_does_not_land_under_the_next_holder_as_root() -> Resul
         let [here, there] = [0, 1].map(|mount| trial.dir(mount).join(name));
         let holder = Holder::start(&here, lock, &format!(r#"syswrite({descriptor}, "DEADDEAD")"#))?;
         let (bystander, next) = (open(&here)?, open(&there)?);
-        (0..trial.cluster.plan().servers)
-            .try_for_each(|server| trial.wiring().hold_up(HOLDER, Node::Store(server)))?;
-        holder.kill_in_write()?;
+        // The servers find the first round waiting when they wake. It is the record that is held up.
+        let servers = || (0..trial.cluster.plan().servers).map(Node::Store);
+        servers().try_for_each(|server| trial.cluster.pause(server))?;
+        holder.begin_write()?;
+        servers().try_for_each(|server| trial.wiring().hold_up(HOLDER, server))?;
+        servers().for_each(|server| trial.cluster.resume(server));
+        wait_until("the record to be sent", || Ok(count_held_up(&trial) > Some(4)))?;
+        holder.kill()?;
 
         match lock {
             FLOCK => next.lock()?,
@@ -99,7 +117,8 @@ fn a_holder_dies_though_its_lock_must_wait_for_servers_that_are_frozen() -> Resu
     let next = open(&there)?;
     let servers = (0..trial.cluster.plan().servers).map(Node::Store);
     servers.clone().try_for_each(|server| trial.cluster.pause(server))?;
-    holder.kill_in_write()?;
+    holder.begin_write()?;
+    holder.kill()?;
 
     servers.for_each(|server| trial.cluster.resume(server));
     fcntl_lock(&next, FlockOperation::LockExclusive)?;
