@@ -15,6 +15,7 @@ mod format;
 mod full_disks;
 mod lapses;
 mod late_truncates;
+mod leftovers;
 mod locks;
 mod losses;
 mod opens;

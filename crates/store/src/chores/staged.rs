@@ -2,10 +2,13 @@
 //!
 //! One is of no more use once its record is covered, or once no member knows that record and none can take it from its
 //! writer. To free one sooner would be safe too, but the bytes beneath its record might then have to wait for an operator.
+//!
+//! A member can be silent, or have a former, for days. So the leftovers of a user who has many wait for neither.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::quorum::Standing;
+use protocol::quorum::{Standing, Tally};
 use protocol::store::{Answer, Vote};
 use protocol::{Header, Holding, Seats};
 use tokio::time::{Instant, sleep};
@@ -18,6 +21,8 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// A staged fragment ends an epoch only once it has been left for this many times `settle_after`, so no user can end
 /// epochs more often than that.
 const PATIENCE_FACTOR: u32 = 4;
+/// So many of one user's leftovers in a page are a pile. Writes that keep meeting full disks leave one.
+const PILE: usize = 256;
 
 pub(super) async fn run(post: Post) {
     // It fails only when the epoch is over, or the vault has stopped.
@@ -39,9 +44,7 @@ async fn free_leftovers(post: &Post) -> Answer<()> {
         after = page.last().filter(|_| page.len() == tuning.page_limit).cloned();
         let (earlier, current): (Vec<_>, Vec<_>) =
             free_needless(post, page)?.into_iter().partition(|header| header.epoch < post.group.epoch);
-        if !earlier.is_empty() && post.group.members.iter().all(|member| member.formers.is_empty()) {
-            free_unknown(post, &earlier).await?;
-        }
+        free_unknown(post, &earlier).await?;
         match &watched {
             Some((header, since)) if post.step(|_, book| book.staged(header))?.is_some() => {
                 if since.elapsed() >= tuning.settle_after * PATIENCE_FACTOR {
@@ -72,16 +75,27 @@ fn free_needless(post: &Post, headers: Vec<Header>) -> Answer<Vec<Header>> {
 }
 
 /// Frees the fragments of those records of earlier epochs that every member lacks. A silent member or a former may
-/// hold such a record, and a member that has not caught up may yet inherit it.
+/// hold such a record, and a member that has not caught up may yet inherit it. For a pile, a witness set is enough.
 async fn free_unknown(post: &Post, headers: &[Header]) -> Answer<()> {
-    let (answers, vacant) = (poll(post, headers).await, post.group.vacant_seats());
-    let has_spoken = |seat| answers.get(&seat).is_some_and(|polled| polled.standing == Standing::CaughtUp);
-    if !post.group.code.seats().all(|seat| has_spoken(seat) || vacant.contains(seat)) {
+    let mut per_user = BTreeMap::<u32, usize>::new();
+    headers.iter().for_each(|header| *per_user.entry(header.user).or_default() += 1);
+    let is_piled =
+        |header: &Header| per_user[&header.user] >= PILE.min(post.server.config.tuning.pile_limit / 4);
+    let has_formers = post.group.members.iter().any(|member| !member.formers.is_empty());
+    if !headers.iter().any(|header| !has_formers || is_piled(header)) {
         return Ok(());
     }
+    let (answers, vacant) = (poll(post, headers).await, post.group.vacant_seats());
+    let has_spoken = |seat| answers.get(&seat).is_some_and(|polled| polled.standing == Standing::CaughtUp);
+    let is_unanimous =
+        !has_formers && post.group.code.seats().all(|seat| has_spoken(seat) || vacant.contains(seat));
+    let is_witnessed =
+        Tally::from_iter(answers.values().map(|it| it.standing)).has_witness_set(post.group.code);
     post.step(|_, book| {
         for (nth, header) in headers.iter().enumerate() {
-            if answers.values().all(|polled| polled.votes[nth] == Vote::Lacks) {
+            if (is_unanimous || is_witnessed && is_piled(header))
+                && answers.values().all(|polled| polled.votes[nth] == Vote::Lacks)
+            {
                 book.abandon_staged(header)?;
             }
         }
