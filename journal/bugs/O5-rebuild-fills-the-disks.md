@@ -16,6 +16,7 @@ A successor is seated only if the seat, with what it already owes, leaves a twen
 If writes wait, one successor is seated whatever its room. A seat's size is only an estimate, so a rebuild also stops at that line, and rescues at a fortieth.
 The first fix let rescues fill a disk, which at one parity takes one reboot, and looked at the room only before it fetched a fragment, so that those on their way overran the line.
 It also forgot that the ballast doubles as a disk fills, which took a small disk past the line in about one run in eight.
+The ballast later gained a part for copying the row log, which was not counted at first, and so hid the doubling again.
 
 ## Test
 

@@ -280,7 +280,9 @@ impl Shared {
 
     /// How much the ballast has yet to grow, once so many more bytes are stored.
     pub(crate) fn ballast_owed(&self, state: &State, more: u64) -> u64 {
-        let wanted = self.checkpoint_ballast_with(state, more) + self.options.log_ballast_bytes();
+        let wanted = self.checkpoint_ballast_with(state, more)
+            + self.options.log_ballast_bytes()
+            + self.draft_ballast(state);
         wanted.saturating_sub(self.directory.ballast_held())
     }
 

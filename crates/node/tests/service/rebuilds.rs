@@ -7,13 +7,13 @@ use tokio::time::sleep;
 
 use crate::site::{Site, scenario, seconds};
 
-/// Six servers at 2+2, and 192 files of this size.
-async fn loaded(site: &mut Site, file_bytes: usize) -> Client {
+/// Six servers at 2+2, each with about 8 MiB of one file.
+async fn loaded(site: &mut Site) -> Client {
     site.start("m0 s0 s1 s2 s3 s4 s5").await;
     site.link("m0").format(6, "2+2".parse().ok(), |_| {}).await.unwrap();
     let client = site.client("a").await;
     for name in 0..192 {
-        write(&client, &name.to_string(), file_bytes).await;
+        write(&client, &name.to_string(), 128 << 10).await;
     }
     sleep(seconds(30)).await;
     client
@@ -42,7 +42,7 @@ async fn fullest_in_the_end(client: &Client) -> u64 {
 #[test]
 fn a_rebuild_stops_short_of_the_last_room_though_there_was_enough_when_it_began() {
     scenario(async |site| {
-        let client = loaded(site, 128 << 10).await;
+        let client = loaded(site).await;
         site.power_off("s5");
         site.world.next_rare("replace").await;
         shrink_disks(site, &client).await;
@@ -55,11 +55,17 @@ fn a_rebuild_stops_short_of_the_last_room_though_there_was_enough_when_it_began(
 #[test]
 fn rescues_leave_room_too() {
     scenario(async |site| {
-        // The voters change too. Their files and the vault's own take some 500 KiB, which must be less than is left.
-        let client = loaded(site, 640 << 10).await;
+        let client = loaded(site).await;
         shrink_disks(site, &client).await;
         sleep(seconds(5)).await;
-        site.power_off("s4 s5");
+        // The one server that does not vote is among the two. Otherwise it would get a voter, whose files are no rescue's.
+        let voters = client.meta().call(GetStatus).await.unwrap().voters;
+        let (mut lost, voting): (Vec<_>, Vec<_>) = ["s0", "s1", "s2", "s3", "s4", "s5"]
+            .into_iter()
+            .partition(|name| !voters.contains(&format!("{name}:1")));
+        lost.extend(voting.last());
+        assert_eq!(lost.len(), 2);
+        site.power_off(&lost.join(" "));
         let fullest = fullest_in_the_end(&client).await;
         assert!((96..=98).contains(&fullest), "a disk is {fullest}% full");
         write(&client, "new", 16 << 10).await;
