@@ -26,7 +26,7 @@ The wait of 61 s in an early audit (`docs/AUDIT.md`) left no logs, and was not l
 `model/check 'lock-move|two-moves-[12]|vouching|copied-mark'`. A search from the very beginning with two moves did not finish, and 200,000 random walks from there did not reach the bug. So the new configurations
 are random walks that begin once the lock has passed on. They fail S4 with the first fix, and S1 if the mark is not handed over. None of them needs the rule that the former has left.
 
-In `store/src/chores/decide.rs`, `a_revived_record_is_dropped_…` judge given votes. The sequence has not been staged on simulated machines.
+In `store/src/chores/decide.rs`, `a_revived_record_is_dropped_…` judge given votes, and `a_formers_mark_comes_…` in `store/src/book/tests.rs` has what a successor stores. The sequence has not been staged on simulated machines.
 
 ## Cost
 

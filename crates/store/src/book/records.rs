@@ -193,8 +193,13 @@ impl Book<'_, '_> {
         self.replace(known.as_ref(), Some(&entry))
     }
 
-    /// Stores a former's fragment of an unmarked record, unless that has been decided meanwhile.
-    pub(crate) fn entrust(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+    /// Stores a former's fragment of an unmarked record, unless that has been decided meanwhile, and the former's mark.
+    pub(crate) fn entrust(&mut self, header: &Header, fragment: Bytes, is_marked: bool) -> Result<()> {
+        // A compaction's mark holds only in its own epoch.
+        if is_marked && !header.compacted {
+            self.mark(header, Seats::default())?;
+            return self.restore(header, fragment).map(drop);
+        }
         let Some(known) = self.entry(header)?.filter(Entry::may_be_with_former) else { return Ok(()) };
         tracing::debug!(rare = "entrusted with a fragment", ?header);
         let entry = known.with_fragment(self.tables.append_blob(fragment)?);

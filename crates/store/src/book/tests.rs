@@ -385,6 +385,21 @@ fn a_crowded_chunk_names_a_later_generation_with_the_highest_counter_of_any() {
 }
 
 #[test]
+fn a_formers_mark_comes_with_its_fragment_unless_it_is_a_compactions() {
+    with_book(|book| {
+        let mut hand_over = |header: Header, is_marked| {
+            book.inherit(&header, true).unwrap();
+            book.entrust(&header, FRAGMENT, is_marked).unwrap();
+            let entry = book.entry(&header).unwrap().unwrap();
+            (entry.is_marked(), entry.is_held(), entry.is_entrusted())
+        };
+        assert_eq!(hand_over(header(1, 0..4), true), (true, true, false));
+        assert_eq!(hand_over(header(2, 4..8), false), (false, false, true));
+        assert_eq!(hand_over(Header { compacted: true, ..header(3, 8..12) }, true), (false, false, true));
+    });
+}
+
+#[test]
 fn a_staged_fragment_is_unknown_but_counts_against_its_user() {
     with_book(|book| {
         (1..=3).for_each(|counter| book.stage(&header(counter, 0..4), FRAGMENT).unwrap());

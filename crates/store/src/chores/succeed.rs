@@ -24,7 +24,7 @@ use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Follow, HandOver, News, Page, Refusal, Start};
-use protocol::{Former, Header, Holding, Seats, Version};
+use protocol::{Former, Header, Holding, Version};
 use tokio::time::{sleep, timeout};
 
 use super::Post;
@@ -89,15 +89,7 @@ async fn copy(post: &Post, former: &Former, header: &Header) -> Option<()> {
     if post.server.vault.space().free < fragment.len() as u64 {
         return None;
     }
-    let keep = |_: &mut Member, book: &mut Book| {
-        // A compaction's mark holds only in its own epoch.
-        if !is_marked || header.compacted {
-            return book.entrust(header, fragment);
-        }
-        book.mark(header, Seats::default())?;
-        book.restore(header, fragment).map(drop)
-    };
-    post.step(keep).ok()
+    post.step(|_, book| book.entrust(header, fragment, is_marked)).ok()
 }
 
 /// Goes back through the formers. One that was itself still blank or fenced passes the question on.
