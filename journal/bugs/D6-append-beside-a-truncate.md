@@ -33,5 +33,4 @@ instead, and so failed with `EIO` if the file had been emptied and then written 
 
 ## Cost
 
-No more rounds. A file that is opened under a bar is not buffered until the bar has ended. An append gives EIO if a fault holds it up while the file is truncated to *beyond* its offset and its chunk is then compacted.
-Its bytes belong beneath later writes, which the compaction has merged with holes, and it cannot start again at the new end, because they may have landed and been read.
+No more rounds. A file that is opened under a bar is not buffered until the bar has ended. An append that is held up can fail: see [L51](L51-held-up-append-fails.md).

@@ -248,28 +248,47 @@ fn a_client_that_is_slower_than_a_bar_stands_still_truncates() {
     });
 }
 
+/// Holds an append up while its file is truncated to `size`, written again and compacted.
+async fn append_across_a_compaction(site: &Site, scene: &Scene, size: u64) -> client::Result<u64> {
+    let servers = ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name));
+    scene.dying.append(b"first").await.unwrap();
+    servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
+    let meanwhile = async {
+        // It is told the old size, and its record is held up.
+        sleep(seconds(1)).await;
+        servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
+        servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
+        let truncate = client::namespace::Changes { size: Some(size), ..Default::default() };
+        scene.next.set_attributes(truncate).await.unwrap();
+        for offset in 0..500 {
+            scene.next.write(offset, b"n").await.unwrap();
+        }
+        site.world.next_rare("compaction").await;
+        servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
+    };
+    join(scene.dying.append(b"line"), meanwhile).await.0
+}
+
 #[test]
 fn an_append_that_is_held_up_while_its_file_is_emptied_refilled_and_compacted_succeeds() {
     scenario(async |site| {
         let scene = Scene::set(site).await;
-        let servers = ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name));
-        scene.dying.append(b"first").await.unwrap();
-        servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
-        let meanwhile = async {
-            // It is told the old size, and its record is held up.
-            sleep(seconds(1)).await;
-            servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
-            servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
-            let emptying = client::namespace::Changes { size: Some(0), ..Default::default() };
-            scene.next.set_attributes(emptying).await.unwrap();
-            for offset in 0..500 {
-                scene.next.write(offset, b"n").await.unwrap();
-            }
-            site.world.next_rare("compaction").await;
-            servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
-        };
-        assert_eq!(join(scene.dying.append(b"line"), meanwhile).await.0.unwrap(), OLD.len() as u64 + 5);
+        assert_eq!(append_across_a_compaction(site, &scene, 0).await.unwrap(), OLD.len() as u64 + 5);
         assert_eq!(scene.contents().await, [b'n'; 500]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "L51: an append that was only held up fails")]
+fn known_bug_l51_an_append_that_is_held_up_while_its_file_is_lengthened_and_compacted_succeeds() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let outcome = append_across_a_compaction(site, &scene, 100).await;
+        assert!(
+            !matches!(outcome, Err(client::Error::Overtaken)),
+            "L51: an append that was only held up fails"
+        );
+        outcome.unwrap();
     });
 }
 

@@ -1,0 +1,25 @@
+# L51. An append that is held up beside a truncate and a compaction fails
+
+Status: open
+
+## How it showed
+
+It was recorded as a cost of [D6](D6-append-beside-a-truncate.md), and a review staged it. A node is cut off or paused for some seconds in an append. Meanwhile another node truncates the file to a size *beyond*
+that append's offset, and writes so much to its chunk that it is compacted. The append then fails with `EIO`, long before its deadline. No byte is wrong, but such a fault should cost only time.
+
+## Cause
+
+An append stays in the generation that it measured. Its bytes belong beneath the later writes, which the compaction has merged with holes, so no member may store it.
+
+## Fix
+
+None was tried. If no record has been sent yet, the append could measure the file again and start over. Otherwise it cannot, because its bytes may have landed and been read,
+and nothing records that once they are compacted.
+
+## Test
+
+`known_bug_l51_…` in `node/tests/service/late_truncates.rs`.
+
+## Cost
+
+None.
