@@ -14,6 +14,8 @@ mod bent;
 mod checking;
 mod cluster;
 #[cfg(test)]
+mod compactions;
+#[cfg(test)]
 mod crowds;
 mod dead_writers;
 #[cfg(test)]

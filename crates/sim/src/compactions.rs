@@ -1,0 +1,53 @@
+//! A power cut strikes in the middle of a compaction, and the compactor never comes back.
+
+use simhost::Dice;
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::regressions::passes;
+use crate::traps::{SECOND, members_then_spares};
+use crate::workload::Workload;
+use crate::{Plan, inspection};
+
+fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
+    move |dice| Plan { buffered: false, ..Plan::quiet(dice, code, servers) }
+}
+
+/// The compaction's record has missed one member. Returns whether the lost server is awaited in the end.
+async fn lose_the_compactor(cluster: &Cluster, workload: &Workload) -> bool {
+    let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
+    worker.create("a", false).await.expect("all is well");
+    // By then the metadata node leads.
+    sleep(SECOND * 30).await;
+    for offset in 0..40 {
+        worker.write(offset * 2, 1).await.expect("all is well");
+    }
+    let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+    let unreached = members_then_spares(cluster, &worker).into_iter().find(|member| *member != compactor);
+    world.cut(&compactor, &unreached.expect("a group has several members"));
+    sleep(SECOND / 10).await;
+    cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
+    cluster.scrap(&cluster.daemons().into_iter().find(|it| it.node == compactor).expect("it is a server"));
+    sleep(SECOND * 120).await;
+    worker.read(0, 79).await.expect("what lies beneath can be read");
+    inspection::status(cluster).await.expect("the service is up").servers.iter().any(|server| server.awaited)
+}
+
+#[test]
+fn with_two_parities_a_compaction_is_decided_without_its_lost_compactor() {
+    for code in ["2+2", "4+2"] {
+        passes(2, plan(code, 7), async |cluster, workload| {
+            assert!(!lose_the_compactor(cluster, workload).await);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "L52: a compaction waits for an operator")]
+fn known_bug_l52_with_one_parity_a_compaction_is_decided_without_its_lost_compactor() {
+    passes(1, plan("4+1", 7), async |cluster, workload| {
+        assert!(!lose_the_compactor(cluster, workload).await, "L52: a compaction waits for an operator");
+        Ok(())
+    });
+}
