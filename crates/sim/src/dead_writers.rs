@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::faults::HOUR_MILLIS;
-use crate::traps::{SECOND, after_intent, servers};
+use crate::traps::{SECOND, after_intent, members_then_spares, servers, set_paths};
 use crate::workload::{Kill, Worker, Workload};
 use crate::{Failure, Plan, late_calls};
 
@@ -100,11 +100,30 @@ pub(crate) async fn client_goes_on(cluster: &Cluster, workload: &Workload) -> Re
     futures::future::join(scene.dead.write(0, SIZE), next_job).await.1
 }
 
+/// At 1+2, the dead write's record is on one member, which its peers cannot reach. A reader hears that member, and then
+/// only the other two.
+pub(crate) async fn one_holder_comes_and_goes(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let scene = Scene::set(cluster, workload, SIZE).await;
+    let (all, reader) = (members_then_spares(cluster, &scene.next), [cluster.world.node("admin")]);
+    let (holder, others) = all.split_at(1);
+    set_paths(cluster, false, holder, others);
+    after_intent(cluster, &scene.machine, scene.die_in_write(), || scene.hold_up(others)).await;
+    scene.machine.reset_connections(1.0);
+    for unheard in [&others[..1], holder] {
+        set_paths(cluster, false, unheard, &reader);
+        // It may rightly wait, for a member that can rule the record out.
+        _ = timeout(SECOND * 2, scene.next.read(0, SIZE)).await;
+        set_paths(cluster, true, unheard, &reader);
+    }
+    set_paths(cluster, true, holder, others);
+    scene.let_go(others);
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::regressions::passes;
-    use crate::traps::{members_then_spares, set_paths};
 
     fn passes_with_each_code(trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>) {
         for code in ["1+2", "2+2", "4+2", "2+1", "2+3"] {
@@ -129,6 +148,11 @@ mod tests {
     #[test]
     fn a_client_that_has_not_noticed_its_callers_death_does_not_write_over_the_next_job() {
         passes_with_each_code(client_goes_on);
+    }
+
+    #[test]
+    fn a_dead_write_on_one_member_is_not_read_and_then_missed() {
+        passes(3, |dice| plan(dice, "1+2"), one_holder_comes_and_goes);
     }
 
     #[test]

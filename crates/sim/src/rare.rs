@@ -21,6 +21,7 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
         "needs a bad sector in the last batch of a log; staged in the tests of the vault",
     ),
     ("log salvaged", "needs damage in the part of a log that is replayed: about 1 seed in 300"),
+    ("new epoch to decide afresh", "needs a record with too few staged fragments; staged in regressions.rs"),
     ("outdated voter elected", "needs `stripeline recover`, which only `--restores` runs"),
     ("recovered from a backup", "only `--restores` draws it"),
     ("records refused", "needs rot in both copies of something: about 1 seed in 500"),

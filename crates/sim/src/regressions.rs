@@ -252,6 +252,8 @@ fn a_record_that_only_a_lost_former_could_have_completed_is_dropped() {
             servers[4].wipe();
             drop(timeout(SECOND * 30, world.next_rare("settled by filling in")).await);
             servers[5].resume();
+            inspection::await_health(cluster).await?;
+            assert_ne!(world.count_rare("new epoch to decide afresh"), 0);
             Ok(())
         },
     );

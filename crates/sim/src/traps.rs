@@ -54,6 +54,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         Sabotage::WriteForDeadCaller => {
             stage(seed, Tracing::Off, |dice| dead_writers::plan(dice, "2+2"), dead_writers::client_goes_on)
         }
+        Sabotage::TrustAnyRecord => {
+            let plan = |dice: &Dice| dead_writers::plan(dice, "1+2");
+            stage(seed, Tracing::Off, plan, dead_writers::one_holder_comes_and_goes)
+        }
         Sabotage::GrowOutOfOrder => {
             stage(seed, Tracing::Off, crate::growth::plan, crate::growth::first_chunk_is_held_up)
         }
