@@ -20,9 +20,14 @@ fn writes_that_met_full_disks_do_not_keep_their_user_at_the_limit_while_a_member
         sleep(seconds(30)).await;
         site.power_off("s6");
         let full = ["s4", "s5"].map(|name| site.world.node(name));
-        full.iter().for_each(|node| node.set_capacity(node.used()));
-        sleep(seconds(5)).await;
+        let fill = || full.iter().for_each(|node| node.set_capacity(node.used()));
+        // A full node frees some room of its own, as when it loses its vote. That is taken too.
+        for _ in 0..30 {
+            fill();
+            sleep(seconds(1)).await;
+        }
         for _ in 0..=PILE_LIMIT {
+            fill();
             assert!(matches!(file.write(0, &[2; 5000]).await, Err(Error::Full)));
         }
         full.iter().for_each(|node| node.set_capacity(1 << 30));
