@@ -24,7 +24,9 @@ impl Volume {
         self.follow_move(caller, &attributes).await?;
         self.observe(&attributes);
         if let Some(handle) = handle {
-            self.settle_size(caller, &*self.files.get(handle)?, attributes.size).await?;
+            let file = self.files.get(handle)?;
+            self.note_seek(caller, &file);
+            self.settle_size(caller, &file, attributes.size).await?;
         } else {
             self.outlast_resizes(caller, node, &mut attributes).await?;
         }
@@ -81,6 +83,7 @@ impl Volume {
         let attributes = changed.map_err(Failure::of_inode)?;
         self.observe(&attributes);
         self.kept_sizes.note_set(node, attributes.size);
+        self.gate.rises.note_fall(node, attributes.size);
         Ok(attributes)
     }
 }

@@ -128,7 +128,7 @@ impl Volume {
         to: (FileHandle, u64),
         length: u64,
     ) -> Result<u64> {
-        let target = self.files.get(to.0)?;
+        let (source, target) = (self.files.get(from.0)?, self.files.get(to.0)?);
         self.announcements.withdraw(target.node());
         target.handle.note_writer(caller.uid);
         let read = self.read(from.0, from.1, length.min(max_request() as u64) as usize).await?;
@@ -139,9 +139,12 @@ impl Volume {
             target.handle.write_through(to.1, &read.parts.concat()).await?;
             self.kept_sizes.note_written(target.node(), to.1 + read.len() as u64);
         }
-        if length <= max_request() as u64 {
+        if length > max_request() as u64 {
+            // The kernel's size covers the whole range, of which the last byte may not be the file's.
+            self.gate.rises.note_told(source.node(), caller.thread, from.1 + length - 1);
+        } else if read.len() > 0 {
             // The kernel may have cut this range off at its own size. It would give the next one no bytes.
-            self.catch_up_size(caller, &*self.files.get(from.0)?).await?;
+            self.make_way_for_copy(caller, &source).await?;
         }
         self.trails.leave(caller, Step::Copied);
         Ok(read.len() as u64)

@@ -13,6 +13,7 @@ use protocol::guest::Right;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::appends::Remainder;
+use crate::copies::Seekers;
 use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::{Place, file_of};
 use crate::locks::announce_close;
@@ -40,6 +41,7 @@ pub(crate) struct OpenFile {
     /// As it was opened, which is when permissions were checked.
     flags: OpenFlags,
     pub remainder: Remainder,
+    pub seekers: Seekers,
 }
 
 impl OpenFile {
@@ -110,6 +112,7 @@ impl OpenFiles {
             _use: in_use,
             flags,
             remainder: Remainder::default(),
+            seekers: Seekers::default(),
         };
         self.by_node.write().insert((file.node(), number));
         self.files.write().insert(number, Arc::new(file));
@@ -118,6 +121,12 @@ impl OpenFiles {
 
     pub(crate) fn get(&self, number: FileHandle) -> Result<Arc<OpenFile>> {
         self.files.read().get(&number).cloned().ok_or(Errno::EBADF.into())
+    }
+
+    pub(crate) fn of(&self, node: INodeNo) -> Vec<Arc<OpenFile>> {
+        let numbers = self.by_node.read();
+        let of_node = numbers.range((node, FileHandle(0))..=(node, FileHandle(u64::MAX)));
+        of_node.filter_map(|&(_, number)| self.get(number).ok()).collect()
     }
 
     /// The newest open file of a node. That of this user comes first.

@@ -27,7 +27,7 @@ use crate::fanotify::{Group, HeldRead, Listeners};
 use crate::isolation::{self, JOB_TIMEOUT};
 use crate::rises::Rises;
 use crate::seeks::position;
-use crate::trails::{Caller, Thread};
+use crate::trails::{Caller, Step, Thread};
 use crate::volume::{Failure, Result, Volume};
 
 /// What the kernel is given for the file that it opens with each event.
@@ -141,9 +141,12 @@ impl Volume {
                 if may_be_cut_off && call.argument(4) > 0 && start < self.catch_up_size(caller, &file).await?
                 {
                     // Of the errors that the kernel passes on, these make the most programs go on by plain reads.
-                    return Err(
-                        if self.trails.is_copying(thread) { Errno::ETXTBSY } else { Errno::EPERM }.into()
-                    );
+                    let is_copying = matches!(self.trails.last(thread), Some(Step::Copied));
+                    return Err(if is_copying { Errno::ETXTBSY } else { Errno::EPERM }.into());
+                }
+                // The mount gets no request at the end of a copy to another mount.
+                if is_diverted && start < kept && start.saturating_add(call.argument(4)) >= kept {
+                    self.make_way_for_copy(caller, &file).await?;
                 }
             }
             libc::SYS_io_submit => {

@@ -90,6 +90,7 @@ impl Volume {
         let &Attributes { kind: Kind::File, size, .. } = attributes else { return };
         self.announcements.note_measured(node, size, came);
         self.note_rise(node, size);
+        self.gate.rises.note_fall(node, size);
         let mut nodes = self.kept_sizes.0.lock();
         let followed =
             nodes.entry(node).or_insert(Followed { likely: size, changed: came, possible: [].into() });
@@ -120,6 +121,7 @@ impl Volume {
     /// For a short read into the page cache, which makes it at most this.
     pub(crate) fn note_lowered_size(&self, node: INodeNo, size: u64) {
         self.announcements.note_other(node, size);
+        self.gate.rises.note_fall(node, size);
         self.kept_sizes.change(node, |it| if size < it.likely { it.set(size) } else { it.allow(size) });
     }
 

@@ -11,6 +11,7 @@
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
 //! - `gate` prepares for the reads that the kernel would answer by itself, which `fanotify` holds for it;
+//! - `copies` keeps a run of copies from being refused there;
 //! - `rises` tells it of a size that has risen while a copy was on its way;
 //! - `programs` gives `ETXTBSY`, which the kernel then does not;
 //! - `resizes` keeps `stat` true during a truncate or an `fallocate`;
@@ -38,6 +39,7 @@ mod backlog;
 mod block_device;
 mod budget;
 mod calls;
+mod copies;
 mod credentials;
 mod data;
 mod descriptors;

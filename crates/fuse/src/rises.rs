@@ -46,6 +46,13 @@ impl Rises {
         }
     }
 
+    /// The kernel may now keep less than a thread was told.
+    pub(crate) fn note_fall(&self, node: INodeNo, size: u64) {
+        for (told, _) in self.0.lock().get_mut(&node).into_iter().flat_map(|risen| risen.told.values_mut()) {
+            *told = size.min(*told);
+        }
+    }
+
     pub(crate) fn forget(&self, node: INodeNo) {
         self.0.lock().remove(&node);
     }

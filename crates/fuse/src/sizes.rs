@@ -145,7 +145,7 @@ pub(crate) struct Raises(Mutex<Vec<(INodeNo, watch::Receiver<()>)>>);
 
 impl Raises {
     /// It lasts until the result is dropped.
-    fn begin(&self, node: INodeNo) -> watch::Sender<()> {
+    pub(crate) fn begin(&self, node: INodeNo) -> watch::Sender<()> {
         let (end, ended) = watch::channel(());
         let mut raises = self.0.lock();
         raises.retain(|(_, ended)| ended.has_changed().is_ok());

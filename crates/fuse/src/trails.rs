@@ -73,6 +73,8 @@ pub(crate) enum Step {
     Announced(INodeNo),
     /// Bytes were copied, and the program will probably ask for more.
     Copied,
+    /// The size was asked for, to seek to the end.
+    Sought,
     /// A guest said what its next seek is to do.
     Proposed(Shift),
 }
@@ -110,9 +112,9 @@ impl Trails {
         Caller { previous: caller.thread.and_then(|thread| self.0.lock().remove(&thread)), ..caller }
     }
 
-    /// Whether a thread's last request was a copy.
-    pub(crate) fn is_copying(&self, thread: Thread) -> bool {
-        matches!(self.0.lock().get(&thread), Some((Step::Copied, _)))
+    /// The step of a thread's last request, which is not used up.
+    pub(crate) fn last(&self, thread: Thread) -> Option<Step> {
+        self.0.lock().get(&thread).map(|&(step, _)| step)
     }
 
     /// Leaves a step for the caller's next request.

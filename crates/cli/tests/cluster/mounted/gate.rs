@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
@@ -153,6 +153,96 @@ fn as_root_a_copy_finds_no_early_end_while_other_threads_raise_the_size() {
         early.unwrap()
     });
     assert_eq!(early, [0; 0]);
+}
+
+/// The outcomes of three copies in a row, with another mount's appends between them, and of those that finish the file.
+/// `between` is given the source's path before each append.
+fn copy_between_appends(
+    name: &str,
+    target_mount: usize,
+    between: fn(&Path),
+) -> Vec<rustix::io::Result<usize>> {
+    let [here, there] = on_both(&HEALTHY, name);
+    let (writer, target) = (open(&here), open(&on_both(&HEALTHY, &format!("{name}-copy"))[target_mount]));
+    writer.write_all_at(b"one", 0).unwrap();
+    let source = File::open(&there).unwrap();
+    let copy = || rustix::fs::copy_file_range(&source, None, &target, None, 1 << 30);
+    let mut outcomes = vec![copy()];
+    for (bytes, offset) in [(&b"two"[..], 3), (b"!", 6)] {
+        between(&there);
+        writer.write_all_at(bytes, offset).unwrap();
+        outcomes.push(copy());
+    }
+    outcomes.extend([0; 4].map(|_| copy()));
+    let mut copied = [0; 100];
+    let length = target.read_at(&mut copied, 0).unwrap();
+    assert_eq!(&copied[..length], b"onetwo!");
+    assert_eq!((&source).seek(SeekFrom::End(0)).unwrap(), 7);
+    outcomes
+}
+
+#[test]
+fn as_root_a_copy_goes_on_to_the_end_of_a_file_that_another_mount_appends_to() {
+    for target_mount in [0, 1] {
+        let outcomes = copy_between_appends(&format!("appended-{target_mount}"), target_mount, |_| {});
+        assert!(
+            outcomes.iter().all(Result::is_ok) && outcomes[..3].iter().all(|it| *it != Ok(0)),
+            "{outcomes:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "D50: a copy was refused midway")]
+fn known_bug_d50_as_root_a_copy_is_refused_if_a_stat_and_an_append_come_between_two_calls() {
+    let outcomes = copy_between_appends("appended-beside-stat", 1, |path| assert!(path.exists()));
+    assert!(outcomes.iter().all(Result::is_ok), "D50: a copy was refused midway");
+}
+
+#[test]
+fn as_root_no_seek_stat_or_read_beside_copies_finds_a_byte_too_many() {
+    let ([_, there], [_, target], done) =
+        (on_both(&HEALTHY, "still"), files("still-copy"), AtomicBool::new(false));
+    fs::write(&there, "abc").unwrap();
+    let source = File::open(&there).unwrap();
+    let look = |_| {
+        let mut own = File::open(&there).unwrap();
+        let ends = [(&source).seek(SeekFrom::End(0)), own.seek(SeekFrom::End(0))].map(Result::unwrap);
+        let read =
+            [syscalls::read_asynchronously(&source, 0), syscalls::read_by_sendfile(&own)].map(Result::unwrap);
+        (ends, source.metadata().unwrap().len()) == ([3, 3], 3) && read == [b"abc"; 2]
+    };
+    let is_right = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                assert_eq!(
+                    rustix::fs::copy_file_range(&source, Some(&mut 0), &target, Some(&mut 0), 100),
+                    Ok(3)
+                );
+            }
+        });
+        let is_right = scope.spawn(|| (0..300).all(look)).join();
+        done.store(true, Relaxed);
+        is_right.unwrap()
+    });
+    assert!(is_right);
+}
+
+/// A signal's handler writes to a descriptor that those threads do not have, so the mount would not end.
+#[test]
+fn as_root_no_thread_of_the_gate_can_take_a_sigterm() {
+    files("heard")[0].read_at(&mut [0], 0).unwrap();
+    let threads = fs::read_dir(format!("/proc/{}/task", HEALTHY.pid(Node::Mount(0)).unwrap())).unwrap();
+    let statuses =
+        threads.filter_map(|thread| fs::read_to_string(thread.unwrap().path().join("status")).ok());
+    let blocks = |status: String| {
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigBlk:\t")).unwrap();
+        u64::from_str_radix(mask, 16).unwrap() & 1 << (libc::SIGTERM - 1) != 0
+    };
+    let is_listener =
+        |status: &String| status.starts_with("Name:\tfanotify\n") && status.contains("State:\tS");
+    let listeners = Vec::from_iter(statuses.filter(is_listener).map(blocks));
+    assert!(!listeners.is_empty() && !listeners.contains(&false));
 }
 
 #[test]

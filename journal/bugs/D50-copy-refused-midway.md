@@ -1,0 +1,36 @@
+# D50. A copy of a file that another node appends to can fail midway
+
+Status: partly fixed
+
+## How it showed
+
+It came with [D13](D13-kernel-answers-from-its-caches.md)'s fix. On a healthy cluster, a loop of `copy_file_range` calls got `ETXTBSY` or `EPERM` if an append came between two of them. Programs that fall back to plain reads
+only at their first call then failed.
+
+## Cause
+
+The kernel cuts a copy that starts at its kept size to nothing, before the read gate sees it. The gate can then only let it return 0, which is wrong, or refuse it. The last call of every copy started at that size.
+`fanotify` cannot have a call repeated, and cannot give `EINTR`.
+
+## Fix
+
+When a copy reaches the kept size, the mount makes that one byte more than the file's (`fuse/src/copies.rs`). The next call then comes to the mount, which gives what there is, or 0 at the true end.
+It does so only while nothing else goes by that size: the kernel inode has no writer, no cached pages, and no seek to the end that may be under way. A later seek lowers the size, as it does after another node's truncate.
+
+## What is left
+
+A copy is still refused midway if an append comes between two calls, and
+
+- a `stat` or an open of the file on this node comes between them too, for the kernel keeps the size that it reports;
+- or the file is open for writing or mapped on this node, or a thread has sought its end and has not used the mount since;
+- or the second call is made by another thread than the first.
+
+A larger size would give those other calls wrong answers. To return 0 would miss a write that had returned, and an error is the lesser harm. The same call succeeds if it is repeated.
+
+## Test
+
+In `cli/tests/cluster/mounted/gate.rs`: `as_root_a_copy_goes_on_to_the_end_of_a_file_that_another_mount_appends_to`, `as_root_no_seek_stat_or_read_beside_copies_finds_a_byte_too_many` and `known_bug_d50_…`.
+
+## Cost
+
+After a copy, and until the next `stat` or open, `FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` count one byte too many. The last call of a copy reads from the servers, where it used to measure the file.
