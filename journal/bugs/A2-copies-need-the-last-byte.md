@@ -17,7 +17,7 @@ The mount raised the kernel's size by storing the file's last byte in the page c
 the size raised and the page cache as it was. No byte of the file is needed, so A1's timer is gone too. A cached last page that is padded with zeros is evicted first, where it used to be filled in.
 A poll for `io_uring` that fails now pauses before it tries again.
 
-This rests on the order of two steps in the kernel. The tests in `mounted/growth.rs` would fail on a kernel that changed it.
+This rests on the order of two steps in the kernel. A mount tries it on an empty hidden file when it starts (`try_raising`). If the size does not rise, it logs an error, and the calls that need a raise give `EIO`.
 
 ## Test
 

@@ -64,6 +64,6 @@ Median time of a plain read in µs, three runs in turn (6 servers, development p
 Writes, and reads that go around the kernel, pay nothing. `--no-read-gate` turns it off.
 
 A copy of a file that another node appends to every 10 ms was refused midway in 6 runs of 30. With `EPERM`, `cp` 9.1 then failed. With `ETXTBSY` it goes on by plain reads, and failed in none of 30.
-A program that falls back only at its first call does fail.
+A program that falls back only at its first call did fail: see [D50](D50-copy-refused-midway.md). Write leases no longer work: see [D51](D51-write-lease-stops-the-gate.md).
 
 A read that must be measured fails if any of the file's groups cannot answer. For an unseen caller that is every read. `ETXTBSY` takes 2 s, because a close is reported late.

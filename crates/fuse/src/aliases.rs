@@ -26,6 +26,9 @@ use crate::volume::{Result, Volume};
 /// A second lane of the root. No directory has one otherwise.
 pub(crate) const HIDDEN_DIRECTORY: INodeNo = INodeNo(1 << FileId::BITS | ROOT.0);
 
+/// An empty file in the hidden directory, on which the mount tries the kernel's behaviour.
+pub(crate) const SPECIMEN: INodeNo = INodeNo(2 << FileId::BITS | ROOT.0);
+
 /// The hidden directory's name.
 pub(crate) struct Aliases(String);
 
@@ -103,8 +106,10 @@ impl Volume {
     /// The kernel is made to drop the reply's attributes, so they need not be true.
     fn look_up_alias(&self, name: &OsStr) -> Option<Found> {
         const NO_PAGES: i64 = -1;
-        let node = Some(INodeNo(name.to_str()?.parse().ok()?)).filter(|&node| self.lanes.is_open(node))?;
-        self.kernel.get()?.inval_inode(node, NO_PAGES, 0).ok()?;
+        let node = INodeNo(name.to_str()?.parse().ok()?);
+        if node != SPECIMEN {
+            self.kernel.get().filter(|_| self.lanes.is_open(node))?.inval_inode(node, NO_PAGES, 0).ok()?;
+        }
         let attributes = Attributes { id: file_of(node), kind: Kind::File, mode: 0, ..hidden_attributes() };
         Some(Found { node, attributes })
     }

@@ -287,7 +287,7 @@ pub(crate) fn apart<T: Send + 'static>(
     std::thread::Builder::new().spawn(|| leave_descriptors().and_then(|()| work()))
 }
 
-fn finish<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
+pub(crate) fn finish<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 

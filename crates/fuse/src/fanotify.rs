@@ -16,7 +16,7 @@ use std::thread;
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, StatxFlags};
+use rustix::fs::{AtFlags, FileType, StatxFlags};
 
 use crate::calls::Call;
 use crate::trails::Thread;
@@ -82,9 +82,10 @@ impl Group {
     pub(crate) fn new() -> io::Result<Self> {
         use libc::{FAN_CLASS_PRE_CONTENT, FAN_CLOEXEC, FAN_REPORT_TID, FAN_UNLIMITED_QUEUE};
         let flags = FAN_CLASS_PRE_CONTENT | FAN_CLOEXEC | FAN_REPORT_TID | FAN_UNLIMITED_QUEUE;
+        // Without `O_NONBLOCK`, an event's open would wait for a write lease to end, on a listener that counts as idle.
+        let opens = (libc::O_RDONLY | libc::O_NONBLOCK) as u32;
         // SAFETY: no memory is involved, and the descriptor is nobody else's.
-        let events =
-            unsafe { OwnedFd::from_raw_fd(check(libc::fanotify_init(flags, libc::O_RDONLY as u32))?) };
+        let events = unsafe { OwnedFd::from_raw_fd(check(libc::fanotify_init(flags, opens))?) };
         Ok(Self { events, filler: File::open("/dev/null")?, idle: AtomicUsize::new(0) })
     }
 
@@ -153,13 +154,15 @@ impl Group {
     }
 
     fn take(&self, mut file: OwnedFd, thread: Option<Thread>, node: INodeNo, outlets: &Outlets) {
-        let kept =
-            rustix::fs::statx(&file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+        let wanted = StatxFlags::TYPE | StatxFlags::SIZE;
+        let kept = rustix::fs::statx(&file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted);
         // If the file were still open here after the caller's call, an unmount could find the mount busy.
         let (Ok(kept), Ok(())) = (kept, rustix::io::dup2(&self.filler, &mut file)) else {
             return self.answer(file, Err(Errno::EIO));
         };
-        if thread.is_some_and(Call::is_in_plain_read) {
+        // A kernel may hold the reads of a FIFO too, whose open the mount does not see.
+        let is_file = FileType::from_raw_mode(kept.stx_mode.into()).is_file();
+        if !is_file || thread.is_some_and(Call::is_in_plain_read) {
             return self.answer(file, Ok(()));
         }
         let (event, verdicts) = (std::os::fd::IntoRawFd::into_raw_fd(file), outlets.verdicts.clone());

@@ -22,7 +22,7 @@ use rustix::io::Errno;
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
 
-use crate::descriptors::{Kept, apart, run_apart};
+use crate::descriptors::{Kept, run_apart};
 use crate::door::Door;
 use crate::page_limit::RaisedLimit;
 use crate::processes::is_connected;
@@ -99,9 +99,11 @@ pub fn mount(client: Client, directory: &Path, options: Options) -> Result<Mount
     let device = Kept::at(directory).map_err(failed)?.device;
     volume.device.get_or_init(|| device);
     volume.start_gate(device).map_err(failed)?;
-    // A later walk could have to wait for the root's lock, behind a call that waits for that walk.
-    let hidden = volume.hidden_directory();
-    drop(apart(move || hidden.metadata()));
+    // This is also the first walk through the hidden directory. A later one could have to wait for the root's lock, behind
+    // a call that waits for that walk.
+    drop(std::thread::Builder::new().spawn(move || {
+        volume.try_raising().inspect_err(|error| tracing::debug!("cannot try raising a size: {error}"))
+    }));
     Ok(Mount { directory: directory.to_owned(), device, unmounter, serving })
 }
 

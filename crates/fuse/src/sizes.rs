@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo, PollEvents};
@@ -13,8 +14,9 @@ use parking_lot::Mutex;
 use protocol::guest::Right;
 use tokio::sync::watch;
 
+use crate::aliases::SPECIMEN;
 use crate::calls::Call;
-use crate::descriptors::Lead;
+use crate::descriptors::{Kept, Lead, apart, finish};
 use crate::files::OpenFile;
 use crate::isolation;
 use crate::trails::Caller;
@@ -113,6 +115,9 @@ impl Volume {
         else {
             return Ok(());
         };
+        if self.stores_raise_sizes.get() == Some(&false) {
+            return Err(untold("a file's size")(io::Error::other("this kernel is not supported")));
+        }
         let pages = self.padding.of(node);
         let exposed = pages.zeros.filter(|&start| start < size);
         let raising = self.note_raised_size(node, size);
@@ -125,6 +130,32 @@ impl Volume {
         isolation::notify(caller.uid, raise).await.ok_or(Errno::EIO)?.map_err(untold("a file's size"))?;
         self.gate.rises.note_told(node, caller.thread, size);
         self.padding.update(node, pages, Pages { zeros: pages.zeros.filter(|_| exposed.is_none()), ..pages });
+        Ok(())
+    }
+
+    /// Finds out whether [`grow`] works on this kernel. This waits for the cluster.
+    pub(crate) fn try_raising(&self) -> io::Result<()> {
+        let connection = self.connection.get().ok_or(io::ErrorKind::NotConnected)?;
+        let ((pinned, is_pinned), (grown, is_grown)) = (mpsc::channel(), mpsc::channel());
+        let alias = self.alias(SPECIMEN);
+        let look = apart(move || {
+            alias.pinned(|path| {
+                pinned.send(()).map_err(io::Error::other)?;
+                is_grown.recv().map_err(io::Error::other)?;
+                Kept::at(path)
+            })
+        })?;
+        if is_pinned.recv().is_ok() {
+            grow(connection, SPECIMEN, 1)?;
+            let _ = grown.send(());
+        }
+        let has_risen = finish(look)?.size == 1;
+        if !*self.stores_raise_sizes.get_or_init(|| has_risen) {
+            tracing::error!(
+                "seeks to the end, copies and asynchronous reads will fail, because the mount cannot raise a file's size \
+                 in this kernel; use another version of Linux"
+            );
+        }
         Ok(())
     }
 

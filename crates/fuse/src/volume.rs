@@ -56,6 +56,8 @@ pub(crate) struct Volume {
     pub device: OnceLock<Dev>,
     /// False if the kernel would let `syncfs` succeed without the buffers. Set before the first request.
     pub may_buffer: OnceLock<bool>,
+    /// Whether this kernel lets the mount raise a size. Unset until that has been tried.
+    pub stores_raise_sizes: OnceLock<bool>,
     /// As it was when the mount was made.
     pub least_full_request: usize,
     pub files: OpenFiles,
@@ -94,6 +96,7 @@ impl Volume {
             connection: OnceLock::new(),
             device: OnceLock::new(),
             may_buffer: OnceLock::new(),
+            stores_raise_sizes: OnceLock::new(),
             least_full_request: least_full_request(),
             files: OpenFiles::default(),
             gate: Gate::default(),

@@ -16,8 +16,18 @@ use crate::costs::Cost;
 
 /// These modules of the `cluster` binary share a cluster in a static. They stay in one process, so that
 /// the cluster starts once and their tests meet each other's load.
-const SHARED_CLUSTER_MODULES: [&str; 9] =
-    ["coherence", "growth", "locks", "permissions", "posix", "read_ahead", "splices", "tools", "walks"];
+const SHARED_CLUSTER_MODULES: [&str; 10] = [
+    "coherence",
+    "growth",
+    "locks",
+    "permissions",
+    "posix",
+    "read_ahead",
+    "splices",
+    "tools",
+    "ungated",
+    "walks",
+];
 
 /// A test whose own name starts with this shows a bug that is still open. It must be marked
 /// `#[should_panic(expected = "ID: ...")]`, so it fails if the bug is gone, and if it fails for any other reason.

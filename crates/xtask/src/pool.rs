@@ -21,6 +21,7 @@ const HEADROOM: f64 = 1.25;
 /// Even a job that only waits reserves this many cores, because its cluster has to start and to answer in time.
 const RESERVED_CORES_MIN: f64 = 0.5;
 /// No more jobs than this run at once, however many cores there are, because all clusters sync to one disk.
+/// It also keeps their mounts, up to four for a test, below the 128 `fanotify` groups that the kernel allows.
 const RUNNING_JOBS_MAX: usize = 16;
 /// A test that has no recorded cost may be a long one with a busy cluster.
 const UNKNOWN_COST: Cost = Cost { seconds: 30.0, cores: 1.5 };

@@ -13,6 +13,7 @@ use harness::{Node, wait_until};
 
 use super::odd_mounts::OddMount;
 use super::{HEALTHY, errno, files, launch, noise, on_both, open, shell, succeed, syscalls};
+use crate::fixture::Running;
 
 type Reader = fn(&File) -> io::Result<Vec<u8>>;
 
@@ -226,6 +227,33 @@ fn as_root_no_seek_stat_or_read_beside_copies_finds_a_byte_too_many() {
         is_right.unwrap()
     });
     assert!(is_right);
+}
+
+/// Reads a new file under a write lease, and prints the outcome. It ends with an open that fails while the lease stands.
+fn leased_read(path: &Path) -> Running {
+    let script = "
+import fcntl, os, signal, sys
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+file = os.open(sys.argv[1], os.O_CREAT | os.O_RDWR)
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+try: print(os.read(file, 1))
+except OSError as error: print(error)
+os.close(os.open(sys.argv[1], os.O_RDONLY | os.O_NONBLOCK))";
+    Running::start(Command::new("python3").args(["-c", script]).arg(path))
+}
+
+/// A read that waited for its own lease would hold one of the gate's few threads, and outlast that lease.
+#[test]
+fn as_root_a_read_under_a_write_lease_does_not_wait_for_the_lease_to_end() {
+    let ended = leased_read(&on_both(&HEALTHY, "leased")[0]).finish();
+    assert!(ended.stderr.contains("BlockingIOError"), "the lease must still stand: {ended:?}");
+}
+
+#[test]
+#[should_panic(expected = "D51: a read under a write lease failed")]
+fn known_bug_d51_as_root_the_holder_of_a_write_lease_cannot_read() {
+    let ended = leased_read(&on_both(&HEALTHY, "leased-and-read")[0]).finish();
+    assert!(!ended.stdout.contains("not permitted"), "D51: a read under a write lease failed");
 }
 
 /// A signal's handler writes to a descriptor that those threads do not have, so the mount would not end.

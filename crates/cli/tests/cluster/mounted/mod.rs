@@ -22,6 +22,7 @@ mod syscalls;
 mod tools;
 mod trouble;
 mod unasked;
+mod ungated;
 mod walks;
 
 use std::fs::{self, File};
