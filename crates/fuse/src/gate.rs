@@ -13,11 +13,13 @@
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
 
+use client::PerUser;
 use fuser::{Errno, FileHandle};
 use rustix::fs::Dev;
+use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -38,6 +40,13 @@ const WATCH_RETRY: Duration = Duration::from_millis(100);
 
 /// A longer list of asynchronous requests is not looked through, and the file is measured for each.
 const REQUESTS_MAX: u64 = 256;
+
+/// Each held read takes a descriptor, even once its caller has been killed. With none left, the kernel would refuse every
+/// read. So one user's may take only a quarter.
+static HELD: LazyLock<PerUser> = LazyLock::new(|| {
+    let descriptors = getrlimit(Resource::Nofile).current.and_then(|limit| u32::try_from(limit).ok());
+    PerUser::new(descriptors.unwrap_or(u32::MAX) as usize / 4)
+});
 
 #[derive(Default)]
 pub(crate) struct Gate {
@@ -123,6 +132,10 @@ impl Volume {
         let file = self.files.any_of(read.node, uid)?;
         let caller =
             &Caller { thread: read.thread, uid: uid.unwrap_or(file.user), gid: u32::MAX, previous: None };
+        let Some(_slot) = HELD.try_acquire(caller.uid) else {
+            tracing::warn!(caller.uid, "refused a read, because too many of this user's wait at the gate");
+            return Err(Errno::EIO.into());
+        };
         let (Some(thread), Some(call)) = (read.thread, Call::of(caller).await?) else {
             self.catch_up_size(caller, &file).await?;
             return self.evict_pages(caller, read.node).await;

@@ -12,6 +12,7 @@ use std::thread;
 use harness::{Node, wait_until};
 
 use super::odd_mounts::OddMount;
+use super::trouble::{freeze, thaw};
 use super::{HEALTHY, errno, files, launch, noise, on_both, open, shell, succeed, syscalls};
 use crate::fixture::Running;
 
@@ -254,6 +255,25 @@ fn as_root_a_read_under_a_write_lease_does_not_wait_for_the_lease_to_end() {
 fn known_bug_d51_as_root_the_holder_of_a_write_lease_cannot_read() {
     let ended = leased_read(&on_both(&HEALTHY, "leased-and-read")[0]).finish();
     assert!(!ended.stdout.contains("not permitted"), "D51: a read under a write lease failed");
+}
+
+#[test]
+fn as_root_one_users_held_reads_take_only_a_quarter_of_the_gates_descriptors() {
+    let cluster = launch(&[]);
+    let mount = OddMount::start(&cluster, r#"ulimit -n 600; exec "$2" mount "$1""#);
+    let [source, target] = ["empty", "copy"].map(|name| open(&mount.join(name)));
+    let copy = || rustix::fs::copy_file_range(&source, Some(&mut 0), &target, Some(&mut 0), 1);
+    freeze(&cluster);
+    let outcomes = thread::scope(|scope| {
+        let copiers = Vec::from_iter((0..170).map(|_| scope.spawn(copy)));
+        let ended = || copiers.iter().filter(|copier| copier.is_finished()).count();
+        let refused = wait_until("the last copies to be refused", || Ok(ended() >= 20));
+        thaw(&cluster);
+        refused.map(|()| Vec::from_iter(copiers.into_iter().map(|copier| copier.join().unwrap())))
+    });
+    let outcomes = outcomes.unwrap();
+    let count = |wanted| outcomes.iter().filter(|&&outcome| outcome == wanted).count();
+    assert_eq!([Ok(0), Err(rustix::io::Errno::IO)].map(count), [150, 20]);
 }
 
 /// A signal's handler writes to a descriptor that those threads do not have, so the mount would not end.
