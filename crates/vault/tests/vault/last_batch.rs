@@ -160,3 +160,41 @@ fn a_last_batch_that_rots_to_zeros_is_not_dropped_in_silence_whichever_receipts_
         }
     });
 }
+
+/// From the making of the vault on, each life ends at some change to the disk. A power cut also spoils one block.
+#[test]
+fn no_run_of_crashes_in_commits_and_openings_is_taken_for_a_loss() {
+    for seed in 0..600 {
+        simulate(seed, async |node| {
+            let (mut random, mut durable) = (StdRng::seed_from_u64(seed), 0);
+            for life in 0..12 {
+                let (host, mut has_opened) = (node.boot(), false);
+                let how = if random.random_bool(0.75) { Stop::PowerOff } else { Stop::Kill };
+                node.stop_after_disk_changes(random.random_range(0..if life == 0 { 70 } else { 45 }), how);
+                let work = async {
+                    let vault = Vault::salvage(&host, Path::new(DIRECTORY), Options::tiny()).await?;
+                    has_opened = node.is_running();
+                    assert!(!vault.is_incomplete().await?, "seed {seed}");
+                    let kept = vault.lock().range(FILES, ..).count() as u16;
+                    assert!(!node.is_running() || kept >= durable, "seed {seed}");
+                    for key in kept.. {
+                        add(&vault, key, sparse([0, 100, 3900, 30_000][random.random_range(0..4)])).await?;
+                        durable = if node.is_running() { key + 1 } else { durable };
+                    }
+                    Ok::<_, Error>(())
+                };
+                let outcome = while_running(&node, work).await;
+                assert!(outcome.is_none(), "seed {seed}: {outcome:?}");
+                // Only an opening mends a spoilt block, and two of them are more than one power cut does.
+                let logs = node.files().into_iter().map(|it| it.0).filter(|path| path.ends_with(".log"));
+                let log = logs.filter(|path| !node.used_blocks(path).is_empty()).max();
+                if let Some(log) = log.filter(|_| has_opened && matches!(how, Stop::PowerOff)) {
+                    let file = if random.random() { RECEIPTS } else { &log };
+                    let blocks = node.used_blocks(file);
+                    let block = blocks[blocks.len() - 1 - random.random_range(0..blocks.len().min(12))];
+                    node.spoil(file, block, if random.random() { Spoil::Garbage } else { Spoil::Zeros });
+                }
+            }
+        });
+    }
+}
