@@ -22,7 +22,7 @@ Each kind of row that no fragment pays for:
 | Cuts that lengthen a file | Refused before they are committed. |
 | A file's first cut, or one beyond its last, which leaves rows in all its groups | If it frees little or nothing, as `O_TRUNC` of an empty file does, at most 25 a second on a nearly full server, and refused once they have taken what half of its ballast would hold. Deleting the file, or shortening a large one, still works. |
 | Settled epochs, after a client has died | Refused once they have taken a quarter of that. Its locks then wait until there is room, or their files are deleted. |
-| A voter's holds | A client that has 64 files open is refused more, once the voters are down to five eighths of their reserve. |
+| A voter's holds | A client that has 64 files open is refused more, once a voter has less than 32 MiB free ([E20](E20-opens-refused-with-room-to-spare.md)). |
 | The cuts and records that a successor inherits | Put off. A server with no free room is given no seat to even out the load. |
 | Floors, tombstones; a voter's answers | Taken. There is at most one for each chunk, file, or request under way. |
 
@@ -40,17 +40,25 @@ With only half of the reserve left, that still stopped nodes, for several reason
 - Seats were moved onto full servers, which then inherited every cut of the group.
 
 The shares of the reserve were found by trial, at a reserve of 512 KiB. While settled epochs had the whole allowance of cuts, a store still ran out of room in the test of the dead client. With a quarter, six seeds of six pass.
+That test also passes at 1+2 and with twice the reserve. The test of files that were cut before passes on twelve seeds of twelve, at 1+2, and with four times the reserve.
 
 ## What is left
 
 None of these loses data or gives a wrong answer.
 
 - **Shortening very many small files is refused in the end.** A cut must be in all of its file's groups, or a late write could land, and so it takes more room than such a file frees. Taking them all was tried, and is what
-  wedged the cluster. To promise them room, every file would have to reserve its rows in all its groups when it is made. That was not built.
+  wedged the cluster. To promise them room, every file would have to reserve its rows in all its groups when it is made.
+  A trial held such room as more ballast, of a size that was set by hand. Of the test's 600 truncates, 419 are refused without it, 17 with 256 KiB, and none with 1 MiB. So each server needs about 650 bytes for every
+  file in the cluster, even with five servers. It was not kept. Any fixed size only moves the limit, and a size that follows the files would have to refuse every create while any one server is full.
   A voter's rows for a file's truncates are never refused, so on a full metadata node they too can use up the reserve. Refusing them, and refusing cuts
   whenever a server's ballast was spent, was built and taken out: a single `O_TRUNC` then failed beside a full disk (seed 770009).
+  A second trial admitted a file's first cut like a hold. Without it, emptying 6,000 files spent the ballast of a metadata node that had nothing free. With it the node kept its ballast, but 2,265 of 2,500 truncates
+  were refused, also where the other voters had room and would have gone on without that node.
 - **A commit needs a block from somewhere.** If another program takes every block the moment that it is free, for long enough to outlast the ballast, the node waits until that program's files are removed.
   A log that is reused in place would not be enough, since the index and the row log need new blocks too. Giving all three room of their own was not built.
+  A trial kept three quarters of the log's ballast for batches that free fragments, and spent it block by block. That passes the known test, which frees everything in one commit. But with a tombstone before each free,
+  and a neighbour between them, only 8 of 300 fragments were freed, against 2 without it. All 300 were, once the vault also laid its ballast again straight after punching each hole. That is a race with the neighbour, which only a
+  simulated disk always wins, and a voter has no fragments to free. So it was not kept.
 
 ## Test
 

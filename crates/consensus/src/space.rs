@@ -27,6 +27,11 @@ const LOG_SHARE: u64 = 16;
 const ENTRY_BYTES: u64 = 64;
 
 impl Tenure {
+    /// Whether the leader's own disk has no room for the pages that a frozen view of its tables would pin.
+    pub fn is_out_of_room(&self) -> bool {
+        self.vault().headroom().is_spent()
+    }
+
     /// For each voter that answers, how many more bytes of its disk the tables may take: at least, and at most. The pairs are
     /// for rows that may be refused, and for passing ones.
     pub async fn headroom(&self) -> Vec<(Voter, [(u64, u64); 2])> {

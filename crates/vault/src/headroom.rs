@@ -11,6 +11,7 @@
 //! | rows that the owner may put off, such as word of writes that others have stored | five eighths of it |
 //! | urgent blobs, which finish a write that was begun | half of it |
 //! | a copy of another vault's tables | a quarter of it |
+//! | rows that are kept only for a while | twice the largest ballast, or five eighths of the reserve if that is less |
 //! | rows that the owner refuses last of all | five eighths of it, and then they have grown by what half of the ballast would hold |
 //! | all other changes | nothing, and then the ballast is spent |
 
@@ -80,20 +81,24 @@ pub struct Headroom {
     overdraft: u64,
     /// What it has taken so far.
     overdrawn: u64,
+    /// The free space at which rows that are kept only for a while stop.
+    passing_floor: u64,
 }
 
 impl Headroom {
     pub(crate) fn of(shared: &Shared, state: &State) -> Self {
         let (space, summary) = (shared.directory.space(), &state.index.summary);
         let unindexed = state.live.bytes() + state.frozen.as_ref().map_or(0, |frozen| frozen.bytes());
+        let reserve = shared.options.reserve_bytes.min(space.total / 8);
         let mut room = Self {
-            reserve: shared.options.reserve_bytes.min(space.total / 8),
+            reserve,
             free: space.free.saturating_sub(shared.row_log_reserve(state)),
             pending: unindexed * ROW_FACTOR,
             rows: summary.row_bytes,
             deleted_rows: summary.peak_row_bytes.saturating_sub(summary.row_bytes),
             overdraft: 0,
             overdrawn: 0,
+            passing_floor: (reserve / 8 * 5).min(2 * shared.options.ballast_bytes),
         };
         if room.above_owed() > room.pending {
             shared.rows_when_short.store(u64::MAX, Ordering::Relaxed);
@@ -114,7 +119,7 @@ impl Headroom {
 
     /// Like [`Self::for_rows`], for rows that are kept only for a while, such as those of open files.
     pub fn for_passing_rows(&self) -> (u64, u64) {
-        self.less_pending(self.above_owed() + self.overdraft / 4)
+        self.less_pending(self.free.saturating_sub(self.passing_floor) + self.overdraft / 4)
     }
 
     fn less_pending(&self, most: u64) -> (u64, u64) {
@@ -133,6 +138,11 @@ impl Headroom {
         let available =
             self.free.saturating_sub(self.reserve / 4 + self.pending) + self.rows + self.deleted_rows;
         bytes.saturating_mul(1 + ROW_FACTOR) <= available
+    }
+
+    /// Whether the tables live on the ballast, or soon may. Nothing should then keep the index from reusing its pages.
+    pub fn is_spent(&self) -> bool {
+        self.free < self.passing_floor
     }
 
     /// Whether the disk is so nearly full that the owner should keep no row that it can do without.

@@ -59,6 +59,11 @@ impl Schedule {
         loop {
             sleep(TICK).await;
             views.expire();
+            // Deletes need the index to reuse its pages.
+            if leader.tenure.is_out_of_room() {
+                self.0.lock().latest.iter().for_each(|round| views.close(round.view));
+                continue;
+            }
             let position = leader.peek(history::stamp)?.position;
             let Some(asked) = self.0.lock().due(views, position, candidates(), &leader.voters()) else {
                 continue;

@@ -71,6 +71,10 @@ impl Views {
         self.0.lock().contains_key(&view)
     }
 
+    pub fn close(&self, view: u64) {
+        self.0.lock().remove(&view);
+    }
+
     /// Drops the views that are done with.
     pub fn expire(&self) {
         let limit = |view: &View| if view.readers == 0 { IDLE_WHEN_READ } else { IDLE_MAX };

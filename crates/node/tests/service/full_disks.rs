@@ -247,3 +247,44 @@ fn a_client_that_dies_with_very_many_locks_does_not_eat_the_reserve() {
         restart_and_empty(site, &client).await;
     });
 }
+
+/// Makes so many empty files on a new cluster. Another program then leaves each disk so many bytes.
+async fn crowd_every_node(site: &mut Site, files: u32, free: u64) -> (Client, Vec<String>) {
+    const TOTAL: u64 = 100 << 30;
+    site.cluster(5).await;
+    let (client, names) = (site.client("a").await, Vec::from_iter((0..files).map(|it| it.to_string())));
+    for some in names.chunks(50) {
+        join_all(some.iter().map(async |name| create(&client, name).await.id())).await;
+    }
+    sleep(seconds(30)).await;
+    for node in SERVERS.split_whitespace().chain(["m0"]).map(|name| site.world.node(name)) {
+        node.set_capacity(TOTAL);
+        node.set_foreign_bytes(TOTAL - node.used() - free);
+    }
+    sleep(seconds(5)).await;
+    (client, names)
+}
+
+#[test]
+fn a_client_opens_many_files_on_voters_that_have_half_of_the_shipped_reserve() {
+    scenario(async |site| {
+        site.vault = vault::Options::default();
+        let (client, names) = crowd_every_node(site, 1536, site.vault.reserve_bytes / 2).await;
+        let mut held = Vec::new();
+        for some in names.chunks(512) {
+            held.extend(join_all(some.iter().map(|name| create(&client, name))).await);
+        }
+    });
+}
+
+#[test]
+fn backups_do_not_take_the_room_for_deletes_on_voters_that_have_none_free() {
+    scenario(async |site| {
+        site.vault = vault::Options::default();
+        let (client, names) = crowd_every_node(site, 5000, 0).await;
+        for name in &names {
+            client.unlink(ROOT, name.as_bytes()).await.unwrap();
+        }
+        assert_eq!(site.world.count_rare("store reopened") + site.world.count_rare("abdication"), 0);
+    });
+}

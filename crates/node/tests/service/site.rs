@@ -28,7 +28,8 @@ pub fn scenario(test: impl AsyncFn(&mut Site)) {
         println!("seed {seed}");
         let run = simhost::run(seed, tracing, async |world| {
             let pile_limit = Tuning::default().store.pile_limit;
-            let mut site = Site { world, nodes: BTreeMap::new(), clients: 0, pile_limit };
+            let mut site =
+                Site { world, nodes: BTreeMap::new(), clients: 0, pile_limit, vault: vault::Options::tiny() };
             timeout(seconds(3600), test(&mut site)).await.expect("the scenario got stuck");
         });
         run.outcome.expect("the scenario ran to its end");
@@ -41,6 +42,8 @@ pub struct Site {
     clients: u32,
     /// For the servers that are started from now on.
     pub pile_limit: usize,
+    /// Likewise, for all nodes.
+    pub vault: vault::Options,
 }
 
 fn key() -> ClusterKey {
@@ -60,9 +63,9 @@ impl Site {
         for name in names.split_whitespace() {
             let (host, address) = (self.world.node(name).boot(), format!("{name}:1"));
             let mut tuning = Tuning::default();
-            tuning.voter.vault = vault::Options::tiny();
+            tuning.voter.vault = self.vault.clone();
             tuning.voter.snapshot_every = 32;
-            tuning.store.vault = vault::Options::tiny();
+            tuning.store.vault = self.vault.clone();
             tuning.store.pile_limit = self.pile_limit;
             let (listen, meta) = (address.clone(), addresses(known));
             let config = Config {
