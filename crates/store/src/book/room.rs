@@ -23,7 +23,11 @@ impl Book<'_, '_> {
         let has_room = match fact {
             Fact::Spilled => self.tables.has_room(growth) || self.object(file)?.outline.spilled,
             // A dead client may have had any number of files open. Their locks wait for room, or for their deletion.
-            Fact::Settled(_) => self.tables.has_room(Growth::Awaited) || self.object(file)?.settled.is_some(),
+            // A later epoch adds no row, but thousands of rewritten ones take as much room until they are indexed.
+            Fact::Settled(epoch) => {
+                self.tables.has_room(Growth::Awaited)
+                    || self.object(file)?.settled.is_some_and(|(known, _)| known >= epoch)
+            }
             _ => true,
         };
         Ok(has_room || is_buried(self.tables, file)?)
