@@ -15,7 +15,7 @@ checkpoint took new pages from the ballast. Each new leader began a backup at on
 
 A leader with less than 32 MiB free begins no backup, and drops the view of the one that is under way (`meta/src/backup/schedule.rs`). 20,000 files can then be deleted on disks with nothing free.
 
-`stripeline backup` and a snapshot for a lagging voter still hold a view for as long as they are read.
+`stripeline backup` and a snapshot for a lagging voter still hold a view for as long as they are read. What was still seen at tiny sizes is under [E4](E4-full-cluster-wedges.md#what-is-left).
 
 ## Test
 

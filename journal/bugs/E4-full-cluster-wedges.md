@@ -39,8 +39,12 @@ With only half of the reserve left, that still stopped nodes, for several reason
 - Fragments took the room that the voter on the same disk needed for its own row log. They now leave half of it, beside the ballast.
 - Seats were moved onto full servers, which then inherited every cut of the group.
 
-The shares of the reserve were found by trial, at a reserve of 512 KiB. While settled epochs had the whole allowance of cuts, a store still ran out of room in the test of the dead client. With a quarter, six seeds of six pass.
-That test also passes at 1+2 and with twice the reserve. The test of files that were cut before passes on twelve seeds of twelve, at 1+2, and with four times the reserve.
+The shares of the reserve were found by trial, at a reserve of 512 KiB. While settled epochs had the whole allowance of cuts, a store still ran out of room in the test of the dead client. A quarter only made that rarer: two seeds of three failed once other changes had shifted the timing. There were two causes:
+
+- A settled epoch that replaced an earlier one was always taken, since it adds no row. But each new epoch had thousands rewritten at once, which took more than the ballast. They now wait for room like new ones.
+- The ballast that a voter lends to a copy of its row log looked free to the store beside it, which admitted rows on that strength. The voter now claims all of it, from the moment that it is lent.
+
+With both mended, five seeds of five pass. Before that, single runs passed at 1+2 and with twice the reserve. The test of files that were cut before passes on twelve seeds of twelve, at 1+2, and with four times the reserve.
 
 ## What is left
 
@@ -54,6 +58,7 @@ None of these loses data or gives a wrong answer.
   whenever a server's ballast was spent, was built and taken out: a single `O_TRUNC` then failed beside a full disk (seed 770009).
   A second trial admitted a file's first cut like a hold. Without it, emptying 6,000 files spent the ballast of a metadata node that had nothing free. With it the node kept its ballast, but 2,265 of 2,500 truncates
   were refused, also where the other voters had room and would have gone on without that node.
+- **A backup's view is dropped only once a second** ([E21](E21-backups-wedge-full-voters.md)). With the tests' tiny reserve and 64 KiB free, that second was still enough to stop the leaders on one seed of three. It was not seen with the shipped sizes.
 - **A commit needs a block from somewhere.** If another program takes every block the moment that it is free, for long enough to outlast the ballast, the node waits until that program's files are removed.
   A log that is reused in place would not be enough, since the index and the row log need new blocks too. Giving all three room of their own was not built.
   A trial kept three quarters of the log's ballast for batches that free fragments, and spent it block by block. That passes the known test, which frees everything in one commit. But with a tombstone before each free,

@@ -23,7 +23,7 @@ use crate::state::{Shared, State};
 /// About what a byte of rows takes in all: two in the index, whose pages are seldom full, and up to three in the row log.
 pub(crate) const ROW_FACTOR: u64 = 5;
 
-/// Half of the room that one vault's row log may yet take, for another vault on the same file system to leave alone.
+/// Half of the room that one vault's row log may yet take, and all the ballast that it has lent to a copy of that log, for another vault on the same file system to leave alone.
 /// The reserve covers the rest, and on a disk that is short of room the log is rewritten early.
 #[derive(Clone, Debug)]
 pub enum Claim {

@@ -310,6 +310,7 @@ impl Shared {
         if bytes > 0 && self.directory.space().free < self.options.reserve_bytes + bytes {
             self.directory.spend_ballast(bytes, kept)?;
         }
+        self.row_log_reserve(&self.state.lock());
         Ok(())
     }
 
@@ -357,8 +358,10 @@ impl Shared {
             .min(self.draft_ballast(state));
         // Some is left free all the same, as slack for the other tables on the disk.
         let own = own.saturating_sub(held) + held / 4;
+        // Ballast that was lent to a copy only looks free, so all of that is claimed.
+        let lent = self.draft_ballast(state) - held;
         match &self.options.claim {
-            Some(Claim::Made(claim)) => claim.store(own / 2, Ordering::Relaxed),
+            Some(Claim::Made(claim)) => claim.store((own + lent) / 2, Ordering::Relaxed),
             Some(Claim::Honoured(claim)) => return own + claim.load(Ordering::Relaxed),
             None => {}
         }
