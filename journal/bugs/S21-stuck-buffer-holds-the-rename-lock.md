@@ -1,6 +1,6 @@
 # S21. One user's stuck buffer held up the node's renames and `syncfs`
 
-Status: fixed
+Status: partly fixed. Renames are; `syncfs` cannot be
 
 ## How it showed
 
@@ -19,15 +19,17 @@ A caller that the mount cannot recognize waits under the lock, and fails after 2
 
 A stuck write that is not buffered holds its inode's lock, for which a rename waits under the mount's. So the rename of a user who is at a limit is given a fresh lane. The lookups of a call that the mount cannot trace count as a rename's while several users are active.
 
-`syncfs` still waits for other users' buffers, but leaves one as soon as the servers hold its writer back at a limit, and reports a stranger's loss only if it happens during the call.
-Root's `syncfs` makes neither exception, and nobody's does for the writes of root or of the caller. No answer can both vouch for a stuck user's bytes and not wait for them.
+`syncfs` waits for every user's buffers, and fails for every loss. For a while it left out the writes of a stranger who was at a limit, and a stranger's earlier losses. That was undone, because it confirmed
+bytes that were not saved: those that a colleague or a service had written to the caller's own file, the caller's own if `sudo -u` ran the `sync`, and those of any command on a mount that cannot see its callers.
+No rule can do better. The call names no file, so nothing shows whose bytes its caller relies on, and an attacker can give a file any mode. It can only wait, fail or say what is not so.
+On a local file system it waits for every user's writes too.
 
 ## Test
 
-`the_rename_of_a_file_with_stuck_buffered_writes_holds_up_no_other_rename` and the test after it, and `a_user_at_a_limit_holds_up_no_other_users_rename_or_syncfs`, in `crates/cli/tests/cluster`.
-`losses::an_old_loss_fails_the_syncfs_of_its_writer_and_of_root_and_a_new_one_everybodys` in `crates/node/tests/service`.
+`the_rename_of_a_file_with_stuck_buffered_writes_holds_up_no_other_rename` and the test after it, and `a_user_at_a_limit_holds_up_no_other_users_rename`, in `crates/cli/tests/cluster`.
+`losses::no_users_syncfs_passes_over_a_loss_in_a_file_that_another_has_written` and `known_bug_s21_…` in `crates/node/tests/service`.
 
 ## Cost
 
-The rename of a file with buffered writes walks its paths twice, and so does any directory's while the mount has some. A call that has used up the kernel's one retry on a directory that vanished meanwhile can then fail with `ESTALE`.
-A user's `syncfs` no longer vouches for the writes of another who is at a limit.
+The rename of a file with buffered writes walks its paths twice, and so does any directory's while the mount has some.
+One that has used up the kernel's retry waits under the locks ([S30](S30-moved-directory-gives-estale.md)).

@@ -54,7 +54,7 @@ impl Volume {
         }
         let question = ioctl.question.ok_or(Errno::ENOTTY)?;
         if matches!(question, Question::SyncAll) {
-            self.reader_for(caller).sync_all().await?;
+            self.client.sync_all().await?;
         }
         if matches!(question, Question::Hello | Question::SyncAll) {
             return Ok(wire::encode(&Told::<Credential>::Noted).into());

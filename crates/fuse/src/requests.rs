@@ -377,7 +377,7 @@ impl Filesystem for Door {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.answer(request, reply, async |volume, caller| Ok(volume.reader_for(&caller).sync_all().await?));
+        self.answer(request, reply, async |volume, _| Ok(volume.client.sync_all().await?));
     }
 
     fn flush(&self, request: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

@@ -6,10 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
 use protocol::FileId;
 use protocol::namespace::{Body, Cookie, Describe, Find, Kind, MAX_PAGE, Place, Refusal, RenameMode};
-use protocol::users::ROOT;
 use tokio::time::sleep;
 
 use super::Client;
@@ -17,11 +15,6 @@ use crate::{Error, Result};
 
 /// A directory's rename waits this long for all buffered writes, before it also searches for those that are its own.
 const SEARCH_AFTER: Duration = Duration::from_millis(250);
-
-/// A user whom the servers have held back this recently counts as stuck.
-const LIMIT_MEMORY: Duration = Duration::from_secs(2);
-/// How often a wait for another user's writes looks whether they are.
-const LIMIT_POLL: Duration = Duration::from_millis(50);
 
 /// A change that gives files new names.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,42 +44,15 @@ impl Publication {
 impl Client {
     /// Waits for every buffered write, as `syncfs` does. It fails while any file lacks some.
     ///
-    /// Any user can make that user's own writes stick at a limit, or lose them there. So for a caller other than root there
-    /// are two exceptions, among the files that neither that user nor root has written. It does not wait for one whose
-    /// writer is held back at a limit, and does not report a loss that came before the call.
+    /// Who wrote them makes no difference, for nothing shows whose bytes a caller relies on.
     pub async fn sync_all(&self) -> Result<()> {
-        let (session, user) = (self.session(), self.credentials().uid);
-        let is_foreign = |id| {
-            let writers = session.writers(id);
-            user != ROOT && !writers.contains(&user) && !writers.contains(&ROOT)
-        };
-        let wait = async |id| {
-            if !is_foreign(id) {
-                session.drain(id).await;
-                return Ok(());
-            }
-            let is_held_back = |user| self.servers().was_held_back(user, LIMIT_MEMORY);
-            let until_held_back = async {
-                while !session.writers(id).into_iter().any(is_held_back) {
-                    sleep(LIMIT_POLL).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                drained = session.drain_and_check(id) => match drained {
-                    Err(Error::OverLimit(_)) => Ok(()),
-                    drained => drained,
-                },
-                () = until_held_back => Ok(()),
-            }
-        };
-        let outcomes = join_all(session.files_with_buffered_writes().into_iter().map(wait)).await;
-        for id in session.spoilt_files() {
-            if !is_foreign(id) && !self.forget_loss_if_deleted(id).await {
+        self.session().drain_all().await;
+        for id in self.session().spoilt_files() {
+            if !self.forget_loss_if_deleted(id).await {
                 self.check_unspoilt(id).await?;
             }
         }
-        outcomes.into_iter().collect()
+        Ok(())
     }
 
     /// Whether [`Self::prepare`] may have anything to wait for, or to refuse.

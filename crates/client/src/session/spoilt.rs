@@ -49,23 +49,6 @@ impl Session {
         state.files.iter().filter(|(_, open)| !open.buffer.is_empty()).map(|(&id, _)| id).collect()
     }
 
-    /// The users who have buffered writes to a file that is open or spoilt, and those for whom they were working.
-    pub fn writers(&self, id: FileId) -> BTreeSet<u32> {
-        let state = self.state.lock();
-        let buffer = state.files.get(&id).map(|open| &open.buffer).or(state.spoilt.get(&id));
-        buffer.map(|buffer| buffer.writers()).unwrap_or_default()
-    }
-
-    /// Waits for a file's buffered writes, and fails if any are lost meanwhile.
-    pub async fn drain_and_check(&self, id: FileId) -> Result<()> {
-        let Some(buffer) = self.state.lock().files.get(&id).map(|open| open.buffer.clone()) else {
-            return Ok(());
-        };
-        let before = buffer.losses(|losses| losses.sample_of_new());
-        buffer.drain().await;
-        buffer.check(before)
-    }
-
     /// Waits for every buffered write.
     pub async fn drain_all(&self) {
         let buffers: Vec<_> = {

@@ -53,20 +53,35 @@ async fn can_publish(client: &Client) -> bool {
 }
 
 #[test]
-fn an_old_loss_fails_the_syncfs_of_its_writer_and_of_root_and_a_new_one_everybodys() {
+fn no_users_syncfs_passes_over_a_loss_in_a_file_that_another_has_written() {
     scenario(async |site| {
         let (root, _) = writer(site).await;
-        let [writer, stranger] = [1000, 2000].map(|uid| root.as_user(Credentials::new(uid, uid, [])));
-        let anyones = Permissions { mode: 0o666, ..Permissions::default() };
+        let [owner, helper, stranger] =
+            [1000, 2000, 3000].map(|uid| root.as_user(Credentials::new(uid, uid, [])));
+        let anyones = Permissions { mode: 0o666, uid: 1000, gid: 1000 };
         let file = root.mknod(ROOT, b"file", Kind::File, anyones, 0).await.unwrap();
-        let file = writer.open(file.id).await.unwrap();
+        let file = helper.open(file.id).await.unwrap();
         let meanwhile = async {
             sleep(seconds(1)).await;
             stranger.sync_all().await
         };
         assert!(futures::join!(lose_a_write(site, &file), meanwhile).1.is_err());
-        assert!(writer.sync_all().await.is_err() && root.sync_all().await.is_err());
-        stranger.sync_all().await.unwrap();
+        for user in [helper, root, owner, stranger] {
+            assert!(user.sync_all().await.is_err(), "{}", user.credentials().uid);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "S21: one user's loss fails another's syncfs")]
+fn known_bug_s21_a_loss_in_a_private_file_fails_everybodys_syncfs() {
+    scenario(async |site| {
+        let (root, _) = writer(site).await;
+        let [owner, stranger] = [1000, 2000].map(|uid| root.as_user(Credentials::new(uid, uid, [])));
+        let private = Permissions { mode: 0o600, uid: 1000, gid: 1000 };
+        let file = root.mknod(ROOT, b"file", Kind::File, private, 0).await.unwrap();
+        lose_a_write(site, &owner.open(file.id).await.unwrap()).await;
+        stranger.sync_all().await.expect("S21: one user's loss fails another's syncfs");
     });
 }
 

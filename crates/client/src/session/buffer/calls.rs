@@ -386,7 +386,6 @@ impl Handle {
             (next, has_work) = (end, has_work || run.is_complete);
         }
         state.size.cache.apply(offset, bytes);
-        state.writers.extend(self.0.watch.principals.lock().known().chain([*user]));
         (state.accepted, state.last_write) = (state.accepted + 1, Some(stamp.time));
         if state.buffering == Buffering::WriteOnly {
             state.shared = state.accepted;

@@ -54,11 +54,6 @@ impl Losses {
         Sample { count: self.count, was_unreported: self.is_unreported }
     }
 
-    /// For a caller that is to hear only of later losses.
-    pub fn sample_of_new(&self) -> Sample {
-        Sample { count: self.count, was_unreported: false }
-    }
-
     /// Whether the file lacks bytes that were written to it.
     pub fn has_spoilt_file(&self) -> bool {
         self.is_unreported || !self.ranges.is_empty()

@@ -24,7 +24,7 @@ mod memory;
 mod runs;
 mod sender;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -89,8 +89,6 @@ struct State {
     /// Runs that will never be sent. The sender drops them, because it can do so with no lock held.
     discarded: Vec<Waiting>,
     losses: Losses,
-    /// The users whose writes were accepted, and those for whom they were working.
-    writers: BTreeSet<u32>,
     /// The first so many writes were accepted under a lease that has lapsed.
     lapsed: u64,
     /// None after the first so many was accepted while other nodes could write the file.
@@ -193,14 +191,10 @@ impl State {
 }
 
 impl Buffer {
-    /// The buffer for the next time that the file is open here. It keeps only the losses, and whose they may be.
+    /// The buffer for the next time that the file is open here. It keeps only the losses.
     pub(super) fn reopen(&self) -> Arc<Self> {
-        let (losses, writers) = (self.losses(|losses| losses.clone()), self.writers());
-        Arc::new(Self { state: Mutex::new(State { losses, writers, ..State::default() }), ..Self::default() })
-    }
-
-    pub fn writers(&self) -> BTreeSet<u32> {
-        self.state.lock().writers.clone()
+        let losses = self.state.lock().losses.clone();
+        Arc::new(Self { state: Mutex::new(State { losses, ..State::default() }), ..Self::default() })
     }
 
     pub fn buffering(&self) -> Buffering {

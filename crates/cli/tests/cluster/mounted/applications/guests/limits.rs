@@ -263,7 +263,7 @@ async fn a_write_through_a_mount_waits_at_its_users_limit_and_then_succeeds() {
     assert!(user.group.epoch > epoch, "the write did not wait for the pile to be settled");
 }
 
-/// Whether the victim's renames and `syncfs` end while the attacker's writes and renames wait for a pile to be settled.
+/// Whether the victim's renames end while the attacker's writes and renames wait for a pile to be settled.
 async fn victim_overtakes(site: &Site) -> bool {
     let uid = ATTACKER;
     let mut attacker = User::new(site, uid, "pile", Right::Write);
@@ -301,14 +301,19 @@ async fn victim_overtakes(site: &Site) -> bool {
             let is_in_call =
                 || fs::read_to_string(&doing).is_ok_and(|it| it.starts_with(&format!("{call} ")));
             harness::wait_until("a call to begin", || Ok(running.is_finished() || is_in_call())).unwrap();
+            running
         };
         let rename = |from: &std::path::Path, to| {
             let (from, to, flags) = (from.to_owned(), place(to), rustix::fs::RenameFlags::NOREPLACE);
             Box::new(move || Ok(rustix::fs::renameat_with(CWD, from, CWD, to, flags)?))
         };
         buffered.0.write_all_at(b"stuck", 0).unwrap();
-        start(libc::SYS_pwrite64, Box::new(move || plain.0.write_all_at(b"stuck", 0)));
-        as_user(VICTIM, || rustix::fs::syncfs(File::open(place("here")).unwrap())).unwrap();
+        let write = start(libc::SYS_pwrite64, Box::new(move || plain.0.write_all_at(b"stuck", 0)));
+        let is_named = |user: &Value| user["uid"] == uid && !user["hit"].is_null();
+        let is_held_back =
+            || site.cluster.status().map(|it| it["users"].as_array().unwrap().iter().any(is_named));
+        harness::wait_until("the write to meet the limit", || Ok(write.is_finished() || is_held_back()?))
+            .unwrap();
         start(libc::SYS_renameat2, rename(&buffered.1, "to/buffered"));
         start(libc::SYS_renameat2, rename(&plain.1, "to/plain"));
         for (from, to) in [("here/own", "there/own"), ("there/own", "here/own")].repeat(20) {
@@ -327,7 +332,7 @@ async fn epoch_now(user: &User) -> Epoch {
 }
 
 #[tokio::test]
-async fn a_user_at_a_limit_holds_up_no_other_users_rename_or_syncfs() {
+async fn a_user_at_a_limit_holds_up_no_other_users_rename() {
     // A pile is settled after some seconds, so a slow machine can miss it.
     for _ in 0..5 {
         if victim_overtakes(&Site::new()).await {
