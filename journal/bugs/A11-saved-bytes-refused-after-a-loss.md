@@ -1,6 +1,6 @@
 # A11. A mount that has lost a buffer refuses bytes that another node has saved since
 
-Status: open, not tried
+Status: partly fixed
 
 ## How it showed
 
@@ -16,13 +16,25 @@ gives old bytes a new one.
 
 ## Fix
 
-None yet. The service could tell the mount the epochs with which it fenced the file, since another writer's record of those or later ones is later than the loss. That would hold only until the chunk is compacted,
-so compacted records would also have to say which of their bytes are that new.
+After a loss, the mount asks the leader in the background which epochs the file's groups were in when the last lost write was accepted. It names that moment by its age, and the leader keeps the last 64 epochs of
+each group with their times (`meta/src/cluster/past_epochs.rs`). A lapse ends those epochs before any other node gets the file. So another writer's record of a later epoch, unless it is a compaction, came after the lost write.
+A read that meets lost bytes looks up their records, and those bytes become readable for good. If that happens to any bytes during a read, the read is made again.
+
+The fence's own epochs would not do. A virtual machine that was frozen with its clocks accepts writes after its lapse, above whatever was written meanwhile. By age, such a write seems later than it was, which only refuses more.
+So does a delay, or a leader that has forgotten. The error would be the other way only if the leader's clock ran slow by more than a hundredth and half a second, or the mount's as fast.
+
+Only reads are mended. `fsync`, unlocks, renames and `syncfs` still fail, because the other node may have appended where the lost bytes should be.
+
+What is left is refused as before:
+
+- Bytes that are compacted before this mount reads them. A compaction's record would have to say how old each of its bytes is.
+- An overwrite in the epoch of the lost write, as after a full disk, where nothing fences the file. The same goes for one in the epoch that a new leader found, if the mount could ask no earlier leader.
+- An overwrite during a freeze that stopped the mount's clocks. Nothing can tell a write just before that freeze from one just after it.
 
 ## Test
 
-`known_bug_a11_…` in `node/tests/service/losses.rs`, and `lapses` in `audit/runs`.
+In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read` and the three tests after it. `known_bug_a11_…` has the compaction. `lapses` in `audit/runs` showed the bug.
 
 ## Cost
 
-None.
+One reading of the clock for each buffered write, and one request to the service for each loss. `PastEpochs` is new on the wire. A read of lost bytes fetches them twice, and waits up to 5 s for the service's answer.

@@ -14,7 +14,7 @@ use protocol::history::Era;
 use protocol::read_lease::HolderId;
 use protocol::size::{Outline, Reach};
 use protocol::users::ROOT;
-use protocol::{Fact, FileId, Generation, Sabotage, Timestamp, WriterId, sabotaged};
+use protocol::{Fact, FileId, Generation, Sabotage, Timestamp, Version, WriterId, sabotaged};
 use tokio::sync::OnceCell;
 
 use crate::peer::READER;
@@ -381,6 +381,20 @@ impl File {
         Ok(self.without_descriptor().read_pieces(offset, &mut [0], None).await?.cut_off_in)
     }
 
+    /// Which writes a piece's bytes are from: see [`Coverage::origins`].
+    pub(crate) async fn origins(&self, piece: &Piece) -> Result<Vec<(Range<u64>, Version)>> {
+        let options = ReadOptions { lists_origins: true, ..ReadOptions::default() };
+        let mut bytes = vec![0; piece.range.len()];
+        let reading = read::read(self.servers(), self.id(), piece, options, &mut bytes);
+        let coverage = READER.scope(self.user, reading).await?;
+        self.check_layout().await.map(|()| coverage.origins)
+    }
+
+    /// What the versions of its records name as their writer.
+    pub(crate) fn writer(&self) -> WriterId {
+        self.shared.writer.id()
+    }
+
     /// The size, as the storage servers have it now.
     pub async fn measure(&self) -> Result<Measure> {
         self.survey(Route::Direct).await.map(Measure::from)
@@ -452,7 +466,8 @@ impl File {
         lease: Option<HolderId>,
     ) -> Result<Coverage> {
         let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
-        let options = ReadOptions { lease, expects_small_records: has_small_records.load(SeqCst) };
+        let expects_small_records = has_small_records.load(SeqCst);
+        let options = ReadOptions { lease, expects_small_records, lists_origins: false };
         let rows = out.len() / (layout.code.k() * layout.unit as usize);
         let mut reads = Vec::new();
         for piece in layout.pieces(offset..offset + out.len() as u64) {

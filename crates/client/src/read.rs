@@ -52,6 +52,9 @@ pub(crate) struct Coverage {
     pub(crate) written: Timestamp,
     /// How many records supplied bytes.
     pub(crate) records: usize,
+    /// If [`ReadOptions::lists_origins`], the file offsets that came from writes, each with its write's version. A
+    /// compaction's bytes are left out, because its version says nothing of when they were written.
+    pub(crate) origins: Vec<(Range<u64>, Version)>,
 }
 
 /// How a read is made.
@@ -61,6 +64,8 @@ pub(crate) struct ReadOptions {
     pub(crate) lease: Option<HolderId>,
     /// Whether the file's last read met records that were shorter than a row of units, on average.
     pub(crate) expects_small_records: bool,
+    /// See [`Coverage::origins`].
+    pub(crate) lists_origins: bool,
 }
 
 impl Coverage {
@@ -331,6 +336,10 @@ impl Reading<'_> {
             let live = coverage.live.get_or_insert(hull(source));
             *live = live.start.min(hull(source).start)..live.end.max(hull(source).end);
             coverage.written = coverage.written.max(source.header.time);
+            if self.options.lists_origins && !source.header.compacted {
+                let spans = source.spans.iter().map(|span| in_file(span.start)..in_file(span.end));
+                coverage.origins.extend(spans.map(|span| (span, source.header.version)));
+            }
         }
         for hole in holes.take(&(start..plan.end)) {
             out[(hole.start - start) as usize..(hole.end - start) as usize].fill(0);

@@ -132,6 +132,10 @@ impl Writer {
         }
     }
 
+    pub(crate) fn id(&self) -> WriterId {
+        self.last.lock().writer
+    }
+
     pub(crate) fn learn(&self, generation: Generation, after: Timestamp) {
         let (mut last, mut known) = (self.last.lock(), self.after.lock());
         last.generation = last.generation.max(generation);

@@ -67,8 +67,7 @@ impl Volume {
     /// Prepares for a seek to the end. The kernel drops our reply if it has meanwhile taken another, perhaps measured
     /// earlier, or a store. So its own size must be right already.
     pub(crate) async fn settle_size(&self, caller: &Caller, file: &OpenFile, size: u64) -> Result<()> {
-        // A file that ends in a lost write has no end to seek to.
-        file.handle.check_size(size.saturating_sub(1))?;
+        file.handle.check_end(size).await?;
         let node = file.node();
         self.raises.outlast(node).await;
         self.lower_size(caller, node, size).await?;

@@ -65,6 +65,7 @@ impl Handle {
         only_at: Option<u64>,
         _change: Option<Change>,
     ) -> Result<Option<u64>> {
+        self.0.watch.buffer.losses(|losses| losses.note_own_writer(self.file().writer()));
         self.around_buffer(WHOLE_FILE, self.file().write_at_end(bytes, only_at)).await
     }
 }

@@ -38,6 +38,7 @@ impl Session {
             self.send_closes(),
             self.send_claims(),
             self.answer_doubts(),
+            self.date_losses(),
             self.follow_notices()
         );
     }

@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use host::Host;
 use parking_lot::Mutex;
-use protocol::FileId;
 use protocol::namespace::{Claim, Hold, HoldId, LeaseId, Refusal, Term};
+use protocol::{FileId, GroupId};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -85,6 +85,8 @@ struct State {
     undeclared: BTreeSet<FileId>,
     /// The buffers of the files that have lost writes, open or closed. Some may have been written again since.
     spoilt: BTreeMap<FileId, Arc<Buffer>>,
+    /// Those about whose losses the service has yet to be asked, with their groups.
+    undated: BTreeMap<FileId, Vec<GroupId>>,
     /// The truncates and changes of times that are under way, each with its bypass if the file has been open meanwhile.
     inode_changes: BTreeMap<(FileId, u64), Option<Bypass>>,
     /// Set when the client shuts down, after which nothing more is buffered.
@@ -144,6 +146,7 @@ impl Session {
             closed: Vec::new(),
             undeclared: BTreeSet::new(),
             spoilt: BTreeMap::new(),
+            undated: BTreeMap::new(),
             inode_changes: BTreeMap::new(),
             is_ending: false,
             permits: Permits::default(),

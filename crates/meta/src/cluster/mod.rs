@@ -29,6 +29,7 @@ mod heartbeats;
 mod layouts;
 mod lost_bars;
 mod misconfiguration;
+mod past_epochs;
 mod placement;
 mod pulse;
 mod restore;

@@ -45,6 +45,7 @@ pub struct Service {
     pub(super) attendance: Mutex<Attendance>,
     pub(super) steward: Mutex<Steward>,
     pub(super) fence_pacer: Mutex<super::epochs::FencePacer>,
+    pub(super) past: Mutex<super::past_epochs::Past>,
     pub(super) chronicle: Mutex<Chronicle>,
     /// Wakes the heartbeats that are held: a group has changed, or the roll is called.
     pub(super) summons: watch::Sender<()>,
@@ -76,6 +77,7 @@ impl Service {
             attendance: Mutex::default(),
             steward: Mutex::default(),
             fence_pacer: Mutex::default(),
+            past: Mutex::default(),
             chronicle: Mutex::default(),
             summons: watch::Sender::new(()),
             reports: watch::Sender::new(()),
@@ -191,13 +193,15 @@ impl Service {
     /// The servers and groups as committed.
     pub(super) fn roster(&self) -> Result<Arc<Roster>, Deposed> {
         let mut roster = self.roster.lock();
-        let known = roster.revision;
+        let (known, mut past, now) = (roster.revision, self.past.lock(), Instant::now());
         let reload = |tables: &vault::Tables| {
             (tables::revision(tables)? != known).then(|| Roster::load(tables)).transpose()
         };
         if let Some(newer) = self.leader.peek(reload)? {
+            past.note_change(&roster, &newer);
             *roster = Arc::new(newer);
         }
+        past.note_current(now);
         Ok(roster.clone())
     }
 

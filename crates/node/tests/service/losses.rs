@@ -235,22 +235,98 @@ fn a_second_attempt_on_another_node_that_empties_the_file_starts_afresh() {
     });
 }
 
+/// Has another client write and sync.
+async fn overwrite(site: &Site, offset: u64, bytes: &[u8]) {
+    let again = reopen(&site.client("b").await).await;
+    again.write(offset, bytes).await.unwrap();
+    again.sync().await.unwrap();
+}
+
 #[test]
-#[should_panic(expected = "A11: bytes that another node has saved since the loss cannot be read")]
-fn known_bug_a11_a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read() {
+fn a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read() {
     scenario(async |site| {
         let (client, file) = writer(site).await;
         lose_a_write(site, &file).await;
         assert!(file.sync().await.is_err());
         drop(file);
-        let again = reopen(&site.client("b").await).await;
-        again.write(0, b"all of it again").await.unwrap();
-        again.sync().await.unwrap();
-        let read = reopen(&client).await.read(0, 100).await;
-        assert_eq!(
-            read.expect("A11: bytes that another node has saved since the loss cannot be read"),
-            "all of it again"
-        );
+        overwrite(site, 0, b"all of it again").await;
+        assert_eq!(reopen(&client).await.read(0, 100).await.unwrap(), "all of it again");
+        assert!(reopen(&client).await.sync().await.is_err() && !can_publish(&client).await);
+    });
+}
+
+#[test]
+fn of_lost_bytes_only_those_that_were_overwritten_while_their_node_was_away_can_be_read() {
+    for is_suspended in [false, true] {
+        scenario(async |site| {
+            let ((_client, file), machine) = (writer(site).await, site.world.node("a"));
+            file.write(0, b"lost!").await.unwrap();
+            let meanwhile = async {
+                overwrite(site, 1, b"new").await;
+                sleep(seconds(20)).await;
+            };
+            if is_suspended {
+                machine.suspend(meanwhile).await;
+            } else {
+                machine.pause();
+                meanwhile.await;
+                machine.resume();
+            }
+            assert_eq!(file.read(1, 3).await.unwrap(), "new");
+            assert!(file.read(0, 4).await.is_err() && file.read_into(1, &mut [0; 4]).await.is_err());
+            assert!(file.check_end(5).await.is_err() && file.sync().await.is_err());
+        });
+    }
+}
+
+/// The node's clocks do not show that its lease has lapsed, so it buffers a write above the other node's.
+#[test]
+fn what_another_node_wrote_during_a_freeze_is_not_read_in_place_of_a_later_write_that_was_lost() {
+    scenario(async |site| {
+        let ((client, file), machine) = (writer(site).await, site.world.node("a"));
+        let meanwhile = async {
+            overwrite(site, 0, b"older").await;
+            sleep(seconds(1)).await;
+        };
+        machine.freeze(meanwhile).await;
+        assert!(file.try_buffer(Some(0), b"newer").unwrap());
+        assert!(file.sync().await.is_err());
+        sleep(seconds(60)).await;
+        assert!(reopen(&client).await.read(0, 5).await.is_err());
+    });
+}
+
+/// Has another client write a byte at a time, which a compaction will gather.
+async fn overwrite_wastefully(site: &Site, range: std::ops::Range<u64>) {
+    let other = reopen(&site.client("b").await).await;
+    for offset in range {
+        other.write(offset, b"x").await.unwrap();
+    }
+    site.world.next_rare("compaction").await;
+    sleep(seconds(30)).await;
+}
+
+#[test]
+fn a_compaction_does_not_pass_off_what_lay_beneath_a_lost_write_as_later() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        file.write(0, b"saved once").await.unwrap();
+        file.sync().await.unwrap();
+        lose_a_write(site, &file).await;
+        overwrite_wastefully(site, 9..1000).await;
+        assert!(reopen(&client).await.read(5, 4).await.is_err());
+    });
+}
+
+#[test]
+#[should_panic(expected = "A11: bytes that another node has saved since the loss cannot be read")]
+fn known_bug_a11_an_overwrite_of_lost_bytes_cannot_be_read_once_it_is_compacted() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        lose_a_write(site, &file).await;
+        overwrite_wastefully(site, 0..1000).await;
+        let read = reopen(&client).await.read(5, 4).await;
+        read.expect("A11: bytes that another node has saved since the loss cannot be read");
     });
 }
 

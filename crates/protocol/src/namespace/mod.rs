@@ -22,7 +22,9 @@ pub use lock::{
     Ticket, Verdict, Wish,
 };
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
-pub use permit::{AwaitNotices, AwaitRecall, Exchange, Grant, Intent, Notices, Permit, PermitId, Usage};
+pub use permit::{
+    AwaitNotices, AwaitRecall, Exchange, Grant, Intent, Notices, PastEpochs, Permit, PermitId, Usage,
+};
 pub use refusal::{Answer, Refusal};
 
 use crate::{FileId, Generation, Timestamp};
@@ -92,6 +94,7 @@ crate::calls! {
         AwaitVerdict => Result<Option<Verdict>, Setback>,
         RaiseBar => Answer<Option<Bar>>,
         AwaitDoubts => Result<Vec<Doubt>, Setback>,
+        PastEpochs => Vec<crate::At>,
     }
 }
 

@@ -106,3 +106,13 @@ pub struct Notices {
     /// The wanted files on which an [`Exchange`] would now get a permit.
     pub offers: Vec<FileId>,
 }
+
+/// Asks, for each group, for an epoch that it had not gone beyond so long ago. A client that has lost buffered writes
+/// can then tell the records that came after them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PastEpochs {
+    /// Those that the service does not know are left out of the reply.
+    pub groups: Vec<crate::GroupId>,
+    /// Counted back from the request's arrival. Any delay can only raise the answer.
+    pub ago: std::time::Duration,
+}

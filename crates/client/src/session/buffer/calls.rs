@@ -11,11 +11,11 @@ use futures::future::{BoxFuture, join_all, ready};
 use layout::MAX_FILE_SIZE;
 use protocol::namespace::LeaseId;
 use protocol::{FileId, Timestamp};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::runs::{Origin, Stamp, window, windows_max};
 use super::sender::Sender;
-use super::{Buffer, Buffering, Bypass, CallKind, WHOLE_FILE};
+use super::{Buffer, Buffering, Bypass, CallKind, REVIEW_TIME_MAX, WHOLE_FILE};
 use crate::file::{Guard, concat};
 use crate::session::handle::Watch;
 use crate::session::{Change, Handle, Session, State};
@@ -101,13 +101,34 @@ impl Handle {
         self.buffer().drain().await;
         self.review_losses().await;
         self.buffer().losses(|losses| losses.report(self.0.watch.opened))?;
-        self.check_read(WHOLE_FILE)
+        self.check_mended()
     }
 
     /// Fails if the file lacks buffered writes, whichever descriptor made them.
     pub(in crate::session) async fn check_whole(&self) -> Result<()> {
         self.review_losses().await;
-        self.check_read(WHOLE_FILE)
+        self.check_mended()
+    }
+
+    fn check_mended(&self) -> Result<()> {
+        if self.buffer().losses(|losses| losses.is_mended()) { Ok(()) } else { Err(Error::Lost(self.id())) }
+    }
+
+    /// Finds out which lost bytes of a range other clients have written since.
+    async fn review_range(&self, range: Range<u64>) {
+        let Some(suspect) = self.buffer().losses(|losses| losses.unreadable_in(&range)) else { return };
+        let review = async {
+            _ = timeout(REVIEW_TIME_MAX, self.0.watch.session.await_dated(self.id())).await;
+            for piece in self.layout().pieces(suspect) {
+                for (span, version) in self.file().origins(&piece).await? {
+                    self.buffer().losses(|losses| losses.note_origin(&span, piece.group, version));
+                }
+            }
+            Ok(())
+        };
+        if let Err(error) = Box::pin(self.0.client.servers().in_time(review)).await {
+            tracing::debug!(%error, file = %self.id(), "cannot tell whether lost bytes have been overwritten");
+        }
     }
 
     pub(in crate::session) async fn review_losses(&self) {
@@ -143,8 +164,14 @@ impl Handle {
         }
     }
 
+    /// Fails if a file of this size ends in a lost write, and so has no end to seek to.
+    pub async fn check_end(&self, size: u64) -> Result<()> {
+        self.review_range(size.saturating_sub(1)..size).await;
+        self.check_size(size.saturating_sub(1))
+    }
+
     /// Fails if this descriptor must not be told that the file ends at `size`, because buffered writes were lost.
-    pub fn check_size(&self, size: u64) -> Result<()> {
+    fn check_size(&self, size: u64) -> Result<()> {
         self.check_read(size..u64::MAX)
     }
 
@@ -172,10 +199,11 @@ impl Handle {
     pub async fn read_parts(&self, offset: u64, len: usize) -> Result<Vec<Bytes>> {
         if self.is_unbuffered() {
             self.review_losses().await;
+            let clearings = self.buffer().losses(|losses| losses.clearings());
             let parts = self.file().read_parts(offset, len).await?;
-            return self
-                .check_read(observed(offset, len, parts.iter().map(Bytes::len).sum()))
-                .map(|()| parts);
+            if self.read_stands(offset, len, parts.iter().map(Bytes::len).sum(), clearings).await? {
+                return Ok(parts);
+            }
         }
         let mut bytes = vec![0; len];
         let read = self.read_into(offset, &mut bytes).await?;
@@ -186,13 +214,28 @@ impl Handle {
     /// Fills `out`, unless the file ends first. Returns how much was read.
     pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
         self.review_losses().await;
-        let read = self.read_despite_losses(offset, out).await?;
-        self.check_read(observed(offset, out.len(), read)).map(|()| read)
+        loop {
+            let clearings = self.buffer().losses(|losses| losses.clearings());
+            let read = self.read_despite_losses(offset, out).await?;
+            if self.read_stands(offset, out.len(), read, clearings).await? {
+                return Ok(read);
+            }
+        }
+    }
+
+    /// Fails if a read has passed over lost bytes. False if it must be made again, because some have been overwritten.
+    async fn read_stands(&self, offset: u64, asked: usize, read: usize, clearings: u64) -> Result<bool> {
+        self.review_range(span(offset, asked)).await;
+        let verdict = self.check_read(observed(offset, asked, read));
+        if self.buffer().losses(|losses| losses.clearings()) != clearings {
+            return Ok(false);
+        }
+        verdict.map(|()| true)
     }
 
     /// For the end of a read, because a write may be lost while it waits.
     fn check_read(&self, range: Range<u64>) -> Result<()> {
-        let is_allowed = self.buffer().losses(|losses| losses.allows_read(&range));
+        let is_allowed = self.buffer().losses(|losses| losses.unreadable_in(&range).is_none());
         if is_allowed { Ok(()) } else { Err(Error::Lost(self.id())) }
     }
 
@@ -391,7 +434,7 @@ impl Handle {
             state.shared = state.accepted;
         }
         let (generation, after) = self.learnt();
-        state.generation = generation;
+        (state.generation, state.accepted_at) = (generation, session.host.uptime());
         state.written = Timestamp(session.host.wall_nanos().max(after.0.saturating_add(1)));
         state.outdate_reads(&range);
         let needs_sender = !mem::replace(&mut state.has_sender, true);

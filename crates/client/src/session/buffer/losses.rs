@@ -7,13 +7,19 @@
 //! |---|---|
 //! | A write, sync, close or unlock through a descriptor that was open at the loss | for good |
 //! | The same through a later one | if it was opened before a sync had reported the loss |
-//! | Any sync, unlock, rename or link, and any read of the lost bytes | until this client has written them again or cut them off |
+//! | Any sync, unlock, rename or link | until this client has written the lost bytes again or cut them off |
+//! | Any read of those bytes | until then, or until another client is known to have written them since |
 //!
 //! A truncate to nothing, by any client, ends all but the first, and so does deleting the file.
+//!
+//! Another client's write is known to be later if its version is of an epoch that began after the last lost write was
+//! accepted. It mends nothing but reads, because it may have been an append.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
-use protocol::Generation;
+use protocol::{At, Epoch, Generation, GroupId, Version, WriterId};
 
 use crate::{Error, Result};
 
@@ -27,8 +33,18 @@ pub(in crate::session) struct Losses {
     erased: u64,
     /// The bytes that have not been written again.
     ranges: Vec<Range<u64>>,
+    /// Those of them that no other client is known to have written since.
+    unreadable: Vec<Range<u64>>,
+    /// How often some of those have become readable.
+    clearings: u64,
     /// The file's latest truncate when the last of them was written.
     generation: Generation,
+    /// The host's uptime then.
+    accepted_at: Duration,
+    /// An epoch that each group had not gone beyond by then. It is empty until the service has said.
+    epochs: BTreeMap<GroupId, Epoch>,
+    /// This client's writers. A record of theirs may be an older write that landed late, or an append.
+    own: BTreeSet<WriterId>,
 }
 
 /// The losses as they were when a descriptor was opened, like a sample of Linux's `errseq_t`.
@@ -42,12 +58,38 @@ impl Losses {
     pub fn add(
         &mut self,
         error: Error,
-        ranges: impl IntoIterator<Item = Range<u64>>,
+        ranges: impl Iterator<Item = Range<u64>> + Clone,
         generation: Generation,
+        accepted_at: Duration,
     ) {
         (self.count, self.latest, self.is_unreported) = (self.count + 1, Some(error), true);
-        self.ranges.extend(ranges);
+        self.ranges.extend(ranges.clone());
+        self.unreadable.extend(ranges);
         self.generation = self.generation.max(generation);
+        if accepted_at > self.accepted_at {
+            (self.accepted_at, self.epochs) = (accepted_at, BTreeMap::new());
+        }
+    }
+
+    pub fn accepted_at(&self) -> Duration {
+        self.accepted_at
+    }
+
+    /// The service has said where the groups were at [`Self::accepted_at`].
+    pub fn note_epochs(&mut self, epochs: Vec<At>) {
+        self.epochs = epochs.into_iter().map(|at| (at.group, at.epoch)).collect();
+    }
+
+    pub fn note_own_writer(&mut self, writer: WriterId) {
+        self.own.extend(self.has_spoilt_file().then_some(writer));
+    }
+
+    /// The servers have these bytes from the write with this version.
+    pub fn note_origin(&mut self, range: &Range<u64>, group: GroupId, version: Version) {
+        let is_later = self.epochs.get(&group).is_some_and(|&then| version.epoch > then);
+        if is_later && !self.own.contains(&version.writer) {
+            self.clear(range);
+        }
     }
 
     pub fn sample(&self) -> Sample {
@@ -70,9 +112,22 @@ impl Losses {
         self.check(opened).inspect_err(|_| self.is_unreported = false)
     }
 
-    /// Whether anyone may be told what the file holds in `range`.
-    pub fn allows_read(&self, range: &Range<u64>) -> bool {
-        !self.ranges.iter().any(|lost| lost.start < range.end && range.start < lost.end)
+    /// If this rises during a read, that may have fetched what lay beneath a lost write.
+    pub fn clearings(&self) -> u64 {
+        self.clearings
+    }
+
+    /// Whether every lost byte has been written again here, or cut off.
+    pub fn is_mended(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
+    /// From the first byte of `range` about which nobody may be told, to the last. `None` if there is none.
+    pub fn unreadable_in(&self, range: &Range<u64>) -> Option<Range<u64>> {
+        let parts = self.unreadable.iter().map(|lost| lost.start.max(range.start)..lost.end.min(range.end));
+        parts
+            .filter(|part| !part.is_empty())
+            .reduce(|all, part| all.start.min(part.start)..all.end.max(part.end))
     }
 
     /// An unbuffered write has replaced these bytes. Before the report, it may have been older than the lost writes.
@@ -90,9 +145,13 @@ impl Losses {
     }
 
     fn forget(&mut self, range: &Range<u64>) {
-        let around =
-            |lost: &Range<u64>| [lost.start..lost.end.min(range.start), lost.start.max(range.end)..lost.end];
-        self.ranges = self.ranges.iter().flat_map(around).filter(|rest| !rest.is_empty()).collect();
+        cut_out(&mut self.ranges, range);
+        self.clear(range);
+    }
+
+    fn clear(&mut self, range: &Range<u64>) {
+        self.clearings += u64::from(self.unreadable_in(range).is_some());
+        cut_out(&mut self.unreadable, range);
     }
 
     pub fn truncate(&mut self, size: u64) {
@@ -101,4 +160,10 @@ impl Losses {
         }
         self.forget(&(size..u64::MAX));
     }
+}
+
+fn cut_out(ranges: &mut Vec<Range<u64>>, range: &Range<u64>) {
+    let around =
+        |lost: &Range<u64>| [lost.start..lost.end.min(range.start), lost.start.max(range.end)..lost.end];
+    *ranges = ranges.iter().flat_map(around).filter(|rest| !rest.is_empty()).collect();
 }

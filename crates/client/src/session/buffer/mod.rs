@@ -83,6 +83,8 @@ struct State {
     written: Timestamp,
     /// The same by the monotonic clock.
     last_write: Option<Instant>,
+    /// The same by the host's uptime, which counts suspends.
+    accepted_at: Duration,
     /// The file's latest truncate at that time. No other client can truncate it while this one has a permit.
     generation: Generation,
     has_sender: bool,
@@ -184,7 +186,7 @@ impl State {
     /// batch would hold up `close` for another deadline.
     fn fail(&mut self, error: Error, record: Option<Range<u64>>) {
         let waiting = self.runs.waiting.iter().map(|(&start, run)| start..start + run.bytes.len() as u64);
-        self.losses.add(error, waiting.chain(record), self.generation);
+        self.losses.add(error, waiting.chain(record), self.generation, self.accepted_at);
         self.discarded.extend(mem::take(&mut self.runs.waiting).into_values());
         self.size.stop_tracking();
     }

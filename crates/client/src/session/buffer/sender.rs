@@ -110,9 +110,12 @@ impl Sender {
             if let Err(error) = &outcome {
                 tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
             }
-            let mut session = outcome.is_err().then(|| session.state.lock());
+            let mut state = outcome.is_err().then(|| session.state.lock());
             buffer.state.lock().land(offset, outcome);
-            session.take().into_iter().for_each(|mut session| session.note_spoilt(file.id()));
+            if let Some(mut state) = state.take() {
+                state.note_spoilt(file.id());
+                session.lease_news.notify_waiters();
+            }
             buffer.work.notify_one();
             buffer.progress.notify_waiters();
         });
