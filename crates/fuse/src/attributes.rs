@@ -19,8 +19,13 @@ impl Volume {
         node: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
+        self.follow_sighting(caller, file_of(node)).await;
         self.publications.wait_before_locks(caller, file_of(node)).await;
-        let mut attributes = self.current(caller, node).await.map_err(Failure::of_inode)?;
+        let current = self.current(caller, node).await.map_err(Failure::of_inode);
+        if matches!(current, Err(Failure(fuser::Errno::ESTALE))) {
+            self.publications.note_retry_spent(caller);
+        }
+        let mut attributes = current?;
         self.follow_move(caller, &attributes).await?;
         self.observe(&attributes);
         if let Some(handle) = handle {

@@ -4,13 +4,16 @@
 //! directory never looks that directory up, so `rm ../x` would remove the old parent's file. But before each step from a
 //! directory the kernel asks for its attributes, and a move changes its `ctime`. If the directory is then no longer where
 //! the kernel has it, the mount itself walks to the new place before it answers.
+//!
+//! A lookup of a moved directory fails in the kernel while any rename between directories is under way, even the caller's
+//! own. The kernel then makes the call once more. So the mount also walks there at the first request of that attempt.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::namespace::{Attributes, Cookie, Kind, Place, ROOT, Refusal, Time};
 use fuser::Errno;
@@ -27,10 +30,31 @@ const ATTEMPTS: usize = 5;
 /// Directories are nested no deeper than 256. A path that seems longer was put together while they moved.
 const DEPTH_MAX: usize = 512;
 const PAGE: u32 = 1024;
+/// A caller that has not come back after this long is forgotten.
+const ABANDONED: Duration = Duration::from_secs(60);
 
 /// The directories that the kernel knows.
 #[derive(Default)]
 pub(crate) struct Directories(Mutex<HashMap<FileId, Known>>);
+
+/// For each caller, the moved directory that its last lookup has found. A user's unseen callers count as one.
+#[derive(Default)]
+pub(crate) struct Sightings(Mutex<HashMap<(u32, Option<Thread>), Sighting>>);
+
+struct Sighting {
+    directory: Attributes,
+    since: Instant,
+}
+
+impl Sightings {
+    pub(crate) fn note(&self, caller: &Caller, directory: Attributes) {
+        let mut sightings = self.0.lock();
+        if sightings.len() == sightings.capacity() {
+            sightings.retain(|_, sighting| sighting.since.elapsed() < ABANDONED);
+        }
+        sightings.insert((caller.uid, caller.thread), Sighting { directory, since: Instant::now() });
+    }
+}
 
 #[derive(Clone)]
 struct Known {
@@ -42,16 +66,17 @@ struct Known {
 }
 
 impl Directories {
-    /// Takes note of a name that the kernel is about to be given.
-    pub(crate) fn note(&self, place: Place, found: &Attributes) {
+    /// Takes note of a name that the kernel is about to be given. Returns whether it may have a directory to move.
+    pub(crate) fn note(&self, place: Place, found: &Attributes) -> bool {
         if found.kind != Kind::Directory {
-            return;
+            return false;
         }
         let mut directories = self.0.lock();
         let earlier = directories.get(&found.id);
         let is_certain = earlier.is_none_or(|it| it.confirmed.is_some() && it.place.parent == place.parent);
         let lookups = earlier.map_or(0, |it| it.lookups) + 1;
         directories.insert(found.id, Known { lookups, place, confirmed: is_certain.then_some(found.ctime) });
+        !is_certain
     }
 
     pub(crate) fn forget(&self, id: FileId, lookups: u64) {
@@ -76,6 +101,16 @@ impl Directories {
 }
 
 impl Volume {
+    /// Call it for each `GETATTR`. One that is not about the moved directory just found may begin a second attempt.
+    pub(crate) async fn follow_sighting(&self, caller: &Caller, asked: FileId) {
+        let sighting = self.sightings.0.lock().remove(&(caller.uid, caller.thread));
+        if let Some(Sighting { directory, .. }) = sighting.filter(|it| it.directory.id != asked) {
+            self.publications.note_retry_spent(caller);
+            // If this fails, so will the lookup.
+            _ = Box::pin(self.follow_move(caller, &directory)).await;
+        }
+    }
+
     /// Returns once the kernel has this inode in its true place, if it is a directory.
     pub(crate) async fn follow_move(&self, caller: &Caller, directory: &Attributes) -> Result<()> {
         let Some(known) = self.directories.get(directory.id) else { return Ok(()) };

@@ -13,8 +13,9 @@
 //! An outcome serves only its own call. That call may fail in the kernel, unseen by the mount, and be repeated after more
 //! writes. But each attempt asks about the directory and then looks up the name, so a second such lookup voids the outcome.
 //!
-//! The kernel retries only once, and the mount may be unable to tell a caller's requests from another's. Such a call waits
-//! under the locks, and fails if that holds up other users for long.
+//! The kernel retries only once, and may have done so for a directory that another node has moved or removed. And the mount may be
+//! unable to tell a caller's requests from another's. Such a call waits under the locks,
+//! and fails if that holds up other users for long.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -45,6 +46,8 @@ const LATELY: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Publications {
     retries: Mutex<HashMap<Thread, Retry>>,
+    /// When each thread last seemed to use up its call's retry for another reason.
+    spent: Mutex<HashMap<Thread, Instant>>,
     /// When a wait under the locks last ran out, by user.
     ran_out: Mutex<HashMap<u32, Instant>>,
 }
@@ -70,6 +73,14 @@ impl Publications {
     fn with<T>(&self, caller: &Caller, work: impl FnOnce(&mut Retry) -> Option<T>) -> Option<T> {
         let mut retries = self.retries.lock();
         work(retries.get_mut(&caller.thread?).filter(|retry| retry.client.credentials().uid == caller.uid)?)
+    }
+
+    pub(crate) fn note_retry_spent(&self, caller: &Caller) {
+        let mut spent = self.spent.lock();
+        if spent.len() == spent.capacity() {
+            spent.retain(|_, when| when.elapsed() < LATELY);
+        }
+        spent.extend(caller.thread.map(|thread| (thread, Instant::now())));
     }
 
     /// Call it for each `LOOKUP`.
@@ -124,6 +135,8 @@ impl Volume {
     ) -> Result<()> {
         let retry = caller.thread.and_then(|thread| self.publications.retries.lock().remove(&thread));
         let retry = retry.filter(|retry| retry.client.credentials().uid == caller.uid);
+        let spent = caller.thread.and_then(|thread| self.publications.spent.lock().remove(&thread));
+        let has_retried = retry.is_some() || spent.is_some_and(|when| when.elapsed() < LATELY);
         if let Some(Retry { publication: prepared, outcome: Some(outcome), .. }) = &retry
             && prepared == publication
         {
@@ -132,7 +145,7 @@ impl Volume {
         if !client.must_prepare(publication).await? {
             return Ok(());
         }
-        if retry.is_none() && self.publications.expect_retry(caller, client, publication) {
+        if !has_retried && self.publications.expect_retry(caller, client, publication) {
             return Err(Errno::ESTALE.into());
         }
         tokio::select! {

@@ -93,7 +93,9 @@ impl Filesystem for Door {
         let (name, came) = (owned(name), Instant::now());
         self.answer_question(request, reply, async move |volume, caller| {
             let found = volume.lookup(&caller, parent, &name).await?;
-            volume.directories.note(Place::new(file_of(parent), &name), &found.attributes);
+            if volume.directories.note(Place::new(file_of(parent), &name), &found.attributes) {
+                volume.sightings.note(&caller, found.attributes);
+            }
             Ok(volume.introduce(found, came))
         });
     }

@@ -18,7 +18,7 @@ use crate::gate::Gate;
 use crate::intake::Parking;
 use crate::kept_sizes::KeptSizes;
 use crate::lanes::Lanes;
-use crate::moves::Directories;
+use crate::moves::{Directories, Sightings};
 use crate::page_limit::least_full_request;
 use crate::patience::Patience;
 use crate::programs::Uses;
@@ -70,6 +70,7 @@ pub(crate) struct Volume {
     pub kept_sizes: KeptSizes,
     pub turns: Turns,
     pub directories: Directories,
+    pub sightings: Sightings,
     pub padding: Padding,
     pub resizes: Resizes,
     pub announcements: Announcements,
@@ -108,6 +109,7 @@ impl Volume {
             kept_sizes: KeptSizes::default(),
             turns: Turns::default(),
             directories: Directories::default(),
+            sightings: Sightings::default(),
             padding: Padding::default(),
             resizes: Resizes::default(),
             announcements: Announcements::default(),

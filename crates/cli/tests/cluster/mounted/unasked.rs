@@ -124,6 +124,41 @@ fn dot_dot_waits_to_follow_a_move_while_the_old_parent_is_busy() {
     });
 }
 
+/// The kernel cannot move it in its tree under the rename's own lock. Its one retry is then not free for buffered writes.
+#[test]
+fn a_directory_that_another_mount_has_moved_can_be_moved_on() {
+    let [here, there] = directories("moved-on");
+    succeed(shell("mkdir -p old/idle old/busy new last", &[]).current_dir(&there));
+    succeed(shell(r#""$1" setstripe --buffered old/busy"#, &[BINARY.as_ref()]).current_dir(&there));
+    let mut log = open(&here.join("old/busy/log"));
+    for name in ["idle", "busy"] {
+        fs::metadata(here.join("old").join(name)).unwrap();
+        fs::rename(there.join("old").join(name), there.join("new").join(name)).unwrap();
+        log.write_all(if name == "busy" { b"line" } else { b"" }).unwrap();
+        fs::rename(here.join("new").join(name), here.join("last").join(name)).unwrap();
+    }
+    assert_eq!(fs::metadata(there.join("last/busy/log")).unwrap().len(), 4);
+}
+
+#[test]
+fn a_path_through_a_directory_that_another_mount_has_moved_works_beside_other_renames() {
+    let [here, there] = directories("moved-beside");
+    succeed(shell("mkdir old new left right; touch left/x", &[]).current_dir(&there));
+    thread::scope(|scope| {
+        let visitor = scope.spawn(|| {
+            for name in (0..20).map(|nth| nth.to_string()) {
+                fs::create_dir(here.join("old").join(&name)).unwrap();
+                fs::rename(there.join("old").join(&name), there.join("new").join(&name)).unwrap();
+                fs::write(here.join("new").join(&name).join("file"), "").unwrap();
+            }
+        });
+        while !visitor.is_finished() {
+            fs::rename(here.join("left/x"), here.join("right/x")).unwrap();
+            fs::rename(here.join("right/x"), here.join("left/x")).unwrap();
+        }
+    });
+}
+
 #[test]
 #[should_panic(expected = "D12: the working directory has its old path")]
 fn known_bug_d12_getcwd_gives_the_old_path_after_another_mount_moves_the_directory() {
