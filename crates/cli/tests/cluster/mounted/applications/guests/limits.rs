@@ -263,10 +263,13 @@ async fn a_write_through_a_mount_waits_at_its_users_limit_and_then_succeeds() {
     assert!(user.group.epoch > epoch, "the write did not wait for the pile to be settled");
 }
 
-/// Whether the victim's renames end while the attacker's writes and renames wait for a pile to be settled.
-async fn victim_overtakes(site: &Site) -> bool {
-    let uid = ATTACKER;
-    let mut attacker = User::new(site, uid, "pile", Right::Write);
+/// A pile is settled within seconds. So once the attacker has met the limit, two servers are stopped, which holds writes
+/// back in the same way: a size still gets its answers.
+#[tokio::test]
+async fn a_user_at_a_limit_holds_up_no_other_users_rename() {
+    let plan = harness::Plan { code: Some("4+2".into()), ..harness::Plan::servers(6).mounts(1) };
+    let site = Site { cluster: crate::fixture::launch(plan), workshop: tempfile::TempDir::new().unwrap() };
+    let mut attacker = User::new(&site, ATTACKER, "pile", Right::Write);
     attacker.spill();
     let place = |name: &str| site.mount(0).join(name);
     for name in ["buffered", "plain", "to", "here", "here/own", "there"] {
@@ -278,68 +281,53 @@ async fn victim_overtakes(site: &Site) -> bool {
             .args(["setstripe", "--buffered"])
             .arg(place("buffered")),
     );
-    let in_group = |prefix: &str| {
-        let files = (0..)
-            .map(|nth| place(&format!("{prefix}{nth}")))
-            .map(|path| (as_user(uid, || open(&path)), path));
-        files.into_iter().find(|(file, _)| {
-            matches!(ask(file, Question::Layout(0)), Ok(Told::Layout(it)) if it.first_group() == attacker.group.id)
-        })
-    };
-    let [buffered, plain] = ["buffered/", "plain/"].map(|prefix| in_group(prefix).unwrap());
-    join_all([0, 1].map(|seat| attacker.pile(Seat(seat), attacker.chunks().take(PILE_LIMIT + 1)))).await;
+    let [buffered, plain] =
+        ["buffered/file", "plain/file"].map(|name| as_user(ATTACKER, || open(&place(name))));
+    for attempt in 0.. {
+        assert!(attempt < 10, "the pile was always settled before a write met it");
+        attacker.refresh().await;
+        let piles = [0, 1].map(|seat| attacker.pile(Seat(seat), attacker.chunks().take(PILE_LIMIT + 1)));
+        join_all(piles).await;
+        let epoch = attacker.group.epoch;
+        attacker.refresh().await;
+        if attacker.group.epoch == epoch {
+            attacker.file.write_all_at(b"held back", 100).unwrap();
+            break;
+        }
+    }
 
-    let epoch = attacker.group.epoch;
-    let at_the_end = std::thread::scope(|scope| {
+    let stopped = [Node::Store(0), Node::Store(1)];
+    stopped.iter().for_each(|&server| site.cluster.pause(server).unwrap());
+    let outcome = std::thread::scope(|scope| {
         let start = |call, work: Box<dyn FnOnce() -> std::io::Result<()> + Send>| {
             let (started, thread) = std::sync::mpsc::channel();
             let running = scope.spawn(move || {
                 started.send(this_thread()).unwrap();
-                as_user(uid, work).unwrap()
+                as_user(ATTACKER, work).unwrap()
             });
             let doing = format!("/proc/{}/syscall", thread.recv().unwrap());
             let is_in_call =
                 || fs::read_to_string(&doing).is_ok_and(|it| it.starts_with(&format!("{call} ")));
             harness::wait_until("a call to begin", || Ok(running.is_finished() || is_in_call())).unwrap();
-            running
         };
-        let rename = |from: &std::path::Path, to| {
-            let (from, to, flags) = (from.to_owned(), place(to), rustix::fs::RenameFlags::NOREPLACE);
+        let rename = |from, to| {
+            let (from, to, flags) = (place(from), place(to), rustix::fs::RenameFlags::NOREPLACE);
             Box::new(move || Ok(rustix::fs::renameat_with(CWD, from, CWD, to, flags)?))
         };
-        buffered.0.write_all_at(b"stuck", 0).unwrap();
-        let write = start(libc::SYS_pwrite64, Box::new(move || plain.0.write_all_at(b"stuck", 0)));
-        let is_named = |user: &Value| user["uid"] == uid && !user["hit"].is_null();
-        let is_held_back =
-            || site.cluster.status().map(|it| it["users"].as_array().unwrap().iter().any(is_named));
-        harness::wait_until("the write to meet the limit", || Ok(write.is_finished() || is_held_back()?))
-            .unwrap();
-        start(libc::SYS_renameat2, rename(&buffered.1, "to/buffered"));
-        start(libc::SYS_renameat2, rename(&plain.1, "to/plain"));
-        for (from, to) in [("here/own", "there/own"), ("there/own", "here/own")].repeat(20) {
-            as_user(VICTIM, || fs::rename(place(from), place(to))).unwrap();
-        }
-        std::thread::scope(|scope| scope.spawn(|| runtime().block_on(epoch_now(&attacker))).join().unwrap())
+        buffered.write_all_at(b"stuck", 0).unwrap();
+        start(libc::SYS_pwrite64, Box::new(move || plain.write_all_at(b"stuck", 0)));
+        start(libc::SYS_renameat2, rename("buffered/file", "to/buffered"));
+        start(libc::SYS_renameat2, rename("plain/file", "to/plain"));
+        let victim = scope.spawn(|| {
+            for (from, to) in [("here/own", "there/own"), ("there/own", "here/own")].repeat(20) {
+                as_user(VICTIM, || fs::rename(place(from), place(to))).unwrap();
+            }
+        });
+        let outcome = harness::wait_until("the victim's renames to end", || Ok(victim.is_finished()));
+        stopped.iter().for_each(|&server| site.cluster.resume(server));
+        outcome
     });
-    at_the_end == epoch
-}
-
-async fn epoch_now(user: &User) -> Epoch {
-    match user.call_on(&user.connect(Seat(0)), Seat(0), Learn(user.group.clone()), Bytes::new()).await {
-        Err(Refusal::Ahead(group)) => group.epoch,
-        _ => user.group.epoch,
-    }
-}
-
-#[tokio::test]
-async fn a_user_at_a_limit_holds_up_no_other_users_rename() {
-    // A pile is settled after some seconds, so a slow machine can miss it.
-    for _ in 0..5 {
-        if victim_overtakes(&Site::new()).await {
-            return;
-        }
-    }
-    panic!("the victim's calls always ended only after the pile was settled");
+    outcome.unwrap();
 }
 
 /// A reader of a file of its own that has a pile of records, in a group with the given server, and that server's seat.
