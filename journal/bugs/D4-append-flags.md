@@ -20,30 +20,26 @@ and so is the append if the two could be confused.
 
 A 32-bit x86 program's calls are decoded too. The instruction before its return address tells it from a 64-bit program with a low stack, whose calls used to go unseen as well.
 
-For every other caller, the mount follows the size that the kernel most likely keeps (`fuse/src/kept_sizes.rs`). Only a write at that offset can be an append. If its range has been written meanwhile, the mount raises
-the kernel's size and answers `EINTR`. When the call is made again, an append has the new size as its offset, and a plain write has the old. A rank writes its slab into a hole, and so is never interrupted.
-On a descriptor with `O_APPEND`, a write that is surely not at the kernel's size has `RWF_NOAPPEND`, and is refused.
+On a descriptor with `O_APPEND`, an unseen write that is surely not at the kernel's size has `RWF_NOAPPEND`, and is refused (`fuse/src/kept_sizes.rs`).
 
-**Still open** for `io_uring` and for callers that the mount may not trace. `RWF_APPEND` can overwrite a write that is under way at the same moment. It can also overwrite if another call on its node changes the kernel's size just then.
-It lands at the kernel's size if that is in a hole, or beyond the end after a truncate. `RWF_NOAPPEND` appends if its offset may be the kernel's size.
+**Still open** for callers that the mount may not trace: `RWF_APPEND` goes to the kernel's size, over whatever other nodes have written there. Through `io_uring` that takes a write at the same moment, or `O_NONBLOCK`,
+with which there is no poll. `RWF_NOAPPEND` appends if its offset may be the kernel's size.
 
 No right answer is possible there. `generic_write_checks` (`fs/read_write.c`) turns `IOCB_APPEND` into the offset `i_size`, and asks the file system nothing. `fuse_write_flags` (`fs/fuse/file.c`) adds only `O_DSYNC` and `O_SYNC` to the
 descriptor's flags. `fuse_dio_wr_exclusive_lock` takes the same lock for an append as for any write past `i_size`, and nothing later looks at the flag. So the mount sees the same for an append as for a `pwrite` at that
 offset, before the answer and after it. It must write both at the offset, or refuse both:
 
 - With a hole at the offset, or nothing, that `pwrite` is every write of a rank that fills its slab in order.
-- To refuse only those that race, the mount would have to take the append lock for each, and writes must send the metadata service nothing. The members' intents would show a race too, but they look the same
-  when a writer has died, so the job that restarts could not write its slab. This was reasoned, and not built.
+- With bytes there, it is a rank that overwrites fill values. Refusing both with `EINTR` was built, and [lost a PnetCDF job's data](D40-overwrites-were-interrupted.md), so it was taken out.
+- To refuse only those that race would fail ranks that write the same header at once, in the same way. To make them take turns is no help, because the mount would still not know where the second belongs.
+- The kernel cannot be made to repeat the call: `fuse_dev_do_write` (`fs/fuse/dev.c`) rejects `ERESTARTSYS` as an answer.
 
 ## Test
 
-`cli/tests/cluster/mounted/appends.rs`: seven tests of the flags, which fail without the fix; one that a rank is not interrupted; and `known_bug_d4_…`.
+`cli/tests/cluster/mounted/appends.rs`: five tests of the flags, which fail without the fix, and two named `known_bug_d4_…`.
 
 ## Cost
 
 Each write through the kernel waits for one read of `/proc` on another thread. On a busy machine, with a debug build, the median buffered write of 8 KiB went from 13 to 16 µs to 44 to 75 µs.
 For an unbuffered write of 1 MiB, of about 5 ms, the difference was within the noise. The published figures for small buffered calls are from before this.
 A write through `io_uring` takes two more round trips.
-
-A write that cannot be traced, and that starts at the kernel's size, first looks its range up at the servers, even if it is buffered (but not with `--disjoint`). That is one more round trip for each write of a file that grows.
-A plain write that overwrites another node's bytes at exactly that offset, with no read or `fstat` before it, fails once with `EINTR`. A program that does not repeat such calls sees an error.

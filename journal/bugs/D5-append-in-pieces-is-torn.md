@@ -37,4 +37,4 @@ A notification that invalidates a name would wait for the same lock with no path
 Three more looks at the caller for an append by `writev`, and up to 32 MiB of memory for each user. An append whose later buffers cannot be read now fails with `EFAULT`, where it was short.
 
 A full request can have as few as 256 bytes, one from each page. So each append of that length whose call cannot be seen is unbuffered, and takes a thread and one more metadata request. It fails with `EIO` if the mount
-has been detached, moved or covered. It fails with `EINTR` if it follows another such append so closely that it may be a piece of that, and the end has moved meanwhile.
+has been detached, moved or covered. See also [D41](D41-appends-were-refused.md).

@@ -370,12 +370,6 @@ impl File {
         }
     }
 
-    /// Whether any of this range has been written, and is not just a hole or beyond the end.
-    pub async fn has_bytes(&self, offset: u64, len: usize) -> Result<bool> {
-        let span = span(offset, len)?;
-        Ok(self.without_descriptor().read_pieces(span.start, &mut vec![0; len], None).await?.records > 0)
-    }
-
     /// The generation that was begun by the last truncate to `offset` bytes or fewer.
     pub(crate) async fn cut_off_in(&self, offset: u64) -> Result<Generation> {
         Ok(self.without_descriptor().read_pieces(offset, &mut [0], None).await?.cut_off_in)

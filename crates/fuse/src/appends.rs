@@ -2,8 +2,8 @@
 //!
 //! A request has the descriptor's `O_APPEND`, but not the call's `RWF_APPEND` or `RWF_NOAPPEND`. For `RWF_APPEND` it has
 //! an offset from the size that the kernel keeps, where other nodes may have written since. So the mount looks at the
-//! system call behind every write. If it may not, or the call is made through `io_uring`, it goes by the descriptor,
-//! and by what [`crate::kept_sizes`] can tell from the offset.
+//! system call behind every write. If it may not, or the call is made through `io_uring`, it goes by the descriptor.
+//! It must not refuse a write for fear that it is an append: a rank that overwrites fill values sends the same request.
 //!
 //! A request spans a limited number of pages, and each buffer of a `writev` takes at least one. A larger call comes as
 //! several requests, each sent when the one before has been answered, and another node's append could land between
@@ -169,9 +169,7 @@ impl Volume {
         let has_append_flag = write.has_append_flag();
         match call.and_then(Asked::by) {
             _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
-            None if has_append_flag || self.kept_sizes.likely(write.file.node()) == Some(write.offset) => {
-                Placement::Undecided
-            }
+            None if has_append_flag => Placement::Undecided,
             None => Placement::AtOffset,
             Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
             Some(_) if !has_append_flag => Placement::AtOffset,
@@ -196,8 +194,6 @@ impl Volume {
             Some(_) if self.is_elsewhere(&write.caller, call, write.file.node()).await? => Vec::new(),
             Some(asked) => vec![asked],
             None if call.number == libc::SYS_io_submit => self.submitted(write, thread, call).await?,
-            // These have no flags, and refuse a descriptor with `O_APPEND`.
-            None if call.is_copy() && !write.has_append_flag() => return Ok(None),
             None => Vec::new(),
         };
         let appends = candidates.iter().filter(|asked| asked.appends(write.has_append_flag())).count();
@@ -218,7 +214,7 @@ impl Volume {
     async fn append_of_unseen(&self, write: &Write, bytes: &Bytes) -> Result<Option<Append>> {
         match write.has_append_flag() {
             true => self.refuse_if_no_append(write).await.map(|()| Some(self.piece(bytes))),
-            false => self.interrupt_if_stale_append(write).await.map(|()| None),
+            false => Ok(None),
         }
     }
 

@@ -94,10 +94,6 @@ impl Call {
         matches!(self.number, libc::SYS_truncate | libc::SYS_ftruncate | libc::SYS_fallocate)
     }
 
-    pub(crate) fn is_copy(&self) -> bool {
-        matches!(self.number, libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range)
-    }
-
     pub(crate) fn is_poll(&self) -> bool {
         match self.number {
             libc::SYS_ppoll | libc::SYS_pselect6 | libc::SYS_epoll_ctl | libc::SYS_epoll_pwait => true,

@@ -1,29 +1,22 @@
 //! Follows the size that the kernel keeps for each file. The mount must report here every size that it gives the kernel.
 //!
 //! That size is the offset of every append, so it tells a little about the writes of callers that the mount cannot trace.
-//! One at another offset has no `RWF_APPEND`, and one at that very offset may have. The mount is not told which of its
-//! replies the kernel drops. So beside another call on the same inode, what it believes can be wrong.
+//! The mount is not told which of its replies the kernel drops, so all that it knows for certain is a range.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
-use client::Buffering;
 use client::namespace::{Attributes, Kind};
-use fuser::{Errno, FileHandle, INodeNo};
+use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use protocol::guest::Right;
 
-use crate::calls::can_trace_everyone;
 use crate::data::Write;
 use crate::descriptors::Kept;
 use crate::names::Found;
 use crate::rollbacks::Raise;
-use crate::trails::Caller;
 use crate::volume::{Result, Volume};
-
-/// How many of a node's earlier sizes are remembered.
-const EARLIER_MAX: usize = 16;
 
 /// The files that the kernel knows.
 #[derive(Default)]
@@ -33,15 +26,17 @@ struct Followed {
     likely: u64,
     /// The kernel drops the reply to a request that it made before this.
     changed: Instant,
-    /// What it may keep instead, or may have kept when it made a request that is still on its way.
-    possible: VecDeque<u64>,
+    /// Covers what it may keep instead, and may have kept when it made a request that is still on its way.
+    possible: RangeInclusive<u64>,
 }
 
 impl Followed {
+    fn new(size: u64, changed: Instant) -> Self {
+        Self { likely: size, changed, possible: size..=size }
+    }
+
     fn allow(&mut self, size: u64) {
-        self.possible.retain(|&other| other != size);
-        self.possible.truncate(EARLIER_MAX);
-        self.possible.push_front(size);
+        self.possible = size.min(*self.possible.start())..=size.max(*self.possible.end());
     }
 
     fn set(&mut self, size: u64) {
@@ -51,7 +46,7 @@ impl Followed {
 }
 
 impl KeptSizes {
-    pub(crate) fn likely(&self, node: INodeNo) -> Option<u64> {
+    fn likely(&self, node: INodeNo) -> Option<u64> {
         self.0.lock().get(&node).map(|followed| followed.likely)
     }
 
@@ -63,8 +58,7 @@ impl KeptSizes {
     /// For a call that holds the inode's lock, and has written as far as `end`.
     pub(crate) fn note_written(&self, node: INodeNo, end: u64) {
         self.change(node, |followed| {
-            followed.possible.retain(|&size| size > end);
-            followed.allow(end);
+            followed.possible = end.max(*followed.possible.start())..=end.max(*followed.possible.end());
             followed.set(followed.likely.max(end));
         });
     }
@@ -92,8 +86,7 @@ impl Volume {
         self.note_rise(node, size);
         self.gate.rises.note_fall(node, size);
         let mut nodes = self.kept_sizes.0.lock();
-        let followed =
-            nodes.entry(node).or_insert(Followed { likely: size, changed: came, possible: [].into() });
+        let followed = nodes.entry(node).or_insert(Followed::new(size, came));
         if came >= followed.changed { followed.set(size) } else { followed.allow(size) }
     }
 
@@ -125,25 +118,19 @@ impl Volume {
         self.kept_sizes.change(node, |it| if size < it.likely { it.set(size) } else { it.allow(size) });
     }
 
-    /// For a write whose flags cannot be seen. If it has `RWF_APPEND`, it must not land on bytes that have been written
-    /// beyond the kernel's size. So the mount corrects that size, and has the call made again: its offset then shows what it is.
-    pub(crate) async fn interrupt_if_stale_append(&self, write: &Write) -> Result<()> {
-        let handle = &write.file.handle;
-        // The user has promised that no node writes where another does.
-        if self.kept_sizes.likely(write.file.node()) != Some(write.offset)
-            || handle.buffering() == Buffering::WriteOnly
-            || !handle.file().has_bytes(write.offset, write.length).await?
-        {
-            return Ok(());
-        }
-        self.catch_up_size(&write.caller, &write.file).await?;
-        tracing::info!(
-            "interrupted a write that may have been an append, and would have overwritten another's bytes"
-        );
-        Err(Errno::EINTR.into())
+    /// For an append whose call cannot be seen. False unless it is surely a later piece of that call.
+    ///
+    /// The kernel raises its size only when a call is over. So it is a later piece if that size is still below the
+    /// request's offset, and the mount has given the kernel no such size since the piece before.
+    pub(crate) async fn is_later_piece(&self, write: &Write) -> Result<bool> {
+        let node = write.file.node();
+        let kept = self.through_alias(&write.caller, node, Kept::at).await?.size;
+        let least = self.kept_sizes.0.lock().get(&node).map(|followed| *followed.possible.start());
+        Ok(kept < write.offset && least >= Some(write.offset))
     }
 
-    /// The same on a descriptor with `O_APPEND`. One that is surely not at the kernel's size has `RWF_NOAPPEND`.
+    /// For a write whose flags cannot be seen, on a descriptor with `O_APPEND`. One that is surely not at the kernel's
+    /// size has `RWF_NOAPPEND`.
     /// It is refused and not placed, so that no mistake here can make an append overwrite.
     pub(crate) async fn refuse_if_no_append(&self, write: &Write) -> Result<()> {
         let node = write.file.node();
@@ -156,16 +143,20 @@ impl Volume {
         tracing::warn!("refused a write with RWF_NOAPPEND, because the mount cannot trace its caller");
         Err(Errno::EOPNOTSUPP.into())
     }
+}
 
-    /// A program that reads bytes and then overwrites them is not to be interrupted for that.
-    pub(crate) async fn cover_read(&self, caller: &Caller, file: FileHandle, end: u64) -> Result<()> {
-        if can_trace_everyone() {
-            return Ok(());
-        }
-        let file = self.files.get(file)?;
-        if file.allows(Right::Write) && self.kept_sizes.likely(file.node()).is_some_and(|size| size < end) {
-            self.raise_size(caller, file.node(), end).await?;
-        }
-        Ok(())
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An append can wait for the mount while `stat` after `stat` finds that another node has made the file longer.
+    #[test]
+    fn a_size_stays_possible_until_a_write_has_passed_it() {
+        let (sizes, node) = (KeptSizes::default(), INodeNo(7));
+        sizes.0.lock().insert(node, Followed::new(10, Instant::now()));
+        (11..1000).for_each(|size| sizes.change(node, |followed| followed.set(size)));
+        assert!(sizes.is_possible(node, 10) && !sizes.is_possible(node, 9));
+        sizes.note_written(node, 20);
+        assert!(sizes.is_possible(node, 999) && !sizes.is_possible(node, 19));
     }
 }

@@ -303,13 +303,7 @@ impl Filesystem for Door {
         let length = length as usize;
         // Only reads for the page cache have no owner.
         if owner.is_some() {
-            return self.answer_question(request, reply, async move |volume, caller| {
-                let read = volume.read(file, offset, length).await?;
-                if read.len() > 0 {
-                    volume.cover_read(&caller, file, offset + read.len() as u64).await?;
-                }
-                Ok(read)
-            });
+            return self.answer_question(request, reply, async move |volume, _| volume.read(file, offset, length).await);
         }
         self.answer(request, reply, async move |volume, caller| {
             volume.read_pages(&caller, (node, file), offset..offset + length as u64).await

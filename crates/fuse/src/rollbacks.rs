@@ -9,14 +9,15 @@
 //!   capabilities. If the mount cannot see the caller's system call, it claims that there are some. The kernel then
 //!   takes the inode's lock, asks for their removal, and sends the change while it still holds that lock.
 //!
-//! A mount that can trace everyone takes an announcement for proof, because it sees that one thread has sent the probe,
-//! the removal and the change in a row, and that the removal was not the program's own.
+//! An announcement is proof if the mount sees that one thread has sent the probe, the removal and the change in a row, and
+//! that the removal was not the program's own: `/proc` shows another call, or a thread that has no right to make that one.
 //!
-//! To any other mount, an announcement may be left over from a caller that was killed, or from a `removexattr`. But a
+//! Otherwise an announcement may be left over from a caller that was killed, or from a `removexattr`. But a
 //! rollback names the size that the kernel keeps. So at the announcement the mount has the kernel take a fresh size, and
 //! it notes every size that it gives the kernel from then on. A truncate to any other size is a program's. A truncate to
-//! one of those changes nothing. That is right for a program's too, because the file had that size during its call.
-//! Such a mount has the kernel send an `O_TRUNC` open's truncate apart, for otherwise the kernel would set its size unasked.
+//! one of those changes nothing. That is right for a program's too, because the file had that size during its call, unless
+//! a write that had failed before has landed since (D42). A mount that cannot trace everyone has the kernel send an `O_TRUNC`
+//! open's truncate apart, for otherwise the kernel would set its size unasked.
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
@@ -26,8 +27,9 @@ use std::time::Instant;
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 
-use crate::calls::{Call, can_trace_everyone};
+use crate::calls::{Call, can_trace_everyone, is_our_proc};
 use crate::descriptors::Kept;
+use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::file_of;
 use crate::trails::{Caller, Step};
 use crate::volume::{Result, Volume};
@@ -170,14 +172,12 @@ impl Volume {
 
     /// If this fails, only a truncate through a descriptor fails with it.
     pub(crate) async fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) {
-        if !can_trace_everyone() {
-            if self.lanes.is_open(node) {
-                let _already_logged = self.announce_by_size(caller, node).await;
-            }
-        } else if matches!(caller.previous, Some((Step::Probed(probed), _)) if probed == node)
-            && Call::of(caller).await.is_ok_and(|call| !call.is_some_and(|call| call.is_removal_of_xattr()))
+        if matches!(caller.previous, Some((Step::Probed(probed), _)) if probed == node)
+            && is_removal_by_kernel(caller).await
         {
             self.trails.leave(caller, Step::Announced(node));
+        } else if !can_trace_everyone() && self.lanes.is_open(node) {
+            let _already_logged = self.announce_by_size(caller, node).await;
         }
     }
 
@@ -228,6 +228,22 @@ impl Volume {
             Errno::EIO.into()
         })
     }
+}
+
+/// False unless it is sure that the caller has not asked for the removal itself.
+async fn is_removal_by_kernel(caller: &Caller) -> bool {
+    const CAP_SETFCAP: u64 = 1 << 31;
+    let (Some(thread), Ok(call)) = (caller.thread, Call::of(caller).await) else { return false };
+    if call.is_some() || can_trace_everyone() {
+        return !call.is_some_and(|call| call.is_removal_of_xattr());
+    }
+    // Anybody may read these, whatever Yama says, and a thread that sleeps cannot change its own.
+    let effective = move || {
+        let status = thread.status().ok().filter(|_| is_our_proc())?;
+        u64::from_str_radix(status.lines().find_map(|line| line.strip_prefix("CapEff:"))?.trim(), 16).ok()
+    };
+    let effective = isolation::run(caller.uid, JOB_TIMEOUT, effective).await.flatten();
+    effective.is_some_and(|capabilities| capabilities & CAP_SETFCAP == 0)
 }
 
 impl Call {

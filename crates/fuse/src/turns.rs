@@ -77,7 +77,7 @@ impl Volume {
     pub(crate) async fn append_in_turn(&self, write: &Write, append: &Append) -> Result<()> {
         let (node, handle) = (write.file.node(), &write.file.handle);
         let held = self.turns.0.lock().get_mut(&node).and_then(Option::take);
-        let (only_at, turn) = match held {
+        let (mut only_at, mut turn) = match held {
             Some(held) => (held.place_of(write), held.turn),
             None if !append.may_go_on => return Ok(handle.append_through(&append.bytes).await.map(drop)?),
             None => {
@@ -86,12 +86,20 @@ impl Volume {
                 (None, handle.await_append_turn().await?)
             }
         };
-        let Some((place, turn)) = handle.append_in_turn(turn, &append.bytes, only_at).await? else {
-            // If this is a later piece, the kernel reports the call as short. Otherwise nothing has happened.
-            tracing::info!(
-                "interrupted an append, because a truncate or a write has moved the end of its file"
-            );
-            return Err(Errno::EINTR.into());
+        let place = loop {
+            let place;
+            (place, turn) = handle.append_in_turn(turn, &append.bytes, only_at.take()).await?;
+            match place {
+                Some(place) => break place,
+                // The program does not see this error: the kernel reports the call as short.
+                None if self.is_later_piece(write).await? => {
+                    tracing::info!(
+                        "cut an append short, because a truncate or a write has moved its file's end"
+                    );
+                    return Err(Errno::EINTR.into());
+                }
+                None => {}
+            }
         };
         let length = append.bytes.len() as u64;
         let next =

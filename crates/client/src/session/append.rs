@@ -45,9 +45,9 @@ impl Handle {
         turn: AppendTurn,
         bytes: &[u8],
         only_at: Option<u64>,
-    ) -> Result<Option<(u64, AppendTurn)>> {
+    ) -> Result<(Option<u64>, AppendTurn)> {
         let written = turn.write(self.prepare_append().await?, bytes, only_at).await?;
-        Ok(written.map(|offset| (offset, turn)))
+        Ok((written, turn))
     }
 
     /// Returns the lease of the caller's locks, if it has any.

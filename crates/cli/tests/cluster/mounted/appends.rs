@@ -9,7 +9,7 @@ use std::process::Command;
 use std::thread;
 
 use harness::{Node, wait_until};
-use rustix::io::{Errno, ReadWriteFlags, pwritev2, retry_on_intr};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use super::odd_mounts::OddMount;
 use super::syscalls::{self, AsyncWrite};
@@ -253,46 +253,51 @@ fn a_32_bit_programs_flags_and_buffers_are_seen() {
     }
 }
 
-fn write_until_done(file: &File, bytes: &[u8], offset: u64, flags: i32) {
-    let flags = ReadWriteFlags::from_bits_retain(flags as u32);
-    assert_eq!(retry_on_intr(|| pwritev2(file, &[IoSlice::new(bytes)], offset, flags)), Ok(bytes.len()));
-}
-
+/// Each of these writes is at the kernel's size, as an append would be. Open MPI does not repeat one that fails.
 #[test]
-fn as_root_an_unseen_callers_rwf_append_overwrites_no_write_that_has_returned() {
-    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-append"));
-    assert_eq!(log_in_turn(&mount.join("blind-append"), &there, write_until_done), "aBBaBBaBBa");
-}
-
-#[test]
-fn rwf_append_through_io_uring_overwrites_nothing_if_no_poll_comes_first() {
-    let [here, there] = on_both(&HEALTHY, "unpolled-append");
-    let write = |file: &File, bytes: &[u8], _, flags| {
-        let outcome = retry_on_intr(|| syscalls::write_unpolled(file, bytes, flags));
-        assert_eq!(outcome, Ok(bytes.len()));
+fn as_root_an_unseen_caller_overwrites_what_another_mount_has_put_at_the_old_end() {
+    let (mount, [here, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "filled"));
+    let unpolled = |file: &File, bytes: &[u8], _: u64, flags| {
+        assert_eq!(syscalls::write_unpolled(file, bytes, flags), Ok(bytes.len()));
     };
-    assert_eq!(log_in_turn(&here, &there, write), "aBBaBBaBBa");
+    for (path, write) in [(mount.join("filled"), write_with as fn(&_, &_, _, _)), (here, unpolled)] {
+        fs::write(&there, "").unwrap();
+        let own = open(&path);
+        fs::write(&there, "BBBB").unwrap();
+        write(&own, b"aa", 0, 0);
+        assert_eq!(fs::read_to_string(&there).unwrap(), "aaBB");
+    }
 }
 
-/// A rank's every write is at the kernel's size too.
+/// Each line is long enough to be a piece, and may come before the turn of the last has ended.
 #[test]
-fn as_root_an_unseen_caller_is_not_interrupted_in_a_slab_or_in_bytes_that_it_knows_of() {
-    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-slabs"));
-    let (path, other) = (mount.join("blind-slabs"), open(&there));
-    let write_twice =
-        |file: &File, offset: u64| (0..2).for_each(|nth| write_with(file, b"a", offset + nth, 0));
-    let own = open(&path);
-    other.write_all_at(b"BB", 2).unwrap();
-    write_twice(&own, 0);
-    own.read_exact_at(&mut [0; 2], 2).unwrap();
-    write_twice(&own, 2);
-    other.write_all_at(b"BB", 4).unwrap();
-    own.metadata().unwrap();
-    write_twice(&own, 4);
-    drop(own);
-    other.write_all_at(b"BB", 6).unwrap();
-    write_twice(&open(&path), 6);
-    assert_eq!(fs::read_to_string(there).unwrap(), "aaaaaaaa");
+fn as_root_an_unseen_callers_appends_succeed_while_another_mount_empties_the_log() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "rotated"));
+    let (mut own, other) = (appender(&mount.join("rotated")), open(&there));
+    thread::scope(|scope| {
+        let emptying = scope.spawn(|| (0..200).for_each(|_| other.set_len(0).unwrap()));
+        while !emptying.is_finished() {
+            assert_eq!(own.write(&[b'a'; 300]).unwrap(), 300);
+        }
+    });
+}
+
+#[test]
+fn as_root_a_truncate_between_the_pieces_of_an_unseen_callers_append_leaves_none_of_it() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "cut-append"));
+    let (own, other, bytes) = (appender(&mount.join("cut-append")), open(&there), vec![b'a'; 40 << 20]);
+    let is_cut_short = || {
+        own.set_len(0).unwrap();
+        let written = thread::scope(|scope| {
+            let appending = scope.spawn(|| (&own).write(&bytes).unwrap());
+            while other.metadata().unwrap().len() == 0 && !appending.is_finished() {}
+            other.set_len(0).unwrap();
+            appending.join().unwrap()
+        });
+        assert_eq!(other.metadata().unwrap().len(), 0);
+        Ok(written < bytes.len())
+    };
+    wait_until("a truncate to come between two pieces", is_cut_short).unwrap();
 }
 
 #[test]
@@ -305,13 +310,21 @@ fn as_root_an_unseen_callers_rwf_noappend_is_refused_where_its_offset_shows_it()
     assert_eq!(own.metadata().unwrap().len(), 4);
 }
 
-/// The request is the same to the bit as that of a rank which begins its slab.
+/// The request is the same to the bit as that of a rank which overwrites fill values.
 #[test]
 #[should_panic(expected = "D4: an append did not go to the end")]
-fn known_bug_d4_as_root_rwf_append_goes_into_a_hole_if_the_mount_cannot_see_its_caller() {
-    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-hole"));
-    let own = open(&mount.join("blind-hole"));
-    open(&there).write_all_at(b"B", 3).unwrap();
-    write_until_done(&own, b"a", 0, libc::RWF_APPEND);
-    assert_eq!(fs::read(there).unwrap(), b"\0\0\0Ba", "D4: an append did not go to the end");
+fn known_bug_d4_as_root_rwf_append_overwrites_if_the_mount_cannot_see_its_caller() {
+    let (mount, [_, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "blind-append"));
+    let log = log_in_turn(&mount.join("blind-append"), &there, write_with);
+    assert_eq!(log, "aBBaBBaBBa", "D4: an append did not go to the end");
+}
+
+#[test]
+#[should_panic(expected = "D4: an append did not go to the end")]
+fn known_bug_d4_rwf_append_through_io_uring_overwrites_if_no_poll_comes_first() {
+    let [here, there] = on_both(&HEALTHY, "unpolled-append");
+    let write = |file: &File, bytes: &[u8], _, flags| {
+        assert_eq!(syscalls::write_unpolled(file, bytes, flags), Ok(bytes.len()));
+    };
+    assert_eq!(log_in_turn(&here, &there, write), "aBBaBBaBBa", "D4: an append did not go to the end");
 }

@@ -1,14 +1,13 @@
 //! A mount that an ordinary user has made. It has no loop device, and may not trace this process, as under Yama.
 
 use std::fs::{self, File, Permissions};
-use std::io::{IoSlice, Seek, SeekFrom, Write};
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt, chown};
 use std::path::Path;
 use std::process::Stdio;
 use std::thread;
 
 use harness::{Cluster, wait_until};
-use rustix::io::{ReadWriteFlags, pwritev2, retry_on_intr};
 
 use super::appends::torn_lines;
 use super::{launch_for_users, open, shell, succeed, syscalls};
@@ -66,7 +65,7 @@ fn as_root_a_users_own_mount_loses_no_bytes_to_a_rollback_an_append_or_a_buffer(
 
         open(&there).write_all_at(b"BB", 2).unwrap();
         syscalls::write_asynchronously_from_nowhere(&file, 1000).unwrap();
-        retry_on_intr(|| pwritev2(&file, &[IoSlice::new(b"c")], 0, ReadWriteFlags::APPEND)).unwrap();
+        File::options().append(true).open(&here).unwrap().write_all(b"c").unwrap();
         assert_eq!(fs::read(&there).unwrap(), b"aaBBc");
 
         open(&there).write_all_at(b"DD", 5).unwrap();

@@ -4,12 +4,16 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
+use harness::{Cluster, Node};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fgetxattr, fremovexattr, inotify};
 
 use super::odd_mounts::OddMount;
+use super::trouble::{can_be_killed_in, freeze, thaw};
 use super::{HEALTHY, launch, on_both, open, syscalls};
 
 const SLAB: &[u8] = b"another node's slab";
@@ -182,4 +186,49 @@ fn as_root_an_unseen_callers_truncates_succeed_beside_truncating_opens_links_and
         done.store(true, Relaxed);
         assert_eq!(refused, 0);
     });
+}
+
+/// A writer is killed while its bytes wait at paused servers. These resume during a truncate to the size that the file
+/// still has. Returns whether the file is longer after that. The pauses only make it likely that the two meet.
+fn dead_write_outlives(cluster: &Cluster, mount: &OddMount, truncate: fn(&File), attempt: usize) -> bool {
+    const MOMENT: Duration = Duration::from_millis(100);
+    let name = format!("file-{attempt}");
+    let (file, mut other) = (open(&mount.join(&name)), open(&on_both(cluster, &name)[0]));
+    other.write_all(b"a").unwrap();
+    freeze(cluster);
+    let writer = Command::new("dd").args(["if=/dev/zero", "bs=4000000"]).stdout(other).spawn().unwrap();
+    syscalls::wait_until_in(libc::SYS_write, writer.id());
+    thread::sleep(MOMENT);
+    // That was its first round. It is the second that has to wait.
+    cluster.pause(Node::Mount(0)).unwrap();
+    thaw(cluster);
+    thread::sleep(MOMENT);
+    freeze(cluster);
+    cluster.resume(Node::Mount(0));
+    thread::sleep(MOMENT);
+    assert!(can_be_killed_in(libc::SYS_write, writer));
+    thread::scope(|scope| {
+        scope.spawn(|| truncate(&file));
+        thread::sleep(MOMENT);
+        thaw(cluster);
+    });
+    file.metadata().unwrap().len() != 1
+}
+
+/// The mount knows the caller's thread, as under Yama.
+#[test]
+fn as_root_an_untraced_users_truncate_to_the_same_size_ends_a_killed_write() {
+    let cluster = launch(&[]);
+    let mount = OddMount::start(&cluster, r#"exec setpriv --bounding-set -sys_ptrace "$2" mount "$1""#);
+    let truncate = |file: &File| syscalls::as_user_in(1000, &[], || file.set_len(1).unwrap());
+    assert!(!(0..30).any(|attempt| dead_write_outlives(&cluster, &mount, truncate, attempt)));
+}
+
+#[test]
+#[should_panic(expected = "D42: a killed write outlived a truncate")]
+fn known_bug_d42_as_root_a_killed_write_outlives_an_unseen_callers_truncate_to_the_same_size() {
+    let cluster = launch(&[]);
+    let (mount, truncate) = (OddMount::blind(&cluster), |file: &File| file.set_len(1).unwrap());
+    let has_outlived = (0..1000).any(|attempt| dead_write_outlives(&cluster, &mount, truncate, attempt));
+    assert!(!has_outlived, "D42: a killed write outlived a truncate");
 }

@@ -1,11 +1,13 @@
 //! Debian's Open MPI, PnetCDF, HDF5 and Fortran, with ranks dealt round two mounts.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 
 use harness::{Node, wait_until};
 
+use super::super::odd_mounts::OddMount;
 use super::super::succeed;
 use super::{Site, library};
 use crate::fixture::{BINARY, Running};
@@ -132,6 +134,25 @@ fn mpi_io_pnetcdf_and_hdf5_with_fill_values_give_the_same_files_in_a_buffered_di
             let file = fs::read(site.mount(1).join(way.name(format))).unwrap();
             assert!(file == fs::read(&reference).unwrap(), "{format} differs with {way:?}");
         }
+    }
+}
+
+/// Open MPI passes over a write that fails with `EINTR`, and the job then succeeds with fill values for data.
+#[test]
+fn as_root_pnetcdf_with_fill_values_is_right_on_mounts_that_cannot_see_their_callers() {
+    let site = Site::new();
+    let program =
+        site.build("mpicc -O2 -o program $1/fills.c -lpnetcdf $(pkg-config --cflags --libs hdf5-openmpi)");
+    let mounts = [(); 2].map(|()| OddMount::blind(&site.cluster));
+    for (nth, mount) in mounts.iter().enumerate() {
+        symlink(mount.join(""), site.workshop.path().join(nth.to_string())).unwrap();
+    }
+    let reference = site.workshop.path().join("reference");
+    succeed(site.mpirun(WAYS[0], 2, &program).arg(&reference).arg("pnetcdf"));
+    for way in &WAYS[..2] {
+        let name = way.name("unseen");
+        succeed(site.mpirun(*way, 2, &program).env("MOUNTS", site.workshop.path()).args([&name, "pnetcdf"]));
+        assert!(fs::read(site.mount(0).join(name)).unwrap() == fs::read(&reference).unwrap(), "{way:?}");
     }
 }
 

@@ -1,0 +1,26 @@
+# D41. An unseen caller's `O_APPEND` write failed on a healthy cluster
+
+Status: fixed
+
+## How it showed
+
+While another node kept emptying a log, 4 of 74 appends of 300 bytes failed with `EINTR`.
+
+## Cause
+
+A new call can take the inode's lock before the thread that ends the last one's turn ([D5](D5-append-in-pieces-is-torn.md)). It was then taken for a later piece, whose place had gone.
+
+Reading the code showed a second way. The mount remembered only 17 of the sizes that it had given the kernel, so an append that waited through more was refused as an `RWF_NOAPPEND`.
+
+## Fix
+
+The kernel raises its size only when a call is over. A request now counts as a later piece only if that size is still below its offset, and the mount has not lowered it since. Any other goes to the new end.
+The sizes that the kernel may keep are now a range, which forgets none.
+
+## Test
+
+`as_root_an_unseen_callers_appends_succeed_…` and `as_root_a_truncate_between_the_pieces_…` in `cli/tests/cluster/mounted/appends.rs`, and the unit test in `fuse/src/kept_sizes.rs`.
+
+## Cost
+
+If a `stat` on the same node comes between two pieces as well as a truncate, the rest goes to the new end. That is where a program puts it after a short write.
