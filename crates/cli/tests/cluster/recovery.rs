@@ -255,7 +255,16 @@ fn files_of_codes_that_are_newer_than_the_backup_are_found_whole() {
 
 #[test]
 fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
-    let cluster = launch(plan(13, "2+2", "1h"));
+    recover_while_five_voters_are_off(13);
+}
+
+#[test]
+fn a_recovery_with_six_servers_of_eleven_stops_the_old_voters_and_serves_when_they_return() {
+    recover_while_five_voters_are_off(11);
+}
+
+fn recover_while_five_voters_are_off(servers: usize) {
+    let (cluster, has_enough) = (launch(plan(servers, "2+2", "1h")), servers - 5 >= servers / 2 + 2);
     let voters = await_voters(&cluster).0;
     write(&cluster, "old", 0, &bytes(1, 9 * MIB));
     let backup = back_up(&cluster);
@@ -274,27 +283,40 @@ fn a_backup_in_an_empty_directory_stops_the_old_voters_and_can_be_mounted() {
     succeed(&mut recover(&cluster, META, &format!("--yes --from {backup}")));
     let (voters, early) = voters.split_at(5);
     start_all(&cluster, early.iter().copied().chain([META]));
-    with_client(&cluster, async |client| client.mkdir_path("after").await.unwrap());
-
-    // With five servers stopped, the newer files may be incomplete, and a range out of reach is not lost.
-    let report: Value =
-        serde_json::from_str(&Running::start(&mut command(&cluster, "fsck --json")).finish().stdout).unwrap();
-    assert!(
-        report["problems"].as_array().unwrap().iter().all(|problem| problem["kind"] != "lost"),
-        "{report:#}"
-    );
-    assert!(!report["linked"].to_string().contains(&newer[0].0.to_string()), "{report:#}");
+    let make_after = || with_client(&cluster, async |client| client.mkdir_path("after").await.unwrap());
+    if has_enough {
+        make_after();
+        // With five servers stopped, the newer files may be incomplete, and a range out of reach is not lost.
+        let report: Value =
+            serde_json::from_str(&Running::start(&mut command(&cluster, "fsck --json")).finish().stdout)
+                .unwrap();
+        assert!(
+            report["problems"].as_array().unwrap().iter().all(|problem| problem["kind"] != "lost"),
+            "{report:#}"
+        );
+        assert!(!report["linked"].to_string().contains(&newer[0].0.to_string()), "{report:#}");
+        await_status(&cluster, "four new voters", |it| {
+            it["voters_whole"] == true && it["voters"][3].is_string()
+        });
+    } else {
+        let awaited = |it: &Value| {
+            it["servers"].as_array().into_iter().flatten().filter(|it| it["awaited"] == true).count()
+        };
+        await_status(&cluster, "names to wait for the five", |it| awaited(it) == 5);
+    }
 
     // These five are a quorum of the old voters. They return while the new leader is stopped.
-    await_status(&cluster, "four new voters", |it| it["voters_whole"] == true && it["voters"][3].is_string());
     cluster.stop(META).unwrap();
     start_all(&cluster, voters.iter().copied());
     let is_superseded = |&node: &Node| cluster.log(node).contains("has superseded");
     wait_until("the old voters to stand down", || Ok(voters.iter().all(is_superseded))).unwrap();
     assert!(voters.iter().all(|&node| !cluster.log(node).contains("was restored; run")));
     cluster.start(META).unwrap();
-    await_groups(&cluster, 13);
+    await_groups(&cluster, servers);
     await_voters(&cluster);
+    if !has_enough {
+        make_after();
+    }
 
     json(&cluster, "fsck");
     assert_holds(&cluster, "old", &bytes(1, 9 * MIB));

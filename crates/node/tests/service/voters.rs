@@ -197,6 +197,13 @@ fn a_voter_whose_copy_still_exists_is_not_given_up_without_force() {
             if site.world.dice().chance(0.3) {
                 link.give_up_voters_by_force(&missing).await.unwrap();
                 timeout(seconds(30), link.call(GetStatus)).await.expect("a leader is elected").unwrap();
+                // That was a restore, after which three servers of four are too few.
+                sleep(seconds(30)).await;
+                for server in link.call(GetStatus).await.unwrap().servers.iter().filter(|it| it.awaited) {
+                    assert_eq!(server.address, missing[0]);
+                    link.call(Retire { server: server.id, how: Retirement::Force }).await.unwrap().unwrap();
+                }
+                assert_eq!(timeout(seconds(30), count(&link)).await, Ok(10));
                 return;
             }
             s0.fail_writes(0.0);
