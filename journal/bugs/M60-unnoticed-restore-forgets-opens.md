@@ -1,6 +1,6 @@
 # M60. A restore that nobody noticed forgot opens and closes
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -15,21 +15,23 @@ The servers' stamps are up to a second old. Copies that were put back by hand an
 Each answer about names carries the leader's stamp, and the client shows the last one with each request. A leader of that era which lacks it begins a new one, which ends every lease. A client always has
 a renewal under way, so that happens as soon as it finds the leader.
 
-## What is left
+A client that is paused or cut off shows nothing, and meanwhile it and another node could miss each other's buffered writes. To the service, such a copy is the same as a power cut at the moment
+when it was taken. So an open is now answered only once half of the servers have stored a stamp that reveals it, and a permit once most have.
 
-A client that is paused or cut off shows nothing until it returns. Meanwhile another node can get a permit to buffer a file whose open was forgotten, or open a file
-without recalling a permit that was forgotten.
+That was once taken back, because a test of full disks then failed. That test also failed on two seeds of eight without the wait, and [E4](E4-full-cluster-wedges.md) has both causes.
 
-To the service, such a copy is the same as a power cut at the moment when it was taken. So there are two ways to close this. Every open could wait until most servers
-have stored a stamp, which adds a round and a sync on all of them to each. Or after every power cut, opens could wait for each client to return or lapse, and no older file be buffered again if one lapsed.
+## What cannot be told
 
-The first was built: an open waited for a testament on half of the servers, and a permit for one on most. That closed the staged case, and an open took about 4 ms longer.
-But `a_client_that_dies_with_very_many_locks_does_not_eat_the_reserve` then failed, so it was taken back. The cause was not traced; each open made full servers write a testament. The second was not built.
+Only a bare half of the servers has stored the open's stamp when the power fails. After the restore all of those stay silent, except one whose disk has gone back too. Every disk that the service can reach is then
+as it would be had the open never been made, and a permit may be given while the opener is paused. [M12](M12-file-ids-unique-by-chance.md) has the same limit. It holds for as long as files may be opened with half of
+the servers down, and buffered with a bare majority up. It was found by reasoning, and has not been staged.
 
 ## Test
 
-`a_restore_that_only_a_client_can_show_does_not_let_its_open_file_be_freed` and `known_bug_m60_…`, in the tests of `node`.
+`a_restore_that_only_a_client_can_show_is_noticed` and the two tests after it, in the tests of `node`.
 
 ## Cost
 
-A stamp in each request and answer.
+A stamp in each request and answer. Each open waits for a heartbeat and a sync on half of the servers, which opens that arrive together share. On twelve servers of one busy machine, an open took 11.6 ms
+where it had taken 7.6, and a create 13.5 where it had taken 9.8. This was not measured on a large cluster, or on busy disks. Buffered opens wait while half of the servers with seats are down.
+Other opens wait while more than half can store nothing. A server that is down to five eighths of its reserve stores one stamp a second, so that opens do not use up the log's ballast. If most servers are that full, an open takes a second.

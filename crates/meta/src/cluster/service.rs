@@ -55,6 +55,8 @@ pub struct Service {
     pub(super) deliveries: watch::Sender<()>,
     pub(super) bars: Mutex<super::bars::Bars>,
     pub(super) testaments: Mutex<super::testaments::Testaments>,
+    /// For each [`super::Quorum`], the turn to wait for one.
+    pub(super) testifying: [tokio::sync::Mutex<()>; 2],
     /// Keeps each user's proposals of bars as few as that user's other requests.
     pub(super) raising: client::PerUser,
     /// Held by each truncate that must go slowly, because a server is full.
@@ -84,6 +86,7 @@ impl Service {
             deliveries: watch::Sender::new(()),
             bars: Mutex::default(),
             testaments: Mutex::default(),
+            testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
             steward_bell: Notify::new(),

@@ -1,6 +1,6 @@
 //! Has the storage servers put on disk what a restored service must not be ignorant of.
 //!
-//! Stamps reach the servers within a second, which is too late for three steps. Each therefore waits until enough of the
+//! Stamps reach the servers within a second, which is too late for four steps. Each therefore waits until enough of the
 //! [witnesses](crate::witnesses) have stored a new [`Testament`], and with it the leader's stamp.
 //!
 //! | step | waits for | so that |
@@ -8,6 +8,7 @@
 //! | A server joins at a new address. | half | a restored service counts it among those that may follow the old voters |
 //! | The voters that grew from a recovered one answer about names. | half | an old copy of that voter finds that it is one |
 //! | File ids are taken from a new block. | most | a service that lacks the block begins an era before it takes any |
+//! | An open is answered. | half, or most if it may buffer | a service that has forgotten it begins an era, and so lets nobody buffer that file |
 //!
 //! Half is enough for the first two, because a restored service hears from more than the other half, and one more.
 
@@ -60,6 +61,8 @@ impl Service {
     pub async fn testify(&self, quorum: Quorum, waiters: &str) -> Result<(), Deposed> {
         let (mut reports, began) = (self.reports.subscribe(), Instant::now());
         let wanted = self.renew_testament()?;
+        // A job's opens come by the thousand. Only the earliest counts again with each report.
+        let _turn = self.testifying[quorum as usize].lock().await;
         loop {
             let (mut silent, roster) = (self.witnesses()?, self.roster()?);
             let all = silent.len();

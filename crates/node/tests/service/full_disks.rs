@@ -288,3 +288,27 @@ fn backups_do_not_take_the_room_for_deletes_on_voters_that_have_none_free() {
         assert_eq!(site.world.count_rare("store reopened") + site.world.count_rare("abdication"), 0);
     });
 }
+
+/// Each open has the servers store a testament, which takes a block of their logs.
+#[test]
+fn opens_go_on_when_the_servers_are_down_to_half_of_their_reserve_but_write_there_only_once_a_second() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let client = site.client("a").await;
+        create(&client, "f").await.write(0, b"kept").await.unwrap();
+        sleep(seconds(5)).await;
+        for node in SERVERS.split_whitespace().map(|name| site.world.node(name)) {
+            node.set_capacity(DISK_BYTES);
+            node.set_foreign_bytes(DISK_BYTES - node.used() - vault::Options::tiny().reserve_bytes / 2);
+        }
+        sleep(seconds(5)).await;
+        let began = site.world.elapsed();
+        for _ in 0..30 {
+            assert_eq!(client.open_path("f").await.unwrap().read(0, 4).await.unwrap(), "kept");
+        }
+        let took = site.world.elapsed() - began;
+        assert!((seconds(15)..seconds(60)).contains(&took), "{took:?}");
+        assert_eq!(site.world.count_rare("store reopened"), 0);
+        client.unlink(ROOT, b"f").await.unwrap();
+    });
+}

@@ -187,7 +187,21 @@ fn a_restore_that_forgets_where_file_ids_came_from_is_noticed_before_it_gives_ou
     });
 }
 
-/// Opens a file, and puts back copies from just before that. No storage server's stamp shows it.
+#[test]
+fn a_restore_that_only_a_client_can_show_is_noticed() {
+    scenario(async |site| {
+        let link = site.cluster(6).await.with_deadline(None);
+        make(&link, 0).await;
+        sleep(seconds(5)).await;
+        let copies = everyone(site).into_iter().map(|name| (name.clone(), site.world.node(&name).snapshot()));
+        let copies = Vec::from_iter(copies);
+        make(&link, 1).await;
+        restore(site, &copies).await;
+        assert_eq!((count(&link).await, era(&link)), (1, 1));
+    });
+}
+
+/// Opens a file, and puts back copies from just before that. No heartbeat comes in between.
 async fn forget_an_open(site: &mut Site, options: OpenOptions) -> (Client, client::Handle) {
     let link = site.cluster(6).await;
     await_health(&link).await;
@@ -203,7 +217,7 @@ async fn forget_an_open(site: &mut Site, options: OpenOptions) -> (Client, clien
 }
 
 #[test]
-fn a_restore_that_only_a_client_can_show_does_not_let_its_open_file_be_freed() {
+fn a_restore_that_forgets_only_an_open_does_not_let_its_file_be_freed() {
     scenario(async |site| {
         let (_opener, file) = forget_an_open(site, OpenOptions::default()).await;
         site.world.node("opener").resume();
@@ -216,14 +230,13 @@ fn a_restore_that_only_a_client_can_show_does_not_let_its_open_file_be_freed() {
 }
 
 #[test]
-#[should_panic(expected = "M60: a forgotten opener missed a write")]
-fn known_bug_m60_a_node_buffers_behind_the_back_of_an_opener_that_is_paused_through_an_unnoticed_restore() {
+fn nobody_buffers_behind_the_back_of_a_paused_opener_that_a_restore_has_only_just_forgotten() {
     scenario(async |site| {
         let striping = Striping { buffered: Some(true), ..Default::default() };
         let _opener = forget_an_open(site, OpenOptions { striping, ..Default::default() }).await;
         sleep(seconds(60)).await;
         let file = site.client("writer").await.open_path("f").await.unwrap();
-        assert!(file.buffering() != client::Buffering::Exclusive, "M60: a forgotten opener missed a write");
+        assert!(file.buffering() != client::Buffering::Exclusive, "the opener would miss its writes");
     });
 }
 

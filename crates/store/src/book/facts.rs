@@ -50,7 +50,7 @@ impl Book<'_, '_> {
                 object.has_unwritten = true;
             }
             Fact::Floor { chunk, version } => self.raise_floor(file, chunk, version)?,
-            Fact::Settled(epoch) if old.settled.is_some_and(|(known, _)| known >= epoch) => {}
+            Fact::Settled(epoch) if old.settled.is_some_and(|(known, _)| known >= epoch) => return Ok(()),
             Fact::Settled(epoch) => {
                 old.settled.inspect(|&(_, logged)| self.unlog(logged));
                 object.settled = Some((epoch, self.log_fact(file, fact)?));

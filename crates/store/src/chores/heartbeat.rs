@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use protocol::FileId;
 use protocol::cluster::{Heartbeat, Orders, Register, Remind, SeatReport};
 use protocol::history::{Stamp, TestamentId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 use vault::{Lsn, Tables};
 
 use crate::book::{self, Entry, Result};
@@ -22,6 +22,9 @@ const REMIND_AGAIN: Duration = Duration::from_secs(4);
 const REMIND_PAGE: usize = 4096;
 /// How long a heartbeat may wait for the disk. Much longer, and a slow server would be taken for a dead one.
 const DISK_PATIENCE: Duration = Duration::from_millis(500);
+/// Each open brings a testament, and each of those takes a block of the log. A disk that is down to the room for deletes
+/// takes one in this time at most.
+const FULL_PACE: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(server: Arc<Server>) {
     // A failure of the disk ends this. The server is then closed, and opened again.
@@ -159,6 +162,9 @@ async fn report(server: &Arc<Server>) -> Result<()> {
                 *server.answered.lock() = Some(asked);
                 for member in server.seats.lock().members_mut() {
                     member.peer_stamps.retain(|stamp| !peer_stamps.contains(stamp));
+                }
+                if storing.is_some() && !server.vault.lock().has_room(vault::Growth::Owed) {
+                    sleep_until(asked + FULL_PACE).await;
                 }
             }
             Ok(None) => return Ok(()),
