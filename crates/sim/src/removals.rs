@@ -560,3 +560,40 @@ fn servers_that_are_forced_out_at_any_moment_lose_nothing_if_they_return() {
         Ok(())
     });
 }
+
+/// A seat goes to a server that has just stopped, and that is then forced out, as are two more members. The seat's former
+/// is only silent, so the seat is not vacant, and the one member that is left cannot do without a successor in it.
+#[test]
+fn a_forced_out_member_is_replaced_though_a_former_of_its_seat_lives() {
+    passes(3, plan("2+2", 10), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let id = worker.open.as_ref().expect("it is open").file().layout().first_group();
+        let group = async || cluster.service().call(FetchGroups(vec![id])).await.expect("it is up").remove(0);
+        let former = daemon(cluster, &all[0]);
+        let seat = group().await.members.iter().position(|it| it.address == former.address());
+        let seat = seat.expect("it is a member");
+        // The successor never hears from the members.
+        set_paths(cluster, false, &all[4..], &all[1..4]);
+        all[0].power_off();
+        let removals = async {
+            sleep(SECOND * 30).await;
+            let members = group().await.members;
+            assert_eq!(members[seat].formers.len(), 1, "the successor waits for its former");
+            let victims = [0, 1, 2].map(|nth| &members[(seat + nth) % 4]);
+            let is_victim = |it: &Rc<Daemon>| victims.iter().any(|member| member.address == it.address());
+            let daemons = Vec::from_iter(cluster.daemons().into_iter().filter(is_victim));
+            daemons.iter().for_each(|it| it.node.power_off());
+            set_paths(cluster, true, &all[4..], &all[1..4]);
+            let force = async {
+                for member in victims {
+                    assert_eq!(retire(cluster, member.server, Retirement::Force).await, Ok(()));
+                }
+            };
+            join(join_all(daemons.iter().map(|it| cluster.hold_down(it, SECOND * 120))), force).await;
+        };
+        join(cluster.hold_down(&former, SECOND * 90), removals).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("every disk is intact");
+        Ok(())
+    });
+}

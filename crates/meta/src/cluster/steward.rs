@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use layout::{Code, GroupId, Seat};
 use protocol::quorum::{Standing, Tally, fence_quorum};
-use protocol::{At, Group, Seats, ServerId};
+use protocol::{At, Group, Member, Seats, ServerId};
 use tokio::time::Instant;
 
 use super::command::{Amendment, Command};
@@ -187,10 +187,17 @@ impl Steward {
 fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
     let steady = group.code.seats().filter(|&seat| survey.is_steady(group.member(seat).server, span));
     let tally: Tally = steady.filter_map(|seat| survey.standing(group, seat)).collect();
-    let unfences = tally.size() + group.forced_vacancies().len() >= fence_quorum(group.code);
+    // A member that was removed never acts again, so waiting for it cannot help. If a former of its seat lives, the seat
+    // is not vacant, and only a successor can speak for it.
+    let is_heirless = |member: &&Member| (member.forced || member.address.is_empty()) && !member.is_vacant();
+    let heirless = group.members.iter().filter(is_heirless).count();
+    let unfences =
+        tally.size() + group.forced_vacancies().len() + heirless.min(1) >= fence_quorum(group.code);
+    let mut with_heirs = tally;
+    (0..heirless).for_each(|_| with_heirs.add(Standing::Blank));
     let mut with_successor = tally;
     with_successor.add(Standing::Blank);
-    unfences && (with_successor.has_witness_set(group.code) || tally.lets_catch_up(group))
+    unfences && (with_successor.has_witness_set(group.code) || with_heirs.lets_catch_up(group))
 }
 
 /// Whether the members that are up can catch up with no word from any other server.
