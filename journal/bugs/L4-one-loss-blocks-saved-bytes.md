@@ -22,7 +22,7 @@ k - 1 survivors hold the record. The member that restarted may have an old disk,
   | A member that drops a record stages its fragment again. | A member that missed the drop could bring back a record that nobody can decode. |
   | A leftover is freed only when all n members have caught up in a later epoch, have no formers, and lack the record. | Likewise. |
 
-- (2) A record with no bytes is filled in with no fragments. k members must know of it, so that m + 1 others cannot report it as settled meanwhile.
+- (2) A record with no bytes is staged too. At first it was filled in with no fragments, which was [O31](O31-empty-fragments-outlive-a-fence.md).
 - (3) A lapse that takes over 2 s fences the files that look settled by themselves, and commits the end of their permits and holds (`LapseInPart`). No leader takes the client back after that.
 - (4) Members report a write that needs a silent member's word, and `status` names that member. The `server remove --force` that it gives needs no spare.
 

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::store::{Fetch, Priority, Rebuild};
-use protocol::{Header, Seat, Seats, overlap};
+use protocol::{GroupId, Header, Seat, Seats, overlap};
 use tokio::time::{Instant, timeout};
 
 use crate::Servers;
@@ -201,6 +201,31 @@ impl Gathering<'_> {
 }
 
 impl Servers {
+    /// Whether k seats keep a fragment of the record, staged or not, on their members or their formers. Decoding does not
+    /// show that, because it makes a fragment with no bytes without asking for it.
+    pub async fn is_kept_by_k_seats(&self, group: GroupId, header: &Header) -> bool {
+        let Ok(roster) = self.roster(group) else { return false };
+        let members = header.stripe.code.seats().map(|seat| (seat, roster.peer(seat)));
+        let formers = roster.formers.iter().map(|(seat, peer)| (*seat, peer));
+        let ask = |(seat, peer): (Seat, &Arc<Peer>)| {
+            let fetch =
+                Fetch { group, header: header.clone(), seat, blocks: 0..0, priority: Priority::Rescue };
+            peer.gauged(fetch, Bytes::new()).map(move |reply| reply.is_ok().then_some(seat))
+        };
+        let mut answers = FuturesUnordered::new();
+        for source in members.chain(formers) {
+            answers.push(ask(source).boxed());
+        }
+        let (mut keepers, k) = (Seats::default(), header.stripe.code.k());
+        while keepers.len() < k
+            && let Ok(Some(answer)) = timeout(self.hedge() * LAST_WAITS, answers.next()).await
+        {
+            answer.into_iter().for_each(|seat| keepers.insert(seat));
+        }
+        self.abandon(answers);
+        keepers.len() >= k
+    }
+
     /// The whole fragment of a member that lacks it: copied from a former member, or decoded. `own` is the
     /// caller's own fragment, verified, if it has one. `None` if too few servers can supply theirs now.
     pub async fn rebuild(&self, wanted: &Rebuild, own: Option<(Seat, Bytes)>) -> Option<Bytes> {

@@ -91,11 +91,6 @@ pub(crate) struct HeldBack {
 }
 
 impl Draft {
-    /// A record with no bytes lands above no other.
-    fn needs_intent(&self) -> bool {
-        !self.stripe.range.is_empty() && !sabotaged(Sabotage::SkipIntent)
-    }
-
     /// Whether a version comes after a truncate that this record must come before.
     fn precedes(&self, version: Version) -> bool {
         self.pinned.is_some_and(|pinned| pinned < version.generation)
@@ -217,15 +212,17 @@ impl Writer {
         let mut to_beat = |heard: &Heard| {
             if mem::take(&mut is_first) { heard.highest.max(heard.floor) } else { heard.floor }
         };
+        // A record with no bytes is staged too, because a settler counts fragments, even empty ones.
+        let is_staged = !sabotaged(Sabotage::SkipIntent);
         loop {
             let (mut above, mut stagers, mut is_harmless) = Default::default();
-            if draft.needs_intent() {
+            if is_staged {
                 let heard = attempt(&header, WriteMode::Stage, Seats::default(), has_returned).await?;
                 (above, stagers, is_harmless) =
                     (to_beat(&heard), heard.from, has_returned && !heard.overwrites);
             }
             if above <= header.version {
-                if draft.needs_intent() {
+                if is_staged {
                     tracing::debug!(rare = "record sent after its intent", ?header);
                 }
                 above = to_beat(&attempt(&header, WriteMode::Unconditional, stagers, is_harmless).await?);
@@ -287,6 +284,11 @@ impl Servers {
         for _ in 0..2 {
             let counter = above.counter.saturating_add(1);
             header.version = Version { epoch: header.epoch, counter, writer, ..record.version };
+            let (held_back, nobody) = (HeldBack::default(), Seats::default());
+            let staging = send(self, &roster, &header, &fragments, &held_back, WriteMode::Stage, nobody);
+            if staging.await.is_err() {
+                break;
+            }
             match send_harmless(self, &roster, &header, &fragments).await {
                 Ok(heard) if heard.floor <= header.version => return true,
                 Ok(heard) => above = heard.floor,

@@ -23,7 +23,7 @@ use crate::{Plan, inspection};
 
 /// The file is this long, and the write in doubt covers `IN_DOUBT` bytes from there on. All lie in the first chunk.
 const SIZE: u64 = 100;
-/// It has bytes in every column. A fragment that is empty needs no holder, so a shorter write might be filled in.
+/// It has bytes in every column.
 const IN_DOUBT: u64 = 300;
 
 fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {

@@ -4,8 +4,11 @@
 use std::ops::Range;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use client::namespace::{Lock, LockFamily, LockMode};
-use protocol::cluster::{Retire, Retirement};
+use protocol::Seats;
+use protocol::cluster::{NewEpoch, Retire, Retirement};
+use protocol::store::{CheckSettled, Learn};
 use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
@@ -332,6 +335,65 @@ fn known_bug_l4_a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss() {
         sleep(SECOND * 240).await;
         let read = worker.read(0, 500).await;
         assert!(read.is_some(), "L4: saved bytes under a record of a settled epoch wait for an operator");
+        Ok(())
+    });
+}
+
+/// A call's record reaches one member, which is then cut off. The other three take a fence's first step, and report its
+/// epoch as settled. One of them restarts and inherits the header, and one falls silent.
+async fn revive_after_a_fence_has_begun(cluster: &Cluster, workload: &Workload, is_fallocate: bool) {
+    let Scene { machine, writer, all, .. } = Scene::set(cluster, workload, 1).await;
+    let mut fencer = workload.worker(cluster).await;
+    fencer.create("a", false).await.expect("all is well");
+    let call = async { if is_fallocate { writer.allocate(2).await } else { writer.write(1, 1).await } };
+    let cut = || {
+        set_paths(cluster, false, &all[..1], &all[1..]);
+        all[1..].iter().for_each(|server| cluster.world.cut(&machine, server));
+    };
+    assert!(after_intent(cluster, &machine, timeout(SECOND / 2, call), cut).await.is_err());
+    machine.reset_connections(1.0);
+
+    let (file, servers) = (fencer.open.as_ref().expect("it is open").file(), fencer.client.servers());
+    let old = servers.group(file.layout().first_group()).expect("it came with the open");
+    let request = NewEpoch { at: old.at(), silent: Seats::default(), blocking: false };
+    let group = cluster.service().call(request).await.expect("the service is up").expect("it exists");
+    for server in &all[1..] {
+        let check = CheckSettled { items: vec![(group.at(), file.id(), old.epoch)], frees_staged: true };
+        let address = daemon(cluster, server).address();
+        _ = servers.ask_at(&group, &address, Learn(group.clone()), Bytes::new()).await;
+        let (answers, _) = servers.ask_at(&group, &address, check, Bytes::new()).await.expect("it is up");
+        assert!(answers[0].as_ref().is_ok_and(|it| it.is_settled));
+    }
+
+    all[3].pause();
+    all[1].power_off();
+    if !is_fallocate {
+        // It comes back blank, and may then be counted as a source.
+        all[1].restore_directory(&Default::default(), &format!("{}/records", crate::cluster::DIR));
+    }
+    set_paths(cluster, true, &all[..1], &all[1..]);
+    sleep(SECOND * 60).await;
+    all[3].resume();
+    sleep(SECOND * 60).await;
+    assert_eq!(fencer.stat().await, Some(1), "it has landed after its epoch was reported as settled");
+    all[1..].iter().for_each(|server| cluster.world.mend(&machine, server));
+    writer.client.shutdown().await;
+}
+
+#[test]
+fn a_fallocate_is_not_filled_in_once_a_fence_has_passed_it_by() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 600, ..plan("2+2", 4)(dice) };
+    passes(4, plan, async |cluster, workload| {
+        revive_after_a_fence_has_begun(cluster, workload, true).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_short_write_is_not_decoded_from_empty_fragments_once_a_fence_has_passed_it_by() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 600, ..plan("2+2", 4)(dice) };
+    passes(4, plan, async |cluster, workload| {
+        revive_after_a_fence_has_begun(cluster, workload, false).await;
         Ok(())
     });
 }

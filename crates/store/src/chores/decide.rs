@@ -84,7 +84,7 @@ impl Finding {
     }
 
     fn is_undecided_write(&self) -> bool {
-        self.verdict == Some(Verdict::Undecided) && !self.header.compacted && !self.header.range().is_empty()
+        self.verdict == Some(Verdict::Undecided) && !self.header.compacted
     }
 
     /// Whether every member has answered, and only a former's word could decide the record.
@@ -230,7 +230,9 @@ pub(super) async fn run(post: Post) {
 /// the poll, and only if the write may still be filled in. So none begins once the write's epoch is known to be settled,
 /// and the service then fences those that have begun. For the same reason an extension is never extended over.
 async fn keep_sizes(post: &Post, stuck: impl Iterator<Item = &Finding>) {
-    for Finding { header, .. } in stuck.filter(|it| it.header.epoch < post.group.epoch && it.may_fill) {
+    let is_extensible =
+        |it: &&Finding| it.header.epoch < post.group.epoch && it.may_fill && !it.header.range().is_empty();
+    for Finding { header, .. } in stuck.filter(is_extensible) {
         let Ok(reach) = post.step(|_, book| book.reach(header.file)) else { return };
         if reach >= Reach::from(header) {
             continue;

@@ -138,13 +138,12 @@ fn decide(post: &Post, finding: &Finding) -> Answer<Option<Decision>> {
     })
 }
 
-/// How many seats may supply a fragment. A staged one counts only if its seat passes the test. So does that of a record
-/// with no bytes, as from `fallocate`, which every member can make.
+/// How many seats may supply a fragment. A staged one counts only if its seat passes the test.
 fn count_sources(post: &Post, finding: &Finding, test: impl Fn(Seat) -> bool) -> usize {
     let is_source = |&seat: &Seat| {
         finding.evidence.may_supply(seat)
             || !post.group.member(seat).formers.is_empty()
-            || (finding.stagers.contains(seat) || finding.header.range().is_empty()) && test(seat)
+            || finding.stagers.contains(seat) && test(seat)
     };
     post.group.code.seats().filter(is_source).count()
 }
@@ -163,7 +162,17 @@ fn is_beyond_filling(post: &Post, finding: &Finding) -> bool {
     finding.verdict == Some(Verdict::Absent) && finding.evidence.holders.len() < post.group.code.k()
 }
 
+/// A lock passes on once fewer than k seats keep a fragment. So k must, even of a short record that fewer could decode.
 async fn fill_in(post: &Post, finding: &Finding, heard: Seats) {
+    let Finding { header, evidence, stagers, .. } = finding;
+    let code = header.stripe.code;
+    let keepers = code.seats().filter(|&seat| evidence.holders.contains(seat) || stagers.contains(seat));
+    if keepers.count() < code.k()
+        && code.seats().any(|seat| header.stripe.sealed_len(seat) == 0)
+        && !post.server.peers.is_kept_by_k_seats(post.group.id, header).await
+    {
+        return tracing::debug!(?header, "too few seats keep a fragment to fill in");
+    }
     for seat in heard.iter().filter(|&seat| !finding.evidence.holders.contains(seat)) {
         send_fragment(post, post.group.at(), &finding.header, seat).await;
     }
