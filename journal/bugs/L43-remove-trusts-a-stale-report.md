@@ -16,9 +16,13 @@ Its peer reported that it had told it everything. One of the two holders was the
 When the check passes, the service calls the roll and checks again. A member is whole only if its peers had told it everything in the first reports, and it lacks nothing in the second.
 A report answers a roll call only if it repeats that call's number. Before, an old report that was sent again after a lost reply counted too.
 
+A review found that the second check still used whichever report had arrived last. That could be an older one, delayed on an earlier connection, or the last before a disk began to hang.
+Now the report that is judged must itself have the call's number.
+
 ## Test
 
-`a_server_is_not_removed_on_a_report_from_before_a_member_heard_of_a_write`, in `crates/sim/src/removals.rs`. A report that is sent again was not staged.
+`a_server_is_not_removed_on_a_report_from_before_a_member_heard_of_a_write`, in `crates/sim/src/removals.rs`. `no_server_is_removed_on_a_report_that_was_made_before_the_roll_call`, in
+`crates/meta/src/cluster/tests/groups.rs`, hands the service the reports in those orders. A report that is sent again was not staged.
 
 ## Cost
 

@@ -80,6 +80,11 @@ impl Attendance {
         self.exchanges.retain(|id, _| roster.servers.contains_key(id));
     }
 
+    /// The number of the latest roll call.
+    pub fn last_roll(&self) -> u64 {
+        self.roll
+    }
+
     fn has_answered(&self, server: ServerId, roll: u64) -> bool {
         self.exchanges.get(&server).is_some_and(|exchange| exchange.answered >= roll)
     }

@@ -4,6 +4,7 @@
 //! may have changed, so only the log can say which answer came first.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,7 +64,9 @@ impl Service {
             let is_still_silent = |&id: &ServerId| survey.silence(id) >= survey.now - before.now;
             survey.absent = before.absent.iter().copied().filter(is_still_silent).collect();
             if check_needless(&survey, leaver).is_ok() {
-                survey = confirmed(&survey, self.call_the_roll().await?);
+                let first = self.attendance.lock().last_roll() + 1;
+                let later = self.call_the_roll().await?;
+                survey = confirmed(&survey, later, first..=self.attendance.lock().last_roll());
             }
             if check_needless(&survey, leaver).is_ok() || survey.now >= deadline {
                 return Ok(survey);
@@ -74,15 +77,17 @@ impl Service {
     }
 }
 
-/// A survey whose reports were all made after `earlier`, less what they did not say then too.
+/// A survey less what its reports did not say in `earlier` too. The `rolls` are the roll calls since then.
 ///
 /// A member may report that it lacks nothing, and then hear of a write, and its peer then report that it has told it
-/// everything. So the member's word counts only if it follows the peer's.
-fn confirmed(earlier: &Survey, mut later: Survey) -> Survey {
+/// everything. So the member's word counts only if it follows the peer's. The report that arrived last need not
+/// be the one that was made last, so it must itself answer one of those calls.
+pub fn confirmed(earlier: &Survey, mut later: Survey, rolls: RangeInclusive<u64>) -> Survey {
     for (&server, pulse) in &mut later.pulses {
+        let is_fresh = rolls.contains(&pulse.report.roll_call);
         for report in &mut Arc::make_mut(&mut pulse.report).seats {
             let before = earlier.live(server).and_then(|pulse| pulse.seat(report.at.group));
-            match before.filter(|before| before.at == report.at && is_witness(before)) {
+            match before.filter(|before| is_fresh && before.at == report.at && is_witness(before)) {
                 Some(before) => before.uninformed.iter().for_each(|seat| report.uninformed.insert(seat)),
                 None => report.has_marked_earlier = false,
             }

@@ -142,6 +142,29 @@ async fn nobody_is_replaced_in_a_group_with_more_members_down_than_the_code_allo
     ));
 }
 
+/// Server 1 has heard of a write that it lacks, and says so in answer to the roll call, or would if its disk did not hang.
+#[tokio::test]
+async fn no_server_is_removed_on_a_report_that_was_made_before_the_roll_call() {
+    const ROLL: u64 = 7;
+    for (is_whole, is_overtaken, disk_hung) in
+        [(true, false, false), (false, true, false), (false, false, true)]
+    {
+        let mut cluster = Cluster::with_code(4, "2+2".parse().unwrap()).await;
+        cluster.stop([2, 3]);
+        cluster.pass(10);
+        let (earlier, roster) = (cluster.survey(), cluster.roster());
+        let old = cluster.heartbeat(&roster, 1);
+        cluster.lagging.extend((!is_whole).then_some(1));
+        let answer = |server| Heartbeat { roll_call: ROLL, ..cluster.heartbeat(&roster, server) };
+        let reports = [answer(0), Heartbeat { disk_hung, ..answer(1) }];
+        for report in reports.into_iter().chain(is_overtaken.then_some(old)) {
+            cluster.attendance.hear(Arc::new(report), cluster.now, &Tuning::default());
+        }
+        let survey = retire::confirmed(&earlier, cluster.survey(), ROLL..=ROLL);
+        assert_eq!(retire::check_needless(&survey, ServerId(2)).is_ok(), is_whole, "hung: {disk_hung}");
+    }
+}
+
 #[tokio::test]
 async fn the_last_servers_back_from_an_outage_are_not_replaced_at_once() {
     let mut cluster = Cluster::formatted(12).await;
