@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Plan;
 use crate::cluster::{Cluster, Role};
 use crate::regressions::{SECOND, passes, servers};
+use crate::traps::members_then_spares;
 use crate::workload::{Deed, Workload};
 
 /// A new client's first hedge, and a little for the work.
@@ -87,6 +88,39 @@ fn a_write_that_needs_a_slow_server_does_not_wait_behind_its_backlog() {
         servers[0].set_link_latency(None);
         Ok(())
     });
+}
+
+/// The slow server has staged nothing, so the record needs its deferred fragment once one that has staged stops.
+#[test]
+fn a_write_does_not_wait_for_a_member_that_stops_between_its_rounds() {
+    for (code, count) in [("1+2", 3), ("2+2", 4), ("8+2", 10), ("3+3", 6)] {
+        let plan = |dice: &Dice| Plan { trailing_budget: 4 << 20, ..Plan::quiet(dice, code, count) };
+        passes(2, plan, async |cluster, workload| {
+            let mut worker = workload.worker(cluster).await;
+            worker.create("a", false).await.expect("all is well");
+            let members = members_then_spares(cluster, &worker);
+            members[0].set_link_latency(Some(Latency { usual: 200, ..Latency::QUICK }));
+            let time = async |offset| {
+                let began = Instant::now();
+                worker.write(offset, 1).await.expect("one server can be spared");
+                began.elapsed()
+            };
+            for offset in 0..100 {
+                let took = time(offset).await;
+                assert!(took < SECOND / 10, "a write waited {took:?} for the slow server");
+                sleep(SECOND / 50).await;
+            }
+            let stop = async {
+                cluster.world.next_rare("record sent after its intent").await;
+                members[1].pause();
+            };
+            let ((), took) = join(stop, time(100)).await;
+            assert!(took <= LONGEST_WRITE, "a write took {took:?}");
+            members[1].resume();
+            members[0].set_link_latency(None);
+            Ok(())
+        });
+    }
 }
 
 /// The budget is small, so the stopped server's backlog is full after a few writes.
