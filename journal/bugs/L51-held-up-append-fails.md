@@ -1,6 +1,6 @@
 # L51. An append that is held up beside a truncate and a compaction fails
 
-Status: open
+Status: partly fixed
 
 ## How it showed
 
@@ -13,12 +13,14 @@ An append stays in the generation that it measured. Its bytes belong beneath the
 
 ## Fix
 
-None was tried. If no record has been sent yet, the append could measure the file again and start over. Otherwise it cannot, because its bytes may have landed and been read,
-and nothing records that once they are compacted.
+An append that has only staged its fragments measures the file again and starts over, since those never take effect.
+
+One that has sent a record still fails: it was held up between its rounds, or between two of its chunks. Its bytes may have landed and been read, and nothing records that once they are compacted.
+To start over could then store them twice, and to succeed could lose them. A fix needs members to remember which appends a compaction has merged, which was not built.
 
 ## Test
 
-`known_bug_l51_…` in `node/tests/service/late_truncates.rs`.
+`an_append_that_has_sent_no_record_starts_over_…` and `known_bug_l51_…`, in `node/tests/service/late_truncates.rs`.
 
 ## Cost
 

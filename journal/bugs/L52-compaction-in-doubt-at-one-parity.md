@@ -1,6 +1,6 @@
 # L52. With one parity, a compaction can wait for an operator
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -14,12 +14,13 @@ With two parities a second lacker rules the record out, or else k members hold i
 
 ## Fix
 
-None was tried. To drop the record would be unsafe if that server returned with its mark. A compaction could be staged, as an [overwrite](L4-one-loss-blocks-saved-bytes.md) is.
+With one parity a compaction is staged on every member before any may hold it, as a [write](A10-first-write-in-doubt.md) is. So k fragments outlive one loss, and the settler fills the record in.
+Its rules are as they were. To drop the record would be unsafe if the silent server returned with its mark.
 
 ## Test
 
-`sim/src/compactions.rs` has `known_bug_l52_…`, and the same scene at 2+2 and 4+2.
+`sim/src/compactions.rs` has that scene at three codes with one parity and two with two, and one in which any members miss the record and any is lost. The model does not stage compactions.
 
 ## Cost
 
-None.
+With one parity, a compaction takes one more round and one more sync.

@@ -23,7 +23,7 @@ use crate::read_ahead::{ReadAhead, Reader};
 use crate::round::Attempts;
 use crate::session::Change;
 use crate::survey::Surveys;
-use crate::write::{Draft, Writer};
+use crate::write::{Draft, Pinned, Writer};
 use crate::{Error, LayoutCheck, Result, Servers, Turn, WriteOrder};
 
 /// How many chunks of one large call are under way at a time.
@@ -236,17 +236,24 @@ impl File {
     ///
     /// `None` if nothing was written, because the end is not `only_at`.
     pub(crate) async fn write_at_end(&self, bytes: &[u8], only_at: Option<u64>) -> Result<Option<u64>> {
-        let Reach { generation, end } = self.reach_past_bars().await?;
-        if only_at.is_some_and(|wanted| wanted != end) {
-            return Ok(None);
-        }
-        match self.write_pinned(end, bytes, Some(generation)).await {
-            Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => Ok(Some(end)),
-            outcome => outcome.map(|()| Some(end)),
+        loop {
+            let Reach { generation, end } = self.reach_past_bars().await?;
+            if only_at.is_some_and(|wanted| wanted != end) {
+                return Ok(None);
+            }
+            let pinned = Arc::new(Pinned { generation, has_sent_record: AtomicBool::new(false) });
+            match self.write_pinned(end, bytes, Some(&pinned)).await {
+                Err(Error::Overtaken) if Box::pin(self.cut_off_in(end)).await? > generation => {
+                    return Ok(Some(end));
+                }
+                // What was only staged never takes effect, so the append can start over.
+                Err(Error::Overtaken) if !pinned.has_sent_record.load(SeqCst) => {}
+                outcome => return outcome.map(|()| Some(end)),
+            }
         }
     }
 
-    async fn write_pinned(&self, offset: u64, bytes: &[u8], pinned: Option<Generation>) -> Result<()> {
+    async fn write_pinned(&self, offset: u64, bytes: &[u8], pinned: Option<&Arc<Pinned>>) -> Result<()> {
         let span = span(offset, bytes.len())?;
         let change = self.begin_change()?;
         let pieces = Vec::from_iter(self.shared.layout.pieces(span)).into_iter();
@@ -259,7 +266,7 @@ impl File {
         turns
             .try_for_each_concurrent(PIPELINE, |(piece, turn)| {
                 let draft = self.draft(&piece, part(bytes, offset, &piece), &BytesMut::with_capacity, turn);
-                self.store(Draft { pinned, ..draft }, change.as_ref())
+                self.store(Draft { pinned: pinned.cloned(), ..draft }, change.as_ref())
             })
             .await?;
         change.into_iter().for_each(Change::conclude);

@@ -77,9 +77,16 @@ pub(crate) struct Draft {
     pub(crate) stripe: Stripe,
     pub(crate) fragments: Vec<Bytes>,
     pub(crate) held_back: HeldBack,
-    /// The generation that it must stay in, because its offset is a size that was measured then.
-    pub(crate) pinned: Option<Generation>,
+    pub(crate) pinned: Option<Arc<Pinned>>,
     pub(crate) turn: Turn,
+}
+
+/// What the records of one append share.
+pub(crate) struct Pinned {
+    /// The generation that they must stay in, because their offset is a size that was measured then.
+    pub(crate) generation: Generation,
+    /// Whether any has gone beyond being staged, and so may take effect.
+    pub(crate) has_sent_record: AtomicBool,
 }
 
 /// Why members have refused a record for the time being.
@@ -93,7 +100,7 @@ pub(crate) struct HeldBack {
 impl Draft {
     /// Whether a version comes after a truncate that this record must come before.
     fn precedes(&self, version: Version) -> bool {
-        self.pinned.is_some_and(|pinned| pinned < version.generation)
+        self.pinned.as_ref().is_some_and(|pinned| pinned.generation < version.generation)
     }
 
     /// Runs the record's write until the deadline. Waiting for a reader's lease or a truncate is no fault, so a write
@@ -193,6 +200,8 @@ impl Writer {
             }
             if mode == WriteMode::Stage {
                 tracing::debug!(rare = "fragments sent to be staged", ?header);
+            } else if let Some(pinned) = &draft.pinned {
+                pinned.has_sent_record.store(true, Relaxed);
             }
             let mut heard =
                 send(servers, roster, header, &draft.fragments, &draft.held_back, mode, stagers).await?;
@@ -252,7 +261,7 @@ impl Writer {
             file: self.file,
             user: draft.user,
             version: Version {
-                generation: draft.pinned.unwrap_or(last.generation),
+                generation: draft.pinned.as_ref().map_or(last.generation, |pinned| pinned.generation),
                 epoch: roster.group.epoch,
                 ..*last
             },
@@ -302,7 +311,7 @@ impl Servers {
 type Acks = BTreeMap<Seat, Ack>;
 
 /// What a quorum has said in one round.
-pub(crate) struct Heard {
+struct Heard {
     /// The highest versions that any acknowledgement named.
     highest: Version,
     floor: Version,
@@ -315,7 +324,7 @@ pub(crate) struct Heard {
 }
 
 /// One round, for a record that changes no byte, and so needs no intent.
-pub(crate) async fn send_harmless(
+async fn send_harmless(
     servers: &Servers,
     roster: &Arc<Roster>,
     header: &Header,
@@ -323,6 +332,22 @@ pub(crate) async fn send_harmless(
 ) -> std::result::Result<Heard, Stop> {
     send(servers, roster, header, fragments, &HeldBack::default(), WriteMode::Unconditional, Seats::default())
         .await
+}
+
+/// Sends a compaction's record. It changes no byte either, but with one parity it is staged first. Otherwise one lost
+/// server could leave it on k - 1 members, with too few others to rule it out.
+pub(crate) async fn send_compaction(
+    servers: &Servers,
+    roster: &Arc<Roster>,
+    header: &Header,
+    fragments: &[Bytes],
+) -> std::result::Result<(), Stop> {
+    let (held_back, mut stagers) = (HeldBack::default(), Seats::default());
+    if roster.group.code.m() == 1 {
+        stagers = send(servers, roster, header, fragments, &held_back, WriteMode::Stage, stagers).await?.from;
+    }
+    tracing::debug!(rare = "compaction sent", ?header);
+    send(servers, roster, header, fragments, &held_back, WriteMode::Unconditional, stagers).await.map(drop)
 }
 
 /// One round: returns when a quorum has the record or its intent, and the stragglers may be left behind. The `stagers`

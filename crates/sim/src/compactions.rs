@@ -1,7 +1,7 @@
 //! A power cut strikes in the middle of a compaction, and the compactor never comes back.
 
-use simhost::Dice;
-use tokio::time::sleep;
+use simhost::{Dice, Node};
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::regressions::passes;
@@ -10,7 +10,16 @@ use crate::workload::Workload;
 use crate::{Plan, inspection};
 
 fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
-    move |dice| Plan { buffered: false, ..Plan::quiet(dice, code, servers) }
+    move |dice| {
+        let plan = Plan::quiet(dice, code, servers);
+        // With more slack, so few records would never be compacted.
+        Plan { buffered: false, compact_slack: plan.compact_slack.min(4 << 10), ..plan }
+    }
+}
+
+async fn await_compactor(cluster: &Cluster) -> Node {
+    let sent = timeout(SECOND * 300, cluster.world.next_rare("compaction sent")).await;
+    sent.unwrap_or_else(|_| panic!("no compaction at {}", cluster.plan.code)).expect("a server logs that")
 }
 
 /// The compaction's record has missed one member. Returns whether the lost server is awaited in the end.
@@ -22,7 +31,7 @@ async fn lose_the_compactor(cluster: &Cluster, workload: &Workload) -> bool {
     for offset in 0..40 {
         worker.write(offset * 2, 1).await.expect("all is well");
     }
-    let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+    let compactor = await_compactor(cluster).await;
     let unreached = members_then_spares(cluster, &worker).into_iter().find(|member| *member != compactor);
     world.cut(&compactor, &unreached.expect("a group has several members"));
     sleep(SECOND / 10).await;
@@ -44,10 +53,41 @@ fn with_two_parities_a_compaction_is_decided_without_its_lost_compactor() {
 }
 
 #[test]
-#[should_panic(expected = "L52: a compaction waits for an operator")]
-fn known_bug_l52_with_one_parity_a_compaction_is_decided_without_its_lost_compactor() {
-    passes(1, plan("4+1", 7), async |cluster, workload| {
-        assert!(!lose_the_compactor(cluster, workload).await, "L52: a compaction waits for an operator");
-        Ok(())
-    });
+fn with_one_parity_a_compaction_is_decided_without_its_lost_compactor() {
+    for code in ["4+1", "2+1", "3+1"] {
+        passes(3, plan(code, 7), async |cluster, workload| {
+            assert!(!lose_the_compactor(cluster, workload).await, "a compaction waits for an operator");
+            Ok(())
+        });
+    }
+}
+
+/// Each member misses the record or not, and any one is lost.
+#[test]
+fn with_one_parity_a_compaction_is_decided_whoever_has_its_record_and_whoever_is_lost() {
+    for code in ["4+1", "2+1"] {
+        let plan = |dice: &Dice| Plan { compact_after: SECOND * 5, ..plan(code, 7)(dice) };
+        passes(12, plan, async |cluster, workload| {
+            let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
+            let dice = world.dice().fork();
+            worker.create("a", false).await.expect("all is well");
+            sleep(SECOND * 30).await;
+            for offset in 0..40 {
+                worker.write(offset * 2, 1).await.expect("all is well");
+            }
+            let compactor = await_compactor(cluster).await;
+            let members = &members_then_spares(cluster, &worker)[..cluster.plan.code.n()];
+            let unreached = Vec::from_iter(members.iter().filter(|&it| *it != compactor && dice.chance(0.4)));
+            unreached.iter().for_each(|member| world.cut(&compactor, member));
+            // This one goes above the compaction, and must not be hidden by it.
+            worker.write(7, 3).await.expect("all is well");
+            cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
+            unreached.iter().for_each(|member| world.mend(&compactor, member));
+            let lost = dice.pick(members);
+            cluster.scrap(&cluster.daemons().into_iter().find(|it| it.node == lost).expect("it is a server"));
+            sleep(SECOND * 120).await;
+            worker.read(0, 79).await.expect("what lies beneath can be read");
+            inspection::await_health(cluster).await
+        });
+    }
 }

@@ -248,16 +248,34 @@ fn a_client_that_is_slower_than_a_bar_stands_still_truncates() {
     });
 }
 
+/// The message of an append that is held up.
+#[derive(Clone, Copy, PartialEq)]
+enum HeldUp {
+    Intent,
+    Record,
+}
+
 /// Holds an append up while its file is truncated to `size`, written again and compacted.
-async fn append_across_a_compaction(site: &Site, scene: &Scene, size: u64) -> client::Result<u64> {
+async fn append_across_a_compaction(
+    site: &Site,
+    scene: &Scene,
+    size: u64,
+    held_up: HeldUp,
+) -> client::Result<u64> {
     let servers = ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name));
     scene.dying.append(b"first").await.unwrap();
     servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
     let meanwhile = async {
-        // It is told the old size, and its record is held up.
+        // It is told the old size, and its first round is held up.
         sleep(seconds(1)).await;
         servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
         servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
+        if held_up == HeldUp::Record {
+            sleep(seconds(1) / 20).await;
+            servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
+            site.world.next_rare("record sent after its intent").await;
+            servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
+        }
         let truncate = client::namespace::Changes { size: Some(size), ..Default::default() };
         scene.next.set_attributes(truncate).await.unwrap();
         for offset in 0..500 {
@@ -271,19 +289,33 @@ async fn append_across_a_compaction(site: &Site, scene: &Scene, size: u64) -> cl
 
 #[test]
 fn an_append_that_is_held_up_while_its_file_is_emptied_refilled_and_compacted_succeeds() {
+    for held_up in [HeldUp::Intent, HeldUp::Record] {
+        scenario(async |site| {
+            let scene = Scene::set(site).await;
+            let offset = append_across_a_compaction(site, &scene, 0, held_up).await.unwrap();
+            assert_eq!(offset, OLD.len() as u64 + 5);
+            assert_eq!(scene.contents().await, [b'n'; 500]);
+        });
+    }
+}
+
+#[test]
+fn an_append_that_has_sent_no_record_starts_over_if_its_file_is_lengthened_and_compacted() {
     scenario(async |site| {
         let scene = Scene::set(site).await;
-        assert_eq!(append_across_a_compaction(site, &scene, 0).await.unwrap(), OLD.len() as u64 + 5);
-        assert_eq!(scene.contents().await, [b'n'; 500]);
+        assert_eq!(append_across_a_compaction(site, &scene, 100, HeldUp::Intent).await.unwrap(), 500);
+        // What it staged at its first offset never takes effect.
+        sleep(seconds(120)).await;
+        assert_eq!(scene.contents().await, [&[b'n'; 500][..], b"line"].concat());
     });
 }
 
 #[test]
 #[should_panic(expected = "L51: an append that was only held up fails")]
-fn known_bug_l51_an_append_that_is_held_up_while_its_file_is_lengthened_and_compacted_succeeds() {
+fn known_bug_l51_an_append_whose_record_is_held_up_while_its_file_is_lengthened_and_compacted_succeeds() {
     scenario(async |site| {
         let scene = Scene::set(site).await;
-        let outcome = append_across_a_compaction(site, &scene, 100).await;
+        let outcome = append_across_a_compaction(site, &scene, 100, HeldUp::Record).await;
         assert!(
             !matches!(outcome, Err(client::Error::Overtaken)),
             "L51: an append that was only held up fails"
