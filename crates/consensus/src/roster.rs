@@ -1,14 +1,15 @@
 //! The leader's view of the voters, and its means of changing them. Who should vote is decided elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, Instant};
+use openraft::{ChangeMembers, EntryPayload, Instant, Precondition};
 use protocol::meta::Voter;
 use protocol::{Sabotage, sabotaged};
 
-use crate::types::VoterId;
+use crate::types::{Membership, VoterId};
 use crate::{Deposed, Tenure};
 
 /// A voter that has answered within this time has answered the last heartbeat.
@@ -89,9 +90,37 @@ impl Tenure {
     }
 
     /// Makes these members the voters, and drops the other voters, by joint consensus.
+    ///
+    /// `openraft` would skip the joint stage wherever the old and new majorities must meet, as from eight voters to six
+    /// of them. But they may meet in a single voter, whose disk may be old. So both entries are written here.
     pub async fn appoint(&self, voters: BTreeSet<VoterId>) -> Result<(), Deposed> {
         assert!(may_be_seated(voters.len()), "only an even number of voters is ever seated");
-        self.change(ChangeMembers::ReplaceAllVoters(voters)).await
+        let mut now = Membership::clone(&self.raft().metrics().borrow_watched().membership_config);
+        let sets = now.get_joint_config();
+        if !sets.contains(&voters) {
+            let joint = sets.last().into_iter().chain([&voters]).cloned().collect();
+            let Some(next) = self.seat(&now, joint).await? else { return Ok(()) };
+            now = next;
+        }
+        self.seat(&now, vec![voters]).await.map(drop)
+    }
+
+    /// Commits these sets of voters in place of `now`'s, and keeps its learners. `None` if Raft turns that away.
+    async fn seat(
+        &self,
+        now: &Membership,
+        sets: Vec<BTreeSet<VoterId>>,
+    ) -> Result<Option<Membership>, Deposed> {
+        let leaving: BTreeSet<_> =
+            now.voter_ids().filter(|id| !sets.iter().any(|set| set.contains(id))).collect();
+        let nodes = now.nodes().filter(|(id, _)| !leaving.contains(id)).map(|(&id, node)| (id, node.clone()));
+        let Ok(next) = openraft::Membership::new(sets, BTreeMap::from_iter(nodes)) else {
+            tracing::debug!("the members were not changed, because a new voter is no longer a learner");
+            return Ok(None);
+        };
+        let is_unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *now.log_id() };
+        let write = self.raft().append_membership(next.clone(), EntryPayload::Blank, [is_unchanged]);
+        Ok(self.await_change(write).await?.map(|written| Membership::new(Some(written.log_id), next)))
     }
 
     /// The other voter that is best placed to take over, if any has just answered.
@@ -106,16 +135,20 @@ impl Tenure {
         drop(self.raft().trigger().transfer_leader(successor).await);
     }
 
-    /// Raft may turn a change away, as when another is under way. The caller sees that in the members.
     async fn change(&self, change: ChangeMembers<VoterId, Voter>) -> Result<(), Deposed> {
+        self.await_change(self.raft().change_membership(change, false)).await.map(drop)
+    }
+
+    /// Raft may turn a change away, as when another is under way. The caller sees that in the members.
+    async fn await_change<T>(
+        &self,
+        change: impl Future<Output = Result<T, impl Display>>,
+    ) -> Result<Option<T>, Deposed> {
         tokio::select! {
             biased;
             () = self.ended() => Err(Deposed),
-            outcome = self.raft().change_membership(change, false) => {
-                if let Err(error) = outcome {
-                    tracing::debug!(%error, "the members were not changed");
-                }
-                Ok(())
+            outcome = change => {
+                Ok(outcome.inspect_err(|error| tracing::debug!(%error, "the members were not changed")).ok())
             }
         }
     }

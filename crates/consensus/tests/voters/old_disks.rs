@@ -1,9 +1,11 @@
 //! Two old disks at once, and the wait that they make necessary.
 
+use std::collections::BTreeSet;
+
 use simhost::{Node, World};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, scenario};
+use crate::cluster::{Cluster, append, scenario};
 use crate::{numbers, seconds};
 
 /// A bare majority commits ten entries. Two of it forget them, and the rest of it is down, so the two and the voters
@@ -88,5 +90,29 @@ fn voters_that_restart_one_by_one_need_no_more_than_a_majority() {
             timeout(seconds(10), cluster.append_all(0..10)).await.expect("the other two have caught up");
             sleep(seconds(1)).await;
         }
+    });
+}
+
+/// Four of six voters are a majority of those six, but not of the eight from which they are chosen.
+#[test]
+fn fewer_voters_commit_nothing_until_a_majority_of_their_predecessors_knows_of_the_change() {
+    scenario(8, async |cluster| {
+        let mut six = BTreeSet::new();
+        for process in &cluster.processes[..6] {
+            six.insert(process.replica.enlist().await);
+        }
+        let (_, tenure) = cluster.leader().await;
+        let image = cluster.machines[3].snapshot();
+        cluster.partition(&[4, 5, 6, 7], World::cut);
+        drop(timeout(seconds(1), tenure.appoint(six)).await);
+        let is_acknowledged = matches!(timeout(seconds(1), append(&tenure, 0)).await, Ok(Ok(_)));
+
+        // One old disk and the four that missed the change are a majority of the eight.
+        cluster.machines[..3].iter().for_each(Node::power_off);
+        cluster.machines[3].restore(image);
+        cluster.partition(&[3], World::mend);
+        cluster.restart(3).await;
+        let list = timeout(seconds(60), cluster.list()).await;
+        assert!(!is_acknowledged || list != Ok(Vec::new()), "an acknowledged entry is gone");
     });
 }
