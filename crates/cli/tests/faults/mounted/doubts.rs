@@ -6,13 +6,22 @@ use std::io::{Seek, SeekFrom};
 use std::ops::Range;
 use std::sync::Barrier;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use checker::Outcome;
+use client::{Client, Servers};
 use harness::{Node, Plan};
+use host::Host;
+use protocol::cluster::{FetchGroups, ListGroups};
+use protocol::store::{Measure, Refusal};
+use protocol::{FileId, Group, Header};
 use rustix::event::{PollFd, PollFlags, poll};
 use serde_json::Value;
 use soak::Trial;
+use tokio::runtime::Runtime;
+use transport::ClusterKey;
 
 use crate::scene::*;
 
@@ -25,14 +34,80 @@ fn save_disk(trial: &Trial, node: Node) -> Result<()> {
     Ok(())
 }
 
-/// Lets the writes that k members have staged become records on k members. `absent` wakes and `forgetful` freezes, so
-/// that one has only staged them.
-fn pass_the_first_round(trial: &Trial, forgetful: Node, absent: Node) -> Result<()> {
-    let calls = || trial.history().map_or(0, |history| history.events().len());
-    trial.cluster.pause(forgetful)?;
-    let before = calls();
-    trial.cluster.resume(absent);
-    harness::wait_until("a write to a group that has only one frozen member", || Ok(calls() > before))?;
+/// Asks servers for their unmarked records of the interrupted file, in the groups that have every troubled server.
+struct Observer {
+    runtime: Runtime,
+    servers: Servers,
+    file: FileId,
+    groups: Vec<Group>,
+    troubled: [String; 3],
+}
+
+impl Observer {
+    fn new(trial: &Trial, troubled: [Node; 3]) -> Result<Self> {
+        let (runtime, troubled) = (Runtime::new()?, troubled.map(|node| trial.cluster.address(node)));
+        let key =
+            ClusterKey::from_hex(&fs::read_to_string(trial.cluster.key_file())?).context("a bad key")?;
+        let (servers, file, mut groups) = runtime.block_on(async {
+            let client =
+                Client::connect(&Host::real(), &trial.cluster.meta_addresses(), key, Default::default())
+                    .await?;
+            let file = client.resolve("/load/interrupted").await?;
+            let groups = client.meta().call(FetchGroups(client.meta().call(ListGroups).await?.ids)).await?;
+            let servers = client.servers().clone();
+            client.shutdown().await;
+            anyhow::Ok((servers, file, groups))
+        })?;
+        groups.retain(|group| troubled.iter().all(|address| group.server_at(address).is_some()));
+        Ok(Self { runtime, servers, file, groups, troubled })
+    }
+
+    /// The most untroubled members that hold any one record. Each of these groups has three.
+    fn most_holders(&mut self) -> usize {
+        let mut held = Vec::new();
+        for group in &mut self.groups {
+            for member in group.members.clone().iter().filter(|it| !self.troubled.contains(&it.address)) {
+                held.extend(self.runtime.block_on(unmarked(
+                    &self.servers,
+                    group,
+                    &member.address,
+                    self.file,
+                )));
+            }
+        }
+        held.iter().map(|header| held.iter().filter(|&other| other == header).count()).max().unwrap_or(0)
+    }
+}
+
+/// The unmarked records that a member has beyond the file's end. It follows the group into later epochs.
+async fn unmarked(servers: &Servers, group: &mut Group, address: &str, file: FileId) -> Vec<Header> {
+    loop {
+        let measure = Measure { file, groups: vec![group.at()] };
+        let reply = servers.ask_at(group, address, measure, Bytes::new()).await;
+        match reply.map(|(mut extents, _)| extents.remove(0)) {
+            Ok(Ok(extent)) => return extent.beyond.into_iter().map(|record| record.header).collect(),
+            Ok(Err(Refusal::Ahead(later))) => *group = *later,
+            _ => return Vec::new(),
+        }
+    }
+}
+
+/// Lets a write be staged on k + 1 members, and held by only k. The two servers take turns to run until both have staged
+/// one, which its record shows. The one that is frozen by then stays so, and the write cannot complete.
+fn pass_the_first_round(trial: &Trial, observer: &mut Observer, forgetful: Node, absent: Node) -> Result<()> {
+    const TURN: Duration = Duration::from_secs(3);
+    let (mut running, mut frozen, mut turn_ends) = (forgetful, absent, Instant::now());
+    harness::wait_until("a record on the k - 1 members that keep their disks", || {
+        if Instant::now() >= turn_ends {
+            trial.cluster.pause(running)?;
+            if observer.most_holders() == 0 {
+                (running, frozen) = (frozen, running);
+            }
+            trial.cluster.resume(running);
+            turn_ends = Instant::now() + TURN;
+        }
+        Ok(observer.most_holders() == 3)
+    })?;
     await_stalled(trial)
 }
 
@@ -60,6 +135,7 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
     let (base, gate) = (first.bytes(), Barrier::new(job.ranks() + 1));
     let await_pause = || (0..2).for_each(|_| _ = gate.wait());
     let (absent, forgetful, has_old_disk) = (voters[0], others[0], code != "1+2");
+    let mut observer = Observer::new(&trial, [absent, forgetful, others[1]])?;
     let frozen = if has_old_disk { vec![absent, others[1]] } else { others };
     if has_old_disk {
         // Its truncates would move the header logs on. The peers would then see that a disk has gone back.
@@ -75,14 +151,15 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
             paused?;
             let mut stalled = saved.and_then(|()| await_stalled(trial));
             if has_old_disk {
-                stalled = stalled.and_then(|()| pass_the_first_round(trial, forgetful, absent));
+                stalled =
+                    stalled.and_then(|()| pass_the_first_round(trial, &mut observer, forgetful, absent));
             }
             trial.cluster.kill_all(trial.cluster.plan().nodes())?;
             stalled
         })?;
         trial.kill_load()
     })?;
-    drop((first, job, held));
+    drop((first, job, held, observer));
     if has_old_disk {
         trial.restore_disk(forgetful)?;
     }
