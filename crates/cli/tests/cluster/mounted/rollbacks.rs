@@ -194,6 +194,7 @@ fn dead_write_outlives(cluster: &Cluster, mount: &OddMount, truncate: fn(&File),
     const MOMENT: Duration = Duration::from_millis(100);
     let name = format!("file-{attempt}");
     let (file, mut other) = (open(&mount.join(&name)), open(&on_both(cluster, &name)[0]));
+    let bystander = open(&mount.join("bystander"));
     other.write_all(b"a").unwrap();
     freeze(cluster);
     let writer = Command::new("dd").args(["if=/dev/zero", "bs=4000000"]).stdout(other).spawn().unwrap();
@@ -204,10 +205,13 @@ fn dead_write_outlives(cluster: &Cluster, mount: &OddMount, truncate: fn(&File),
     thaw(cluster);
     thread::sleep(MOMENT);
     freeze(cluster);
-    cluster.resume(Node::Mount(0));
-    thread::sleep(MOMENT);
-    assert!(can_be_killed_in(libc::SYS_write, writer));
     thread::scope(|scope| {
+        // A server that wakes turns first to the connection that spoke first, which will also carry the truncate's measure.
+        scope.spawn(|| bystander.metadata().unwrap());
+        thread::sleep(MOMENT);
+        cluster.resume(Node::Mount(0));
+        thread::sleep(MOMENT);
+        assert!(can_be_killed_in(libc::SYS_write, writer));
         scope.spawn(|| truncate(&file));
         thread::sleep(MOMENT);
         thaw(cluster);
