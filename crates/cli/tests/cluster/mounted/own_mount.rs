@@ -63,9 +63,11 @@ fn as_root_a_users_own_mount_loses_no_bytes_to_a_rollback_an_append_or_a_buffer(
         // A `stat` elsewhere does not see into a buffer.
         assert_eq!(fs::metadata(&there).unwrap().len(), 2);
 
+        // A later open would give the kernel a fresh size.
+        let mut appender = File::options().append(true).open(&here).unwrap();
         open(&there).write_all_at(b"BB", 2).unwrap();
         syscalls::write_asynchronously_from_nowhere(&file, 1000).unwrap();
-        File::options().append(true).open(&here).unwrap().write_all(b"c").unwrap();
+        appender.write_all(b"c").unwrap();
         assert_eq!(fs::read(&there).unwrap(), b"aaBBc");
 
         open(&there).write_all_at(b"DD", 5).unwrap();

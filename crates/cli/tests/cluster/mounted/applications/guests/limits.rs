@@ -263,6 +263,18 @@ async fn a_write_through_a_mount_waits_at_its_users_limit_and_then_succeeds() {
     assert!(user.group.epoch > epoch, "the write did not wait for the pile to be settled");
 }
 
+/// Whether `status` comes to say that a server has held the attacker back.
+async fn is_named_at_a_limit(site: &Site) -> bool {
+    let is_named = |user: &Value| user["uid"] == ATTACKER && !user["hit"].is_null();
+    for _ in 0..40 {
+        if site.cluster.status().unwrap()["users"].as_array().unwrap().iter().any(is_named) {
+            return true;
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+    false
+}
+
 /// A pile is settled within seconds. So once the attacker has met the limit, two servers are stopped, which holds writes
 /// back in the same way: a size still gets its answers.
 #[tokio::test]
@@ -292,7 +304,9 @@ async fn a_user_at_a_limit_holds_up_no_other_users_rename() {
         attacker.refresh().await;
         if attacker.group.epoch == epoch {
             attacker.file.write_all_at(b"held back", 100).unwrap();
-            break;
+            if is_named_at_a_limit(&site).await {
+                break;
+            }
         }
     }
 
