@@ -116,3 +116,52 @@ fn fewer_voters_commit_nothing_until_a_majority_of_their_predecessors_knows_of_t
         assert!(!is_acknowledged || list != Ok(Vec::new()), "an acknowledged entry is gone");
     });
 }
+
+/// The next leader finds the change half done, and ends it with either set or a third. It may be in none but the first.
+#[test]
+fn a_change_of_voters_that_a_lost_leader_left_half_done_can_be_finished_undone_or_redirected() {
+    for goal in [[0, 1, 2, 3], [2, 3, 4, 5], [3, 5, 6, 7]] {
+        for heir in [1, 3, 4] {
+            scenario(4, async |cluster| {
+                let mut ids = Vec::new();
+                for voter in 0..7 {
+                    ids.push(match cluster.processes.get(voter) {
+                        Some(process) => process.replica.enlist().await,
+                        None => cluster.add_learner().await,
+                    });
+                }
+                cluster.append_all(0..10).await;
+                let (image, (_, first)) = (cluster.machines[3].snapshot(), cluster.leader().await);
+                // Without these two the joint entry is not committed, so no other follows it.
+                cluster.partition(&[4, 5], World::cut);
+                drop(timeout(seconds(1) / 2, first.appoint(ids[2..6].iter().copied().collect())).await);
+                cluster.machines[0].power_off();
+                cluster.partition(&[4, 5], World::mend);
+                cluster.append_all(10..20).await;
+                cluster.restart(0).await;
+                assert!(cluster.leader().await.1.is_changing());
+                cluster.crown(heir).await;
+                ids.push(cluster.add_learner().await);
+
+                let goal_ids = BTreeSet::from(goal.map(|voter| ids[voter]));
+                loop {
+                    let (_, tenure) = cluster.leader().await;
+                    let voting = tenure.members().into_iter().filter(|it| it.votes).map(|it| it.id);
+                    if !tenure.is_changing() && voting.eq(goal_ids.iter().copied()) {
+                        break;
+                    }
+                    _ = tenure.appoint(goal_ids.clone()).await;
+                    sleep(seconds(1) / 10).await;
+                }
+                cluster.append_all(20..30).await;
+                cluster.machines.iter().for_each(Node::power_off);
+                cluster.machines[3].restore(image);
+                for voter in 0..8 {
+                    cluster.restart(voter).await;
+                }
+                assert_eq!(cluster.list().await, numbers(30));
+                assert!(goal.contains(&cluster.leader().await.0));
+            });
+        }
+    }
+}
