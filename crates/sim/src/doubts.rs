@@ -256,9 +256,10 @@ fn a_crash_while_a_spill_is_announced_holds_up_nothing_and_hides_no_later_write(
     for (code, count, reached) in [("2+2", 5, 1), ("2+2", 5, 2), ("4+2", 6, 1), ("4+2", 7, 2), ("4+2", 7, 4)]
     {
         let plan = |dice: &Dice| Plan { span: 20_000, ..plan(code, count)(dice) };
-        passes(2, plan, async |cluster, workload| {
+        passes(8, plan, async |cluster, workload| {
             let machines = [cluster.world.node("writer")];
             let mut writer = workload.worker_on(cluster, &machines[0]).await;
+            writer.stripes_widely = true;
             writer.create("a", false).await.expect("all is well");
             writer.write(0, SIZE).await.expect("all is well");
             sleep(SECOND * 30).await;

@@ -279,6 +279,8 @@ pub(crate) struct Worker {
     opened: Duration,
     /// What it is opened for. Only buffered files are ever opened just to write.
     access: Access,
+    /// Whether the files that it creates are never confined to one group.
+    pub(crate) stripes_widely: bool,
     /// Whether the descriptor that is open has been declared disjoint.
     is_disjoint: bool,
     /// Tells this open from all others.
@@ -298,6 +300,7 @@ impl Worker {
             open: None,
             opened: Duration::ZERO,
             access: Access::READ_WRITE,
+            stripes_widely: false,
             is_disjoint: false,
             descriptor: 0,
             is_mortal: false,
@@ -447,8 +450,8 @@ impl Worker {
         }
         let (plan, dice) = (&self.workload.0.plan, &self.workload.0.dice);
         let code = plan.other_codes.first().copied().filter(|_| dice.chance(0.15));
-        let striping =
-            Striping { unit: None, count: dice.pick(&[None, None, Some(1)]), code, buffered, disjoint: None };
+        let count = dice.pick(&[None, None, Some(1)]).filter(|_| !self.stripes_widely);
+        let striping = Striping { unit: None, count, code, buffered, disjoint: None };
         let options = OpenOptions { exclusive, striping, access: self.access, ..OpenOptions::default() };
         let create = self.client.create(ROOT, name.as_bytes(), Permissions::default(), options);
         let call = Call::Create { name: name.into(), exclusive };
