@@ -86,6 +86,7 @@ impl Servers {
             stripe,
             compacted: true,
         };
-        write::send_compaction(self, &roster, &header, &fragments).await
+        tracing::debug!(rare = "compaction sent", ?header);
+        write::send_harmless(self, &roster, &header, &fragments).await.map(drop)
     }
 }

@@ -311,7 +311,7 @@ impl Servers {
 type Acks = BTreeMap<Seat, Ack>;
 
 /// What a quorum has said in one round.
-struct Heard {
+pub(crate) struct Heard {
     /// The highest versions that any acknowledgement named.
     highest: Version,
     floor: Version,
@@ -324,7 +324,10 @@ struct Heard {
 }
 
 /// One round, for a record that changes no byte, and so needs no intent.
-async fn send_harmless(
+///
+/// A compaction must not be staged. The settler could then fill it in though no member holds it, and hide a record that
+/// the members have taken beneath it meanwhile.
+pub(crate) async fn send_harmless(
     servers: &Servers,
     roster: &Arc<Roster>,
     header: &Header,
@@ -332,22 +335,6 @@ async fn send_harmless(
 ) -> std::result::Result<Heard, Stop> {
     send(servers, roster, header, fragments, &HeldBack::default(), WriteMode::Unconditional, Seats::default())
         .await
-}
-
-/// Sends a compaction's record. It changes no byte either, but with one parity it is staged first. Otherwise one lost
-/// server could leave it on k - 1 members, with too few others to rule it out.
-pub(crate) async fn send_compaction(
-    servers: &Servers,
-    roster: &Arc<Roster>,
-    header: &Header,
-    fragments: &[Bytes],
-) -> std::result::Result<(), Stop> {
-    let (held_back, mut stagers) = (HeldBack::default(), Seats::default());
-    if roster.group.code.m() == 1 {
-        stagers = send(servers, roster, header, fragments, &held_back, WriteMode::Stage, stagers).await?.from;
-    }
-    tracing::debug!(rare = "compaction sent", ?header);
-    send(servers, roster, header, fragments, &held_back, WriteMode::Unconditional, stagers).await.map(drop)
 }
 
 /// One round: returns when a quorum has the record or its intent, and the stragglers may be left behind. The `stagers`
