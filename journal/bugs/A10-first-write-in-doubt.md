@@ -38,5 +38,5 @@ In a storm, the simulator's operator no longer forces a removal unless k = 1. Th
 
 Every write takes two round trips, and waits for the disks in each. A small checkpoint on 12 servers lost about 30% (594 to 409 MiB/s: the medians of four runs of a trial, a debug build on a busy machine).
 With [E6](E6-rot-in-the-last-batch.md)'s second sync, a checkpoint on 64 servers of an idle machine went from 1,468 MiB/s at `ed20ee9` to 945 at `a364f70`.
-A member that misses the first quorum is sent its fragment twice, which is up to m - 1 fragments more. No fragment is stored twice, unless the write has to go above a higher version.
+At first, a member that missed the first quorum was sent its fragment twice ([A13](A13-slowest-member-is-sent-its-fragment-twice.md)). No fragment is stored twice, unless the write has to go above a higher version.
 Two write modes have left the wire.

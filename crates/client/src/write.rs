@@ -18,7 +18,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt};
 use layout::Stripe;
 use parking_lot::Mutex;
 use protocol::guest::Receipt;
@@ -36,7 +37,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::gauge::{LEAST_COST, Proof};
-use crate::peer::{Miss, Trailing};
+use crate::peer::{Miss, Reply, Trailing};
 use crate::round::{Attempts, Calls, Event, Round, Stop};
 use crate::servers::Roster;
 use crate::stragglers::{self, Target};
@@ -226,9 +227,9 @@ impl Writer {
         loop {
             let (mut above, mut stagers, mut is_harmless) = Default::default();
             if is_staged {
-                let heard = attempt(&header, WriteMode::Stage, Seats::default(), has_returned).await?;
+                let heard = attempt(&header, WriteMode::Stage, Stagers::default(), has_returned).await?;
                 (above, stagers, is_harmless) =
-                    (to_beat(&heard), heard.from, has_returned && !heard.overwrites);
+                    (to_beat(&heard), heard.stagers, has_returned && !heard.overwrites);
             }
             if above <= header.version {
                 if is_staged {
@@ -293,7 +294,7 @@ impl Servers {
         for _ in 0..2 {
             let counter = above.counter.saturating_add(1);
             header.version = Version { epoch: header.epoch, counter, writer, ..record.version };
-            let (held_back, nobody) = (HeldBack::default(), Seats::default());
+            let (held_back, nobody) = (HeldBack::default(), Stagers::default());
             let staging = send(self, &roster, &header, &fragments, &held_back, WriteMode::Stage, nobody);
             if staging.await.is_err() {
                 break;
@@ -319,8 +320,15 @@ pub(crate) struct Heard {
     highest_counter: u64,
     /// Whether any of them knows another record or intent in the range. Only [`WriteMode::Stage`] asks that.
     overwrites: bool,
-    /// Those that have answered.
-    from: Seats,
+    stagers: Stagers,
+}
+
+/// The members to which a first round has sent their fragments.
+#[derive(Default)]
+struct Stagers {
+    answered: Seats,
+    /// The calls that were still under way at the quorum. Nearly every write has one.
+    late: BTreeMap<Seat, Shared<BoxFuture<'static, Reply<Write>>>>,
 }
 
 /// One round, for a record that changes no byte, and so needs no intent.
@@ -333,8 +341,16 @@ pub(crate) async fn send_harmless(
     header: &Header,
     fragments: &[Bytes],
 ) -> std::result::Result<Heard, Stop> {
-    send(servers, roster, header, fragments, &HeldBack::default(), WriteMode::Unconditional, Seats::default())
-        .await
+    send(
+        servers,
+        roster,
+        header,
+        fragments,
+        &HeldBack::default(),
+        WriteMode::Unconditional,
+        Stagers::default(),
+    )
+    .await
 }
 
 /// One round: returns when a quorum has the record or its intent, and the stragglers may be left behind. The `stagers`
@@ -346,21 +362,22 @@ async fn send(
     fragments: &[Bytes],
     held_back: &HeldBack,
     mode: WriteMode,
-    stagers: Seats,
+    stagers: Stagers,
 ) -> std::result::Result<Heard, Stop> {
     let (round, acks, deferred) = (Round::new(servers, roster, RETRY), Acks::new(), Deferred::default());
     let mut sending = Sending { servers, roster, header, fragments, mode, round, acks, stagers, deferred };
     sending.reach_quorum(held_back).await?;
     let acks = || sending.acks.values();
-    let heard = Heard {
+    let mut heard = Heard {
         highest: acks().map(|ack| ack.highest).max().unwrap_or_default(),
         floor: acks().map(|ack| ack.floor).max().unwrap_or_default(),
         highest_counter: acks().map(|ack| ack.highest.counter).max().unwrap_or_default(),
         overwrites: acks().any(|ack| ack.overwrites),
-        from: sending.acks.keys().copied().collect(),
+        stagers: Stagers::default(),
     };
-    if mode != WriteMode::Stage {
-        sending.leave_stragglers().await;
+    match mode {
+        WriteMode::Stage => heard.stagers = sending.into_stagers(),
+        _ => sending.leave_stragglers().await,
     }
     Ok(heard)
 }
@@ -373,7 +390,7 @@ struct Sending<'a> {
     mode: WriteMode,
     round: Round<'a, Write>,
     acks: Acks,
-    stagers: Seats,
+    stagers: Stagers,
     deferred: Deferred,
 }
 
@@ -409,7 +426,7 @@ impl Sending<'_> {
         let code = self.roster.group.code;
         for (seat, target) in stragglers::choose(self.roster) {
             // A header alone is too small to burden a slow member.
-            if self.mode_for(seat).has_bulk() {
+            if self.mode_for(seat).has_bulk() && !self.stagers.late.contains_key(&seat) {
                 self.defer(seat, target);
             }
         }
@@ -423,8 +440,10 @@ impl Sending<'_> {
                 Event::Answer(_, ack, _) if ack.is_intent && self.mode == WriteMode::Unconditional => {}
                 Event::Answer(seat, ack, _) => drop(self.acks.insert(seat, ack)),
                 Event::Told(seat) => self.offer(seat),
-                Event::Missed(seat, Miss::Refused(Refusal::Missing)) if self.stagers.contains(seat) => {
-                    self.stagers.remove(seat);
+                Event::Missed(seat, Miss::Refused(Refusal::Missing))
+                    if self.stagers.answered.contains(seat) =>
+                {
+                    self.stagers.answered.remove(seat);
                     self.offer(seat);
                 }
                 Event::Missed(seat, miss) => {
@@ -450,7 +469,7 @@ impl Sending<'_> {
     }
 
     fn mode_for(&self, seat: Seat) -> WriteMode {
-        if self.stagers.contains(seat) { WriteMode::Staged } else { self.mode }
+        if self.stagers.answered.contains(seat) { WriteMode::Staged } else { self.mode }
     }
 
     fn request(&self, seat: Seat) -> Write {
@@ -460,15 +479,47 @@ impl Sending<'_> {
 
     fn offer(&mut self, seat: Seat) {
         let (peer, mut write) = (self.roster.peer(seat), self.request(seat));
-        // An intent takes no marks, because nobody waits for a late one.
-        if write.mode != WriteMode::Stage {
-            write.marks = peer.take_marks();
+        if write.mode == WriteMode::Stage {
+            // An intent takes no marks, because nobody waits for a late one.
+            let call = peer.gauged(write, self.fragments[seat.index()].clone()).boxed().shared();
+            self.stagers.late.insert(seat, call.clone());
+            return self.round.expect(seat, call);
         }
+        if let Some(staging) = self.stagers.late.remove(&seat) {
+            return self.offer_after(seat, staging);
+        }
+        write.marks = peer.take_marks();
         match write.mode.has_bulk() {
             true => self.round.ask(seat, write, self.fragments[seat.index()].clone()),
             // Its time says nothing of how fast the server takes bytes.
             false => self.round.expect(seat, peer.call(write, Bytes::new())),
         }
+    }
+
+    /// Sends the record once the member has answered the first round, and the bytes again only if it has not kept them.
+    fn offer_after(&mut self, seat: Seat, staging: impl Future<Output = Reply<Write>> + Send + 'static) {
+        // A copy, as in `defer`.
+        let fragment = Bytes::copy_from_slice(&self.fragments[seat.index()]);
+        let (peer, write) = (self.roster.peer(seat).clone(), self.request(seat));
+        self.round.expect(seat, async move {
+            if staging.await.is_ok() {
+                let reply = peer.call(Write { mode: WriteMode::Staged, ..write.clone() }, Bytes::new()).await;
+                if !matches!(reply, Err(Miss::Refused(Refusal::Missing))) {
+                    return reply;
+                }
+            }
+            peer.gauged(write, fragment).await
+        });
+    }
+
+    /// Ends a first round. Deferred fragments that have not been sent are given up, and the other calls run on.
+    fn into_stagers(self) -> Stagers {
+        let Self { servers, round, acks, mut stagers, deferred, .. } = self;
+        stagers.answered = acks.into_keys().collect();
+        stagers.late.retain(|&seat, _| round.waiting().contains(seat) && !stagers.answered.contains(seat));
+        drop(deferred);
+        servers.abandon(round.into_stragglers());
+        stagers
     }
 
     fn defer(&mut self, seat: Seat, target: Target) {
