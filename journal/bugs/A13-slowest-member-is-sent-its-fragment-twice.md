@@ -21,3 +21,5 @@ That test, unchanged. It allows no server more than a tenth over an even share.
 ## Cost
 
 The client copies that member's fragment, and keeps the copy until the member answers.
+
+A deferred fragment that the first round has sent after all is still sent again in the second. By reading, its first copy now stays in memory until that server answers, outside the budget for trailing fragments. That has not been staged.

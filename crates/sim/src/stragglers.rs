@@ -6,6 +6,7 @@ use checker::Call;
 use client::namespace::{OpenOptions, Permissions, ROOT, Striping};
 use futures::FutureExt;
 use futures::future::join;
+use protocol::read_lease::SERVER_TERM;
 use simhost::{Dice, Latency, Node};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -96,6 +97,8 @@ fn a_write_does_not_wait_for_a_member_that_stops_between_its_rounds() {
     for (code, count) in [("1+2", 3), ("2+2", 4), ("8+2", 10), ("3+3", 6)] {
         let plan = |dice: &Dice| Plan { trailing_budget: 4 << 20, ..Plan::quiet(dice, code, count) };
         passes(2, plan, async |cluster, workload| {
+            // Three servers are made from four, and one that has just taken over a seat refuses writes for this long.
+            sleep(SERVER_TERM).await;
             let mut worker = workload.worker(cluster).await;
             worker.create("a", false).await.expect("all is well");
             let members = members_then_spares(cluster, &worker);
