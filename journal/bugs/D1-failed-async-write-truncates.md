@@ -25,7 +25,7 @@ An announcement alone was not proof either. For callers with no thread id it was
 
 So there are now two rules. A mount that can trace everyone (root's, in the outermost process namespace) needs the probe, the removal and the change from one thread in a row, and sees that the removal is not the program's own.
 
-Any other mount does the same where it can ([D42](D42-killed-write-outlives-a-truncate.md)), and otherwise goes by the size. `fuse_do_truncate` (`fs/fuse/file.c`) always names the size that the kernel keeps. At the announcement the mount waits for other nodes' buffers and has the kernel take a fresh size,
+Any other mount does the same where it can ([D42](D42-killed-write-outlives-a-truncate.md)), and otherwise goes by the size. `fuse_do_truncate` (`fs/fuse/file.c`) always names the size that the kernel keeps. At the announcement the mount waits for other nodes' buffers and for the changes that are under way, and has the kernel take a fresh size,
 by a `stat` through a hidden path of its own (`fuse/src/aliases.rs`). It then notes every size that it gives the kernel.
 
 - A truncate to any other size is a program's.

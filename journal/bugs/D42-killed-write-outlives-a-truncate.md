@@ -1,6 +1,6 @@
 # D42. A killed write outlived a truncate to the same size
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -16,14 +16,34 @@ But a write that had failed before the call must be cut off, and the mount canno
 
 Any mount now takes an announcement for proof if it knows the caller's thread, and that thread is in another call than `removexattr` or lacks `CAP_SETFCAP`. The truncate is then always carried out. That covers a user's own mount.
 
-**Still open** for callers in another process namespace, and for a root that cannot be traced. To carry the truncate out would let a rollback erase saved bytes, which is worse. To refuse it would fail programs that truncate beside a live writer.
+That left callers in another process namespace, and a root that cannot be traced. For those, the mount now waits at the announcement, before it measures, until nothing that was over
+can move the size any more (`outlast_changes` in `client/src/file.rs`). Whatever moves it later is concurrent with the call, and may count as coming after it.
 
-A fix is left to try: raise a bar before the announcement's measure, so that the size cannot move until the truncate comes. A client would need a way to lift a bar at once, because `fallocate`, `chown` and copies are announced too.
+- A killed truncate can only land under its bar, so the mount waits for the bar to end. This was a second hole, which nobody had seen.
+- A write sends its record only after k + 1 members have staged it, while its caller lived. So the mount asks each group for the file's **frontier**: the furthest reach of any cut, record or staged fragment.
+  It then waits for the size to get there. A live write does so within its own two rounds.
+- The answers count as for a lock's fence (`are_settled`): m + 1 members with no former, or all n caught up. A record of which those have no trace has too few fragments to be filled in.
+
+If the frontier is unknown, or is not reached in 2 s, the call goes on in doubt. A truncate to another size is carried out as ever. So is one to the same size if that has not moved, and its cut ends the dead write.
+Only if the size has moved too does it fail, with `EIO`. So the timer chooses between a wait and an error, and never decides an answer.
+
+Two other ways were weighed. A bar at each announcement would stop a file's writers for every `fallocate`, `chown` and copy, and have those take turns. A cut to the same size there would cut off appends that nobody had asked to cut.
+
+An announcement that fails now also withdraws a spare one, whose sizes could otherwise have been taken for this call's.
+
+One gap is left in theory. Unlike a fence, this stores no fact. So if a settler has dropped the dead record, an old disk brings a fragment of it back after the call, and a later settler that misses the other members' answers fills it in,
+it appears beyond the end. That matters only if a live writer also moved the size during the call.
 
 ## Test
 
-`as_root_an_untraced_users_truncate_…` and `known_bug_d42_…` in `cli/tests/cluster/mounted/rollbacks.rs`.
+`node/tests/service/same_size.rs` stages each order on simulated machines. `as_root_an_untraced_users_truncate_…` and `as_root_an_unseen_callers_truncate_to_the_same_size_…` in `cli/tests/cluster/mounted/rollbacks.rs` race real ones.
 
 ## Cost
 
-One look at `/proc` for each such announcement, in place of a `stat`.
+For a caller whose thread is known, one look at `/proc` for each announcement, in place of a `stat`.
+
+For the others, each truncate, `O_TRUNC` open, `chown`, `fallocate` and `copy_file_range` of an open file takes one more round to the servers, or two if the file goes beyond its first group. It also waits for a truncate that is
+under way, and for the furthest write that is making the file longer. If that write is dead, it waits 2 s, once. No writer is held up.
+
+Their `ftruncate` to the file's own size fails with `EIO` if the size moves during the call while such a write is left over, or while the frontier is unknown: at 1+2 with a server down, or while m seats of a group change hands beside one that is not caught up.
+The wire format has one more request.

@@ -5,19 +5,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use layout::Layout;
 use parking_lot::Mutex;
 use protocol::history::Stamp;
 use protocol::quorum::{Doubt, Standing, Tally, are_settled, read_quorum};
 use protocol::size::{self, Outline, Reach};
 use protocol::store::{
-    Announce, Answer, CheckSettled, Deliver, Extent, FindCut, MAX_ITEMS, Measure, Refusal, Request,
-    Settlement,
+    Announce, Answer, CheckSettled, Deliver, Extent, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure,
+    Refusal, Request, Settlement,
 };
 use protocol::wire::Call;
 use protocol::{At, Cut, Epoch, Fact, FileId, Former, Generation, Group, GroupId, Seat};
@@ -208,6 +210,43 @@ impl Question for PastBars {
     }
 }
 
+/// How far a file can still grow with no help from a caller that lives.
+///
+/// A record is sent only once k + 1 members have staged it, and takes effect only while k seats keep a fragment. So none
+/// can if members that would settle it have no trace of it: see [`are_settled`].
+struct HowFar {
+    file: FileId,
+    /// `None` once a group has left that unknown.
+    reach: Mutex<Option<Reach>>,
+    spilled: AtomicBool,
+    /// Whether to wait for members that may be silent, rather than leave it unknown.
+    is_patient: AtomicBool,
+}
+
+impl Question for HowFar {
+    type Call = FindFrontier;
+    type Answer = Frontier;
+
+    fn call(&self, items: &[(usize, At)]) -> FindFrontier {
+        FindFrontier { file: self.file, groups: items.iter().map(|(_, at)| *at).collect() }
+    }
+
+    fn judge(&self, group: &Group, answers: &[(Seat, &Frontier)]) -> Result<(), Doubt> {
+        let heard = Vec::from_iter(answers.iter().map(|(seat, answer)| (*seat, answer.standing)));
+        let is_sure = are_settled(group, &heard);
+        let tally: Tally = heard.iter().map(|(_, standing)| *standing).collect();
+        if !tally.serves_read(group.code) || !is_sure && self.is_patient.load(SeqCst) {
+            return Err(Doubt::TooFew);
+        }
+        self.spilled.fetch_or(answers.iter().any(|(_, answer)| answer.spilled), SeqCst);
+        let mut reach = self.reach.lock();
+        *reach = reach
+            .filter(|_| is_sure)
+            .and_then(|reach| answers.iter().try_fold(reach, |most, (_, it)| Some(most.max(it.reach?))));
+        Ok(())
+    }
+}
+
 struct AreSettled<'a> {
     items: &'a [(GroupId, FileId, Epoch)],
     frees_staged: bool,
@@ -306,6 +345,24 @@ impl Servers {
         let asking = self.canvass(&question, &groups);
         crate::deadline::timeout_awake(deadline, asking).await.map_err(|_| Error::Unavailable)??;
         Ok(question.1.into_inner())
+    }
+
+    /// No write whose caller had gone before this call takes the file beyond the result. `None` if that cannot be told.
+    pub(crate) async fn frontier(&self, file: FileId, layout: &Layout) -> Result<Option<Reach>, Error> {
+        let (reach, (spilled, is_patient)) = (Mutex::new(Some(Reach::default())), Default::default());
+        let question = HowFar { file, reach, spilled, is_patient };
+        for groups in [&[layout.first_group()][..], &layout.groups] {
+            let rosters = groups.iter().map(|&group| self.roster(group)).collect::<Result<Vec<_>, _>>()?;
+            question.is_patient.store(true, SeqCst);
+            let open =
+                Vec::from_iter(self.sweep(&question, &rosters).await.into_iter().map(|item| groups[item]));
+            question.is_patient.store(false, SeqCst);
+            self.canvass(&question, &open).await?;
+            if !question.spilled.load(SeqCst) {
+                break;
+            }
+        }
+        Ok(question.reach.into_inner())
     }
 
     /// What these groups together know of a file's size.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::{BoxFuture, pending};
@@ -16,6 +17,7 @@ use protocol::size::{Outline, Reach};
 use protocol::users::ROOT;
 use protocol::{Fact, FileId, Generation, Sabotage, Timestamp, Version, WriterId, sabotaged};
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use crate::peer::READER;
 use crate::read::{self, Coverage, ReadOptions};
@@ -28,6 +30,9 @@ use crate::{Error, LayoutCheck, Result, Servers, Turn, WriteOrder};
 
 /// How many chunks of one large call are under way at a time.
 const PIPELINE: usize = 8;
+
+/// How long [`File::outlast_changes`] waits for a write that may never land.
+const LANDING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Gives an empty buffer with room for so many bytes.
 type Allocate<'a> = &'a dyn Fn(usize) -> BytesMut;
@@ -81,6 +86,8 @@ struct Shared {
     has_small_records: AtomicBool,
     /// The latest size seen. Within its generation the file never gets shorter.
     reach: Mutex<Reach>,
+    /// The reach of the last write that was waited for in vain. Its staged fragments can stay for long.
+    unreached: Mutex<Option<Reach>>,
     /// For each route, so that a read never waits for a proxy.
     surveys: [Surveys; 2],
     read_ahead: Arc<ReadAhead>,
@@ -113,6 +120,7 @@ impl File {
             spill_seen: AtomicBool::new(false),
             has_small_records: AtomicBool::new(false),
             reach: Mutex::default(),
+            unreached: Mutex::default(),
             surveys: Default::default(),
             read_ahead: Arc::default(),
         };
@@ -304,6 +312,25 @@ impl File {
             Ok(outline.reach)
         };
         servers.in_time(catch_up.boxed()).await
+    }
+
+    /// Waits for the changes that are under way, and could alter the size. If it returns true, the file has no bytes to
+    /// gain or lose beyond its end from any change that had failed, or whose caller had died, before this call.
+    pub(crate) async fn outlast_changes(&self) -> Result<bool> {
+        let Shared { servers, id, layout, unreached, .. } = &*self.shared;
+        let finding = servers.in_time(READER.scope(self.user, servers.frontier(*id, layout)).boxed());
+        let (frontier, mut reach) = futures::try_join!(finding, self.reach_past_bars().boxed())?;
+        let Some(frontier) = frontier else { return Ok(false) };
+        let (began, mut attempts) = (Instant::now(), Attempts::default());
+        while reach < frontier {
+            if began.elapsed() > LANDING_TIMEOUT || *unreached.lock() == Some(frontier) {
+                *unreached.lock() = Some(frontier);
+                return Ok(false);
+            }
+            attempts.pause().await;
+            reach = self.survey(Route::Direct).await?.reach;
+        }
+        Ok(true)
     }
 
     /// There is nothing to flush: every write that has returned is on disk.

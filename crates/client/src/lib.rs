@@ -38,7 +38,7 @@ pub use file::{File, Measure};
 pub use layout_check::LayoutCheck;
 pub use liveness::Liveness;
 pub use meta_link::{GiveUpError, Inspection, MetaError, MetaLink, Outage, VoterState};
-pub use names::{Client, Created, Publication, Stripes};
+pub use names::{Client, Created, Movers, Publication, Stripes};
 pub use peer::Miss;
 pub use per_user::PerUser;
 pub use principals::Principals;

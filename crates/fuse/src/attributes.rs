@@ -76,11 +76,11 @@ impl Volume {
         };
         let _in_use = self.begin_use(file_of(node), wanted.size.map(|_| Use::Write)).await?;
         let _resizing = wanted.size.map(|_| self.resizes.serve(node));
-        let changed = match truncated {
-            Some(file) if origin == Origin::Either => {
-                file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted)).await
+        let changed = match (truncated, origin) {
+            (Some(file), Origin::Either(movers)) => {
+                file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted), movers).await
             }
-            Some(file) if file.allows(Right::Write) => {
+            (Some(file), _) if file.allows(Right::Write) => {
                 file.handle.set_attributes_as(caller.credentials(), changes(wanted)).await
             }
             _ => self.changer_for(caller).await.set_attributes(file_of(node), changes(wanted)).await,

@@ -15,15 +15,17 @@
 //! Otherwise an announcement may be left over from a caller that was killed, or from a `removexattr`. But a
 //! rollback names the size that the kernel keeps. So at the announcement the mount has the kernel take a fresh size, and
 //! it notes every size that it gives the kernel from then on. A truncate to any other size is a program's. A truncate to
-//! one of those changes nothing. That is right for a program's too, because the file had that size during its call, unless
-//! a write that had failed before has landed since (D42). A mount that cannot trace everyone has the kernel send an `O_TRUNC`
-//! open's truncate apart, for otherwise the kernel would set its size unasked.
+//! one of those changes nothing. That is right for a program's too, because the file had that size during its call.
+//! Whatever has moved the size since then counts as later, so it must not be a change that was over before the call. The mount
+//! therefore waits for the changes that are under way before it measures. A mount that cannot trace everyone has the kernel
+//! send an `O_TRUNC` open's truncate apart, for otherwise the kernel would set its size unasked.
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
+use client::Movers;
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 
@@ -55,6 +57,7 @@ pub(crate) struct Raise {
 
 pub(crate) struct Announced {
     began: Instant,
+    movers: Movers,
     /// Whether the kernel is known to keep one of these sizes.
     is_ready: bool,
     /// The sizes that the file has had since.
@@ -68,14 +71,14 @@ pub(crate) struct Announced {
 pub(crate) enum Origin {
     Program,
     /// It may be a rollback, so it must not change the size.
-    Either,
+    Either(Movers),
 }
 
 impl Announced {
     fn origin_of(&self, size: u64) -> Option<Origin> {
         match self.measured.contains(&size) {
             _ if !self.is_ready => None,
-            true => Some(Origin::Either),
+            true => Some(Origin::Either(self.movers)),
             false => (!self.others.contains(&size)).then_some(Origin::Program),
         }
     }
@@ -111,11 +114,11 @@ impl Announcements {
         raise
     }
 
-    fn begin(&self, node: INodeNo) {
+    fn begin(&self, node: INodeNo, movers: Movers) {
         let (measured, others) = Default::default();
         self.nodes
             .lock()
-            .insert(node, Announced { began: Instant::now(), is_ready: false, measured, others });
+            .insert(node, Announced { began: Instant::now(), movers, is_ready: false, measured, others });
     }
 
     /// For just before the kernel takes a fresh size. Only the raises that are still on their way can outlast that.
@@ -182,9 +185,11 @@ impl Volume {
     }
 
     async fn announce_by_size(&self, caller: &Caller, node: INodeNo) -> Result<()> {
-        // A write that has returned must not be taken for one that came after the truncate.
-        self.client.await_others_buffers(file_of(node)).await?;
-        self.announcements.begin(node);
+        // If this fails, a spare announcement must not stand in for it: its sizes are from before the call.
+        self.announcements.withdraw(node);
+        // A change that is over must not be taken for one that came after the truncate.
+        let movers = self.client.outlast_changes(file_of(node)).await?;
+        self.announcements.begin(node, movers);
         let refresh = async {
             self.raises.outlast(node).await;
             self.announcements.review_raises(node);

@@ -13,7 +13,7 @@ use crate::guest::Receipt;
 use crate::history::Stamp;
 use crate::quorum::Standing;
 use crate::read_lease::HolderId;
-use crate::size::Outline;
+use crate::size::{Outline, Reach};
 use crate::users::Limit;
 use crate::{
     At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId, Sighting,
@@ -45,11 +45,12 @@ crate::calls! {
         FindCut => Vec<Answer<Option<Cut>>>,
         ReadClock => Clock,
         HandOver => bool,
+        FindFrontier => Vec<Answer<Frontier>>,
     }
 }
 
-/// The most groups in a [`Measure`], which is more than any server is in, or in a [`Survey`]; and the most items in
-/// an [`Announce`], a [`CheckSettled`], a [`Deliver`] or a [`FindCut`].
+/// The most groups in a [`Measure`], which is more than any server is in, a [`Survey`] or a [`FindFrontier`]; and the most
+/// items in an [`Announce`], a [`CheckSettled`], a [`Deliver`] or a [`FindCut`].
 pub const MAX_ITEMS: usize = 4096;
 
 /// A [`Request`], or a guest's visit, as it travels.
@@ -324,6 +325,26 @@ pub struct Extent {
     pub beyond: Vec<Sighting>,
     /// Whether a [`Fact::Bar`] stands, so that a truncate may be about to change the size.
     pub is_barred: bool,
+}
+
+/// Asks how far a file could reach in each of several groups, if every write that is under way took effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindFrontier {
+    /// The file.
+    pub file: FileId,
+    /// The groups, in the order of the answers.
+    pub groups: Vec<At>,
+}
+
+/// One member's answer to a [`FindFrontier`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frontier {
+    /// The member's standing.
+    pub standing: Standing,
+    /// The highest reach of any cut, record or staged fragment. `None` if it has too many to look through.
+    pub reach: Option<Reach>,
+    /// Whether the file may have records beyond its first group.
+    pub spilled: bool,
 }
 
 /// Stores facts. Each is acknowledged as a write would be.

@@ -11,9 +11,9 @@ use protocol::guest::{Need, Receipt, Visit};
 use protocol::history::Stamp;
 use protocol::quorum::Standing;
 use protocol::store::{
-    Ack, Announce, Answer, CheckSettled, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, Found,
-    HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll, Polled, Priority, Refusal, Release,
-    Request, Settlement, Write, WriteMode,
+    Ack, Announce, Answer, CheckSettled, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut,
+    FindFrontier, Found, Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Poll,
+    Polled, Priority, Refusal, Release, Request, Settlement, Write, WriteMode,
 };
 use protocol::users::Limit;
 use protocol::{At, Cut, Fact, FileId, Header, Mark, Sabotage, sabotaged, wire};
@@ -110,6 +110,7 @@ fn within_limits(request: Request) -> Answer<Request> {
         Request::CheckSettled(call) => call.items.len(),
         Request::Deliver(call) => call.facts.0.len(),
         Request::FindCut(call) => call.groups.len(),
+        Request::FindFrontier(call) => call.groups.len(),
         _ => 0,
     };
     if items <= MAX_ITEMS { Ok(request) } else { Err(Refusal::Invalid("too many items".into())) }
@@ -198,6 +199,7 @@ impl Server {
                 async move { reply_with_bulk(self.hand_over(&caller, &share, call).await) }.boxed()
             }
             Request::Measure(call) => async move { reply(Ok(self.measure(&share, call).await)) }.boxed(),
+            Request::FindFrontier(call) => async move { reply(Ok(self.find_frontier(call).await)) }.boxed(),
             Request::Survey(call) => {
                 async move { reply(self.proxy.survey(call).await.map_err(|_| Refusal::NotReady)) }.boxed()
             }
@@ -451,6 +453,13 @@ impl Server {
             book.extent(file, member.word(), &left_out, room)
         })?;
         Ok(seen.resting_on(self.arrivals.lock().supplied()))
+    }
+
+    async fn find_frontier(&self, FindFrontier { file, groups }: FindFrontier) -> Vec<Answer<Frontier>> {
+        let mut room = SizeBudget::new(self.config.tuning.pile_limit);
+        let find =
+            |at| self.on_file(at, file, |member, book| book.frontier(file, member.word(), &mut room).map(Ok));
+        join_all(groups.into_iter().map(find).map(|seen| self.answer(seen))).await
     }
 
     async fn announce(&self, Announce(facts): Announce, stamp: Option<Stamp>) -> Vec<Answer<Standing>> {

@@ -26,6 +26,7 @@ use transport::{ClusterKey, Credential};
 pub use attributes::Stripes;
 pub use open::Created;
 pub use publishing::Publication;
+pub use truncate::Movers;
 
 use crate::session::Session;
 use crate::{Liveness, MetaLink, Options, Principals, Result, Servers};

@@ -178,7 +178,7 @@ impl Client {
     }
 
     /// Waits for the writes that other clients have buffered, if the file is open here.
-    pub async fn await_others_buffers(&self, id: FileId) -> Result<()> {
+    pub(super) async fn await_others_buffers(&self, id: FileId) -> Result<()> {
         let Some(reader) = Handle::reopen(self, id) else { return Ok(()) };
         reader.declare_access(Access::READ).await
     }

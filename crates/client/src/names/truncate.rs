@@ -23,7 +23,28 @@ pub(super) struct Truncate {
     pub open_for_writing: bool,
 }
 
+/// What may still move a file's size, as [`Client::outlast_changes`] has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Movers {
+    /// Only calls that were still going on then, or began later.
+    Live,
+    /// Perhaps also a write that was over by then.
+    Any,
+}
+
 impl Client {
+    /// Prepares for [`crate::Handle::set_attributes_at_same_size`]. It waits for what other clients have buffered, and for
+    /// the changes to an open file's size that are under way. It changes no byte.
+    pub async fn outlast_changes(&self, id: FileId) -> Result<Movers> {
+        self.await_others_buffers(id).await?;
+        let file = self.session().file(id).ok_or(Refusal::NotFound)?;
+        Ok(if file.for_user(self.credentials().uid).outlast_changes().await? {
+            Movers::Live
+        } else {
+            Movers::Any
+        })
+    }
+
     /// Sends a request that truncates, under a bar, until it is applied or refused for good.
     ///
     /// If other clients have permits to buffer the file, this takes a hold that ends them. The caller keeps that hold

@@ -14,7 +14,7 @@ use transport::Credential;
 use super::{Buffer, Change, Descriptor, Granted, OpenFile, Reservation, Sample, Session, State};
 use crate::file::Guard;
 use crate::names::Through;
-use crate::{Client, File, Principals, Result};
+use crate::{Client, File, Movers, Principals, Result};
 
 /// One descriptor on a regular file. Its reads, writes and sizes go through the file's write buffer, and for the rest
 /// it dereferences to the [`File`].
@@ -75,11 +75,15 @@ impl Handle {
     }
 
     /// The same for a truncate that must not change the size. All that it does is to end writes that have failed.
-    /// If the file has another size, it does not even that, and only the other changes are made.
+    ///
+    /// The file must have had that size since `movers` was found. If it has another now, the truncate counts as made
+    /// back then, and only the other changes are made. But that would put it before a write which may have been over
+    /// when it began, so with [`Movers::Any`] it fails with [`crate::Error::Overtaken`] instead.
     pub async fn set_attributes_at_same_size(
         &self,
         user: Credentials,
         changes: Changes,
+        movers: Movers,
     ) -> Result<Attributes> {
         // A bar that is not used holds up writers until it is lifted.
         if Some(self.measure().await?.size) == changes.size {
@@ -87,6 +91,13 @@ impl Handle {
                 Err(crate::Error::Overtaken) => {}
                 outcome => return outcome,
             }
+        }
+        if movers == Movers::Any {
+            tracing::warn!(
+                file = %self.id(),
+                "refused a truncate, because a failed write may have changed the file's size during the call; repeat it"
+            );
+            return Err(crate::Error::Overtaken);
         }
         self.set_attributes_as(user, Changes { size: None, ..changes }).await
     }

@@ -23,6 +23,7 @@ mod permits;
 mod rebuilds;
 mod restored_truncates;
 mod restores;
+mod same_size;
 mod site;
 mod truncates;
 mod voters;

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use layout::{Chunk, Code};
 use protocol::cluster::GraveCursor;
 use protocol::history::{Stamp, Testament};
-use protocol::size::Outline;
+use protocol::size::{Outline, Reach};
 use protocol::store::{Cursor, News};
 use protocol::{
     Cut, Epoch, FileId, Generation, Group, GroupId, Header, Seat, Seats, Unwritten, Version, WriterId,
@@ -256,6 +256,12 @@ pub(super) struct Unmarked {
     pub(super) user: u32,
     /// Where it ends in its chunk.
     pub(super) end: u32,
+}
+
+impl Unmarked {
+    pub(super) fn reach(&self, key: &RecordKey) -> Reach {
+        Reach { generation: key.version.generation, end: key.chunk.1.saturating_add(self.end.into()) }
+    }
 }
 
 /// A fragment that is kept aside, and the record that it is of.

@@ -7,13 +7,13 @@ use std::ops::Range;
 use layout::MAX_CHUNK;
 use protocol::quorum::Standing;
 use protocol::size::Reach;
-use protocol::store::{Answer, Chunks, Extent, Found, Lookup, Refusal};
+use protocol::store::{Answer, Chunks, Extent, Found, Frontier, Lookup, Refusal};
 use protocol::{Fact, FileId, Header, Holding, Ranges, Seats, Sighting};
 use vault::Blob;
 
 use super::records::Scan;
 use super::schema::{
-    CHUNKS, ChunkKey, Lack, Object, RECORDS, RecordKey, Summary, UNMARKED, UNRECLAIMED, object_key,
+    CHUNKS, ChunkKey, Lack, Object, RECORDS, RecordKey, STAGED, Summary, UNMARKED, UNRECLAIMED, object_key,
 };
 use super::{Book, Entry, Result};
 
@@ -115,11 +115,7 @@ impl Book<'_, '_> {
             let (key, unmarked) = row?;
             let Some(rows) = room.rows.checked_sub(1) else { return Ok(Err(Refusal::NotReady)) };
             room.rows = rows;
-            let reach = Reach {
-                generation: key.version.generation,
-                end: key.chunk.1.saturating_add(unmarked.end.into()),
-            };
-            if reach > outline.reach && !left_out.contains(&key) {
+            if unmarked.reach(&key) > outline.reach && !left_out.contains(&key) {
                 beyond.push(key);
             }
         }
@@ -128,6 +124,27 @@ impl Book<'_, '_> {
         let entries = beyond.iter().filter_map(|key| self.tables.get(RECORDS, key).transpose());
         let beyond = entries.map(|entry| Ok(self.sighting(&entry?))).collect::<Result<_>>()?;
         Ok(Ok(Extent { standing, outline, beyond, is_barred }))
+    }
+
+    /// How far a file would reach if all that is unmarked or staged took effect. Those rows are taken from `room`.
+    pub(crate) fn frontier(
+        &self,
+        file: FileId,
+        standing: Standing,
+        room: &mut SizeBudget,
+    ) -> Result<Frontier> {
+        let (outline, keys) =
+            (self.object(file)?.outline, || RecordKey::of_files(self.tenure, file.0..=file.0));
+        let unmarked = self.tables.range(UNMARKED, keys()).map(|row| row.map(|(key, it)| it.reach(&key)));
+        let staged = self.tables.range(STAGED, keys()).map(|row| row.map(|(_, it)| Reach::from(&it.header)));
+        let mut reach = outline.reach;
+        for other in unmarked.chain(staged) {
+            let Some(rows) = room.rows.checked_sub(1) else {
+                return Ok(Frontier { standing, reach: None, spilled: outline.spilled });
+            };
+            (room.rows, reach) = (rows, reach.max(other?));
+        }
+        Ok(Frontier { standing, reach: Some(reach), spilled: outline.spilled })
     }
 
     /// How far its marks and cuts show a file to reach.

@@ -1,0 +1,178 @@
+//! A truncate that may be the kernel's own must not change the size. It still comes after every change that was over.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use client::namespace::Changes;
+use client::{Client, Error, Handle, Movers};
+use futures::future::join;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::late_truncates::{OLD, Scene};
+use crate::site::{Site, scenario, seconds};
+
+const SERVERS: [&str; 5] = ["s0", "s1", "s2", "s3", "s4"];
+const END: u64 = OLD.len() as u64;
+
+/// Stands for a mount that cannot see who truncates.
+struct Blind {
+    client: Client,
+    file: Handle,
+}
+
+impl Blind {
+    async fn open(site: &mut Site, scene: &Scene) -> Self {
+        let client = site.client("blind").await;
+        Self { file: client.open(scene.dying.id()).await.unwrap(), client }
+    }
+
+    /// What the mount does when the kernel announces a change. Returns the size that it gives the kernel.
+    async fn announce(&self) -> (Movers, u64) {
+        let movers = self.client.outlast_changes(self.file.id()).await.unwrap();
+        (movers, self.size().await)
+    }
+
+    /// What it does when the truncate comes.
+    async fn truncate(&self, size: u64, (movers, kept): (Movers, u64)) -> client::Result<()> {
+        let (user, changes) =
+            (self.client.credentials().clone(), Changes { size: Some(size), ..Changes::default() });
+        match size == kept {
+            true => self.file.set_attributes_at_same_size(user, changes, movers).await.map(drop),
+            false => self.file.set_attributes(changes).await.map(drop),
+        }
+    }
+
+    async fn size(&self) -> u64 {
+        self.file.measure().await.unwrap().size
+    }
+}
+
+/// A writer dies with its record on the way to the servers. That arrives `delay` after the result is first polled.
+async fn kill_writer(site: &Site, scene: &Scene, offset: u64, delay: Duration) -> impl Future<Output = ()> {
+    let (machine, servers) = (scene.machine.clone(), SERVERS.map(|name| site.world.node(name)));
+    // The write then needs no round to learn of a truncate, or to say that the file has spilled.
+    scene.dying.write(0, OLD).await.unwrap();
+    if offset > END {
+        scene.dying.note_spill().await.unwrap();
+    }
+    servers.iter().for_each(|server| site.world.cut(server, &machine));
+    let hold_up_record = async {
+        sleep(seconds(1) / 10).await;
+        servers.iter().for_each(|server| site.world.cut(&machine, server));
+        servers.iter().for_each(|server| site.world.mend(server, &machine));
+    };
+    assert!(
+        join(timeout(seconds(1) / 2, scene.dying.write(offset, b"DEAD")), hold_up_record).await.0.is_err()
+    );
+    async move {
+        sleep(delay).await;
+        servers.iter().for_each(|server| site.world.mend(&machine, server));
+        sleep(seconds(1)).await;
+    }
+}
+
+#[test]
+fn a_dead_write_that_lands_during_the_call_is_cut_off() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let blind = Blind::open(site, &scene).await;
+        for offset in [END, 5 << 20, 50 << 20] {
+            let landing = kill_writer(site, &scene, offset, seconds(1) / 2).await;
+            let (announced, ()) = join(blind.announce(), landing).await;
+            assert_eq!(blind.size().await, offset + 4);
+            blind.truncate(END, announced).await.unwrap();
+            assert_eq!(blind.size().await, END);
+        }
+    });
+}
+
+#[test]
+fn a_dead_write_that_lands_after_the_wait_fails_the_call() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let blind = Blind::open(site, &scene).await;
+        let landing = kill_writer(site, &scene, END, Duration::ZERO).await;
+        let announced = blind.announce().await;
+        landing.await;
+        assert!(matches!(blind.truncate(END, announced).await, Err(Error::Overtaken)));
+        blind.truncate(END, blind.announce().await).await.unwrap();
+        assert_eq!(scene.contents().await, OLD);
+    });
+}
+
+/// To let the call succeed would leave the dead write free to land later.
+#[test]
+fn a_live_write_beside_a_dead_one_that_has_yet_to_land_fails_the_call_and_is_kept() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let blind = Blind::open(site, &scene).await;
+        let _never_lands = kill_writer(site, &scene, END + 100, Duration::ZERO).await;
+        let announced = blind.announce().await;
+        scene.next.write(END, b"live").await.unwrap();
+        assert!(matches!(blind.truncate(END, announced).await, Err(Error::Overtaken)));
+        assert_eq!(scene.contents().await, [OLD, b"live"].concat());
+    });
+}
+
+#[test]
+fn a_dead_write_that_does_not_land_is_waited_for_once_and_is_ended_by_the_call() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let blind = Blind::open(site, &scene).await;
+        let landing = kill_writer(site, &scene, END, Duration::ZERO).await;
+        blind.announce().await;
+        let began = Instant::now();
+        let announced = blind.announce().await;
+        assert!(began.elapsed() < seconds(1));
+        blind.truncate(END, announced).await.unwrap();
+        landing.await;
+        assert_eq!(blind.announce().await, (Movers::Live, END));
+    });
+}
+
+#[test]
+fn a_dead_truncate_that_lands_during_the_call_comes_before_it() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let blind = Blind::open(site, &scene).await;
+        scene.kill_with_request_held_up(site, 0).await;
+        let landing = async {
+            sleep(seconds(1) / 2).await;
+            site.world.mend(&scene.machine, &scene.leader);
+            sleep(seconds(1)).await;
+        };
+        let (announced, ()) = join(blind.announce(), landing).await;
+        assert_eq!(blind.size().await, 0);
+        blind.truncate(END, announced).await.unwrap();
+        assert_eq!(blind.size().await, END);
+    });
+}
+
+#[test]
+fn beside_a_live_writer_the_call_succeeds_and_erases_nothing_even_with_a_server_down() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let (blind, done) = (Blind::open(site, &scene).await, AtomicBool::new(false));
+        let write = async {
+            let mut end = END;
+            while !done.load(SeqCst) {
+                scene.next.write(end, b"x").await.unwrap();
+                end += 1;
+            }
+            end
+        };
+        let truncate = async {
+            for round in 0..20 {
+                if round == 10 {
+                    site.world.node("s4").kill();
+                }
+                let announced = blind.announce().await;
+                while blind.size().await == announced.1 {}
+                blind.truncate(announced.1, announced).await.unwrap();
+            }
+            done.store(true, SeqCst);
+        };
+        let (end, ()) = join(write, truncate).await;
+        assert_eq!(scene.next.read(END, 1 << 20).await.unwrap(), vec![b'x'; (end - END) as usize]);
+    });
+}
