@@ -31,6 +31,22 @@ The fourth, a first splice that gives zeros, was staged later: one node cuts a f
 A mount that may open no handle, such as a user's own, uses the file's alias (`fuse/src/aliases.rs`), which only an open file has. Both ways start at the mount point. So for unseen callers,
 2 and 3 remain on a mount that has been detached or covered, and 2 remains for a truncate by name of a file that is not open, on a mount with no handles.
 
+### Why the rest cannot be fixed
+
+**The splice.** `filemap_splice_read` (`mm/filemap.c`) takes a reference to each page, then reads `i_size`, and hands on the bytes below that. It holds no lock between those two steps, and does not look at the page again.
+So an eviction does not reach a page that it has taken, and the mount is never told when it has read the size. Once a last page has been padded with zeros, there is thus no moment from which the size is safe to raise.
+The mount has three choices, and each is worse:
+
+- Never to raise the size again while the file is open gives the old end to every later seek.
+- To fail the short read gives `SIGBUS` to every mapping of a last page, which includes programs and libraries. A request of `fuse_read_folio` or `fuse_readahead` is the same for a splice and a fault.
+- To refuse the call at the gate refuses every read of that caller, for the event is the same for all of them.
+
+Setting `O_DIRECT` takes the caller's descriptor, and `pidfd_getfd` takes the right to trace it.
+
+**The old sizes.** `fuse_change_attributes` (`fs/fuse/inode.c`) drops a reply that is older than the inode's last change, or that comes during a resize, and the mount is not told. No notification lowers `i_size`.
+So the mount can only check by a `stat` of its own, which needs a path to the kernel inode. A detached mount has none, unless it keeps a descriptor on itself, and then it could never be unmounted. Without one it cannot
+tell a dropped reply from one that was taken. It would have to refuse every seek to the end of a file that has ever been shortened, and every `stat` of one that has been resized.
+
 ## Test
 
 `mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…` and `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`, the last two also with no handles. Without the fixes
