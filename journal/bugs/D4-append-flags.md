@@ -18,12 +18,16 @@ and so is the append if the two could be confused.
 
 `io_uring` shows its flags nowhere. But it polls before it writes, and the mount now brings the kernel's size up to date there. So its `RWF_APPEND` goes after every write that had returned.
 
+With both `O_NONBLOCK` and `O_DIRECT` it does not poll, but tries the write at once on its caller's thread. That is the one write which the kernel can be made to repeat: `io_write` (`io_uring/rw.c`) takes `EAGAIN` from
+such a try as a reason to queue the request again. So if it is at the kernel's size, and the file is longer, the mount raises that size and answers `EAGAIN`. An append then comes back at the new size, and any other write at its own offset.
+A later piece of a call is let through. The thread's `write_bytes` in `/proc` tells it from a first, and on a kernel that does not count those, only a thread's first write through each descriptor is repeated.
+
 A 32-bit x86 program's calls are decoded too. The instruction before its return address tells it from a 64-bit program with a low stack, whose calls used to go unseen as well.
 
 On a descriptor with `O_APPEND`, an unseen write that is surely not at the kernel's size has `RWF_NOAPPEND`, and is refused (`fuse/src/kept_sizes.rs`).
 
-**Still open** for callers that the mount may not trace: `RWF_APPEND` goes to the kernel's size, over whatever other nodes have written there. Through `io_uring` that takes a write at the same moment, or `O_NONBLOCK`,
-with which there is no poll. `RWF_NOAPPEND` appends if its offset may be the kernel's size.
+**Still open** for callers that the mount may not trace: `RWF_APPEND` goes to the kernel's size, over whatever other nodes have written there. Through `io_uring` that takes a write at the same moment, or a kernel thread that does not poll:
+one that goes on from a linked request, such as an `fsync`, or that has a descriptor with `O_NONBLOCK` and `O_DIRECT`. `RWF_NOAPPEND` appends if its offset may be the kernel's size.
 
 No right answer is possible there. `generic_write_checks` (`fs/read_write.c`) turns `IOCB_APPEND` into the offset `i_size`, and asks the file system nothing. `fuse_write_flags` (`fs/fuse/file.c`) adds only `O_DSYNC` and `O_SYNC` to the
 descriptor's flags. `fuse_dio_wr_exclusive_lock` takes the same lock for an append as for any write past `i_size`, and nothing later looks at the flag. So the mount sees the same for an append as for a `pwrite` at that
@@ -32,14 +36,19 @@ offset, before the answer and after it. It must write both at the offset, or ref
 - With a hole at the offset, or nothing, that `pwrite` is every write of a rank that fills its slab in order.
 - With bytes there, it is a rank that overwrites fill values. Refusing both with `EINTR` was built, and [lost a PnetCDF job's data](D40-overwrites-were-interrupted.md), so it was taken out.
 - To refuse only those that race would fail ranks that write the same header at once, in the same way. To make them take turns is no help, because the mount would still not know where the second belongs.
-- The kernel cannot be made to repeat the call: `fuse_dev_do_write` (`fs/fuse/dev.c`) rejects `ERESTARTSYS` as an answer.
+- The kernel cannot be made to repeat the call: `fuse_dev_do_write` (`fs/fuse/dev.c`) rejects `ERESTARTSYS` as an answer. `EAGAIN` reaches the program from `pwritev2` and `io_submit`, and from a worker of
+  `io_uring` that is allowed to block (`io_wq_submit_work`). The mount cannot tell that worker from one that is not, nor an untraced caller's `io_uring` from its `pwritev2`.
+- Nothing asks the mount before `generic_write_checks`, so it cannot refresh the size first. `fuse_direct_write_iter` begins with the lock and that check, and `fanotify` holds up no write on FUSE. Only `fuse_cache_write_iter`
+  asks for attributes first, and only with the write-back cache, which writes whole pages over other nodes' bytes.
+- To refuse only a write over bytes that were themselves appended would not help where every node appends unseen, because those are stored as plain writes. It would also fail a program that fills in a record which another node has appended.
 
 ## Test
 
-`cli/tests/cluster/mounted/appends.rs`: five tests of the flags, which fail without the fix, and two named `known_bug_d4_…`.
+`cli/tests/cluster/mounted/appends.rs`: five tests of the flags, which fail without the fix, one of a plain write that is repeated, and two named `known_bug_d4_…`.
 
 ## Cost
 
 Each write through the kernel waits for one read of `/proc` on another thread. On a busy machine, with a debug build, the median buffered write of 8 KiB went from 13 to 16 µs to 44 to 75 µs.
 For an unbuffered write of 1 MiB, of about 5 ms, the difference was within the noise. The published figures for small buffered calls are from before this.
-A write through `io_uring` takes two more round trips.
+A write through `io_uring` takes two more round trips. With `O_NONBLOCK` and `O_DIRECT` it takes two more looks at `/proc`, and those round trips if it is at the kernel's size.
+An old kernel that repeats nothing on a descriptor with `O_NONBLOCK` passes the `EAGAIN` on to the program.

@@ -3,7 +3,8 @@
 //! A request has the descriptor's `O_APPEND`, but not the call's `RWF_APPEND` or `RWF_NOAPPEND`. For `RWF_APPEND` it has
 //! an offset from the size that the kernel keeps, where other nodes may have written since. So the mount looks at the
 //! system call behind every write. If it may not, or the call is made through `io_uring`, it goes by the descriptor.
-//! It must not refuse a write for fear that it is an append: a rank that overwrites fill values sends the same request.
+//! It must not refuse a write for fear that it is an append, unless the kernel will repeat it: a rank that overwrites fill
+//! values sends the same request.
 //!
 //! A request spans a limited number of pages, and each buffer of a `writev` takes at least one. A larger call comes as
 //! several requests, each sent when the one before has been answered, and another node's append could land between
@@ -157,6 +158,11 @@ impl Write {
     fn has_append_flag(&self) -> bool {
         has(self.open_flags, libc::O_APPEND)
     }
+
+    /// Whether `io_uring` would make it without the poll at which the mount brings the kernel's size up to date.
+    fn is_never_polled(&self) -> bool {
+        has(self.open_flags, libc::O_NONBLOCK) && has(self.open_flags, libc::O_DIRECT)
+    }
 }
 
 impl Volume {
@@ -169,7 +175,7 @@ impl Volume {
         let has_append_flag = write.has_append_flag();
         match call.and_then(Asked::by) {
             _ if call.is_some_and(|call| call.number == libc::SYS_io_submit) => Placement::Undecided,
-            None if has_append_flag => Placement::Undecided,
+            None if has_append_flag || write.is_never_polled() => Placement::Undecided,
             None => Placement::AtOffset,
             Some(asked) if asked.appends(has_append_flag) != has_append_flag => Placement::Undecided,
             Some(_) if !has_append_flag => Placement::AtOffset,
@@ -194,6 +200,12 @@ impl Volume {
             Some(_) if self.is_elsewhere(&write.caller, call, write.file.node()).await? => Vec::new(),
             Some(asked) => vec![asked],
             None if call.number == libc::SYS_io_submit => self.submitted(write, thread, call).await?,
+            None if call.number == libc::SYS_io_uring_enter
+                && write.is_never_polled()
+                && !write.has_append_flag() =>
+            {
+                return self.have_ring_repeat(write, thread).await.map(|()| None);
+            }
             None => Vec::new(),
         };
         let appends = candidates.iter().filter(|asked| asked.appends(write.has_append_flag())).count();

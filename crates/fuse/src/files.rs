@@ -8,7 +8,7 @@ use std::time::Duration;
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
 use client::{Handle, PerUser};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use protocol::guest::Right;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -19,7 +19,7 @@ use crate::lanes::{Place, file_of};
 use crate::locks::announce_close;
 use crate::names::Found;
 use crate::programs::{InUse, Use};
-use crate::trails::{Caller, Step};
+use crate::trails::{Caller, Step, Thread};
 use crate::volume::{Failure, Result, Volume};
 
 /// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
@@ -42,6 +42,8 @@ pub(crate) struct OpenFile {
     flags: OpenFlags,
     pub remainder: Remainder,
     pub seekers: Seekers,
+    /// Each thread's [`Thread::bytes_written`] at its last request that [`Volume::have_ring_repeat`] looked at.
+    pub ring_writers: Mutex<HashMap<Thread, Option<u64>>>,
 }
 
 impl OpenFile {
@@ -113,6 +115,7 @@ impl OpenFiles {
             flags,
             remainder: Remainder::default(),
             seekers: Seekers::default(),
+            ring_writers: Mutex::default(),
         };
         self.by_node.write().insert((file.node(), number));
         self.files.write().insert(number, Arc::new(file));

@@ -14,8 +14,10 @@ use parking_lot::Mutex;
 
 use crate::data::Write;
 use crate::descriptors::Kept;
+use crate::isolation::{self, JOB_TIMEOUT};
 use crate::names::Found;
 use crate::rollbacks::Raise;
+use crate::trails::Thread;
 use crate::volume::{Result, Volume};
 
 /// The files that the kernel knows.
@@ -142,6 +144,24 @@ impl Volume {
         }
         tracing::warn!("refused a write with RWF_NOAPPEND, because the mount cannot trace its caller");
         Err(Errno::EOPNOTSUPP.into())
+    }
+
+    /// For a write that `io_uring` tries on its caller's thread. If it is at a kernel's size that is out of date, it may
+    /// have `RWF_APPEND`. So the mount raises that size and answers `EAGAIN`, which the program does not see. The kernel
+    /// tries again: an append at the new size, and any other write at its own offset.
+    pub(crate) async fn have_ring_repeat(&self, write: &Write, thread: Thread) -> Result<()> {
+        let (Write { caller, file, offset, .. }, node) = (write, write.file.node());
+        // An error for a later piece would cut its call short, and not have it repeated.
+        let count = isolation::require(caller.uid, JOB_TIMEOUT, move || thread.bytes_written()).await?;
+        let is_first_piece = file.ring_writers.lock().insert(thread, count) != Some(count);
+        if is_first_piece
+            && self.kept_sizes.is_possible(node, *offset)
+            && self.through_alias(caller, node, Kept::at).await.is_ok_and(|kept| kept.size == *offset)
+            && self.catch_up_size(caller, file).await? > *offset
+        {
+            return Err(Errno::EAGAIN.into());
+        }
+        Ok(())
     }
 }
 

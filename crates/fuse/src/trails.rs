@@ -46,6 +46,12 @@ impl Thread {
         self.stat_field(11)
     }
 
+    /// A recent kernel adds the whole length of a write to this before it sends the first piece. This can block too.
+    pub(crate) fn bytes_written(self) -> Option<u64> {
+        let shown = fs::read_to_string(format!("/proc/{0}/task/{0}/io", self.0)).ok()?;
+        shown.lines().find_map(|line| line.strip_prefix("write_bytes:"))?.trim().parse().ok()
+    }
+
     /// Whether it is past the point of running its own code again. This can block too.
     pub(crate) fn is_exiting(self) -> bool {
         const PF_EXITING: u64 = 4;

@@ -50,11 +50,26 @@ fn a_write_with_rwf_append_goes_after_what_another_mount_has_appended() {
         ("pwritev2", write_with as fn(&_, &_, _, _)),
         ("aio", submit_with),
         ("ring", syscalls::write_by_ring),
+        ("unpolled", syscalls::write_unpolled),
     ];
     for (name, write) in ways {
         let [here, there] = on_both(&HEALTHY, &format!("append-flag-{name}"));
         assert_eq!(log_in_turn(&here, &there, write), "aBBaBBaBBa", "{name}");
     }
+}
+
+/// The mount has the kernel repeat each of these, in case it is an append.
+#[test]
+fn an_unpolled_write_through_io_uring_at_the_kernels_size_stays_at_its_offset() {
+    let [here, there] = on_both(&HEALTHY, "unpolled-overwrite");
+    let (own, mut other, mut expected) = (open(&here), appender(&there), Vec::<u8>::new());
+    for length in [1, 300, 9 << 20] {
+        let (offset, bytes) = (expected.len() as u64, super::noise(length));
+        other.write_all(&vec![b'B'; length + 2]).unwrap();
+        syscalls::write_unpolled(&own, &bytes, offset, 0);
+        expected.extend(bytes.iter().chain(b"BB"));
+    }
+    assert!(fs::read(there).unwrap() == expected);
 }
 
 #[test]
@@ -257,10 +272,9 @@ fn a_32_bit_programs_flags_and_buffers_are_seen() {
 #[test]
 fn as_root_an_unseen_caller_overwrites_what_another_mount_has_put_at_the_old_end() {
     let (mount, [here, there]) = (OddMount::blind(&HEALTHY), on_both(&HEALTHY, "filled"));
-    let unpolled = |file: &File, bytes: &[u8], _: u64, flags| {
-        assert_eq!(syscalls::write_unpolled(file, bytes, flags), Ok(bytes.len()));
-    };
-    for (path, write) in [(mount.join("filled"), write_with as fn(&_, &_, _, _)), (here, unpolled)] {
+    for (path, write) in
+        [(mount.join("filled"), write_with as fn(&_, &_, _, _)), (here, syscalls::write_unpolled)]
+    {
         fs::write(&there, "").unwrap();
         let own = open(&path);
         fs::write(&there, "BBBB").unwrap();
@@ -323,8 +337,6 @@ fn known_bug_d4_as_root_rwf_append_overwrites_if_the_mount_cannot_see_its_caller
 #[should_panic(expected = "D4: an append did not go to the end")]
 fn known_bug_d4_rwf_append_through_io_uring_overwrites_if_no_poll_comes_first() {
     let [here, there] = on_both(&HEALTHY, "unpolled-append");
-    let write = |file: &File, bytes: &[u8], _, flags| {
-        assert_eq!(syscalls::write_unpolled(file, bytes, flags), Ok(bytes.len()));
-    };
-    assert_eq!(log_in_turn(&here, &there, write), "aBBaBBaBBa", "D4: an append did not go to the end");
+    let log = log_in_turn(&here, &there, syscalls::write_behind_fsync);
+    assert_eq!(log, "aBBaBBaBBa", "D4: an append did not go to the end");
 }

@@ -85,13 +85,23 @@ pub fn write_by_ring(file: &File, bytes: &[u8], offset: u64, flags: i32) {
     assert_eq!(written.unwrap(), bytes.len());
 }
 
-/// The same with `O_NONBLOCK`, so that the kernel does not poll first.
-pub fn write_unpolled(file: &File, bytes: &[u8], flags: i32) -> rustix::io::Result<usize> {
-    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::DIRECT)?;
-    let write = opcode::Write::new(Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32).rw_flags(flags);
+/// The same with `O_NONBLOCK` and `O_DIRECT`, so that the kernel does not poll first.
+pub fn write_unpolled(file: &File, bytes: &[u8], offset: u64, flags: i32) {
+    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::DIRECT).unwrap();
+    write_by_ring(file, bytes, offset, flags);
+}
+
+/// The same, linked behind an `fsync`. The kernel's worker goes on from that to the write, and does not poll either.
+pub fn write_behind_fsync(file: &File, bytes: &[u8], offset: u64, flags: i32) {
+    let (mut ring, file) = (IoUring::new(2).unwrap(), Fd(file.as_raw_fd()));
+    let write = opcode::Write::new(file, bytes.as_ptr(), bytes.len() as u32).offset(offset).rw_flags(flags);
+    let steps = [opcode::Fsync::new(file).build().flags(io_uring::squeue::Flags::IO_LINK), write.build()];
     // SAFETY: the bytes outlive the write.
-    let written = unsafe { run_by_ring(&write.build()) };
-    written.map_err(|error| rustix::io::Errno::from_io_error(&error).unwrap())
+    unsafe { ring.submission().push_multiple(&steps) }.unwrap();
+    while ring.completion().len() < steps.len() {
+        let _may_be_interrupted = ring.submit_and_wait(steps.len());
+    }
+    assert_eq!(Vec::from_iter(ring.completion().map(|done| done.result())), [0, bytes.len() as i32]);
 }
 
 pub fn writev_by_ring(file: &File, buffers: &[io::IoSlice]) -> usize {
