@@ -1,9 +1,8 @@
 //! Unreadable sectors and hung reads, injected beneath the daemons by `bad_drive.c`.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
@@ -35,11 +34,15 @@ impl BadDrives {
         Ok(if hung { fs::write(flag, "") } else { fs::remove_file(flag) }?)
     }
 
-    /// Every read of the 512-byte sector that holds `offset` fails from now on.
-    pub fn spoil_sector(&self, file: &Path, offset: usize) -> Result<()> {
-        let start = offset / 512 * 512;
-        let line = format!("{} {start} {}\n", file.canonicalize()?.display(), start + 512);
-        let mut list = File::options().create(true).append(true).open(self.0.path().join("unreadable"))?;
-        Ok(list.write_all(line.as_bytes())?)
+    /// Every read of the 512-byte sectors that hold these offsets of these files fails, all from the same moment.
+    pub fn spoil_sectors(&self, places: &[(PathBuf, usize)]) -> Result<()> {
+        let mut list = String::new();
+        for (file, offset) in places {
+            let start = offset / 512 * 512;
+            list += &format!("{} {start} {}\n", file.canonicalize()?.display(), start + 512);
+        }
+        let draft = self.0.path().join("draft");
+        fs::write(&draft, list)?;
+        Ok(fs::rename(draft, self.0.path().join("unreadable"))?)
     }
 }

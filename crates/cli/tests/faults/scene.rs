@@ -7,9 +7,15 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use checker::Outcome;
+use client::{Client, Servers};
 use harness::{Node, Plan, wait_until};
+use host::Host;
+use protocol::cluster::{FetchGroups, ListGroups};
+use protocol::{FileId, Group};
 use serde_json::Value;
 use soak::{Hardware, Recorder, Trial};
+use tokio::runtime::Runtime;
+use transport::ClusterKey;
 
 pub const MIB: u64 = 1 << 20;
 pub const META: Node = Node::Meta(0);
@@ -101,6 +107,33 @@ pub fn succeeded(outcome: Outcome) -> Result<()> {
 pub fn await_status(trial: &Trial, what: &str, mut condition: impl FnMut(&Value) -> bool) -> Result<()> {
     wait_until(what, || Ok(trial.cluster.status().is_ok_and(|status| condition(&status))))
         .with_context(|| trial.cluster.run(&["status"]).unwrap_or_else(|error| error.to_string()))
+}
+
+/// What it takes to ask each storage server directly about one file.
+pub struct Probe {
+    pub runtime: Runtime,
+    pub servers: Servers,
+    pub file: FileId,
+    /// All the cluster's groups.
+    pub groups: Vec<Group>,
+}
+
+impl Probe {
+    /// `name` is in the load's directory.
+    pub fn new(trial: &Trial, name: &str) -> Result<Self> {
+        let (runtime, meta) = (Runtime::new()?, trial.cluster.meta_addresses());
+        let key =
+            ClusterKey::from_hex(&fs::read_to_string(trial.cluster.key_file())?).context("a bad key")?;
+        let (servers, file, groups) = runtime.block_on(async {
+            let client = Client::connect(&Host::real(), &meta, key, Default::default()).await?;
+            let file = client.resolve(&format!("/load/{name}")).await?;
+            let groups = client.meta().call(FetchGroups(client.meta().call(ListGroups).await?.ids)).await?;
+            let servers = client.servers().clone();
+            client.shutdown().await;
+            anyhow::Ok((servers, file, groups))
+        })?;
+        Ok(Self { runtime, servers, file, groups })
+    }
 }
 
 pub fn servers(status: &Value) -> impl Iterator<Item = &Value> {

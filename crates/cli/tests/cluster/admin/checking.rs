@@ -22,6 +22,9 @@ fn write_files(cluster: &Cluster, dense: &[u8]) {
         create("empty").await.unwrap();
         client.shutdown().await;
     });
+    // A member that a write has left behind does not yet know that it has something to heal.
+    harness::wait_until("every fragment to be stored", || Ok(json(cluster, "fsck")["weakened_records"] == 0))
+        .unwrap();
     cluster.wait_healthy().unwrap();
 }
 

@@ -4,7 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use harness::{Node, Plan};
+use bytes::Bytes;
+use harness::{Node, Plan, wait_until};
+use protocol::store::Lookup;
+use protocol::{Group, Holding, Seats};
 use serde_json::Value;
 use soak::Trial;
 
@@ -25,6 +28,28 @@ fn contents() -> Vec<u8> {
     (0..FILE_BYTES as u64).step_by(8).flat_map(|offset| (offset | 0xabcd << 48).to_le_bytes()).collect()
 }
 
+/// Waits until every member of its group holds the file's record, and has marked it.
+///
+/// A write returns before its slowest member has the record, and `status` is healthy meanwhile. That member may have no
+/// fragment yet, or only a staged one, in which a bad sector is not counted.
+fn await_stored_everywhere(trial: &Trial) -> Result<()> {
+    let is_stored_in = |Probe { runtime, servers, file, .. }: &Probe, group: &Group| {
+        let (at, file, range, columns) = (group.at(), *file, 0..FILE_BYTES as u32, Seats::default());
+        let lookup = Lookup { at, file, chunk: 0, range, columns, floor: None, lease: None };
+        group.members.iter().all(|member| {
+            let reply =
+                runtime.block_on(servers.ask_at(group, &member.address, lookup.clone(), Bytes::new()));
+            reply.is_ok_and(|(found, _)| {
+                matches!(&found.records[..], [only] if only.marked && only.holding == Holding::Fragment)
+            })
+        })
+    };
+    Ok(wait_until("every member to hold the record", || {
+        let probe = Probe::new(trial, "file");
+        Ok(probe.is_ok_and(|probe| probe.groups.iter().any(|group| is_stored_in(&probe, group))))
+    })?)
+}
+
 impl Scene {
     /// Ten servers, and a file that is one record with a stripe unit on each of eight of them.
     fn new(scrub_rest: &str) -> Result<Self> {
@@ -35,27 +60,43 @@ impl Scene {
         let path = trial.dir(0).join("file");
         trial.cluster.run(&["setstripe", &path.to_string_lossy(), "--unit=128KiB"])?;
         fs::write(&path, contents())?;
+        await_stored_everywhere(&trial)?;
         trial.cluster.wait_healthy()?;
         Ok(Self { trial, drives, path })
     }
 
-    /// Spoils a sector in one block of one data column, and returns the server that has it.
-    fn spoil(&self, column: usize, block: usize) -> Result<Node> {
+    /// The server that has one block of one data column, and each place on its disk that has the middle of that block. A
+    /// fragment that was both staged and healed is there twice, until the spare copy's room is given back.
+    fn find(&self, column: usize, block: usize) -> Result<(Node, Vec<(PathBuf, usize)>)> {
         let wanted = &contents()[column * FILE_BYTES / 8 + block * BLOCK + BLOCK / 2..][..64];
         for node in (0..10).map(Node::Store) {
+            let mut places = Vec::new();
             for entry in fs::read_dir(self.trial.cluster.home(node).join("records"))? {
                 let path = entry?.path();
-                if let Some(offset) = fs::read(&path)?.windows(64).position(|bytes| bytes == wanted) {
-                    self.drives.spoil_sector(&path, offset)?;
-                    return Ok(node);
+                if path.extension().is_some_and(|extension| extension == "log") {
+                    let log = fs::read(&path)?;
+                    let copies = log.windows(64).enumerate().filter(|(_, bytes)| *bytes == wanted);
+                    places.extend(copies.map(|(offset, _)| (path.clone(), offset)));
                 }
+            }
+            if !places.is_empty() {
+                return Ok((node, places));
             }
         }
         None.context("no server has that block")
     }
 
+    /// Spoils a sector in the given block of each of the first data columns, and returns the servers that have them. All
+    /// go bad at once, because a scrubber could otherwise heal one before the next is spoiled.
+    fn spoil(&self, blocks: &[usize]) -> Result<Vec<Node>> {
+        let found = blocks.iter().enumerate().map(|(column, &block)| self.find(column, block));
+        let (victims, places): (Vec<_>, Vec<_>) = found.collect::<Result<_>>()?;
+        self.drives.spoil_sectors(&places.concat())?;
+        Ok(victims)
+    }
+
     fn spoil_four_different_blocks(&self) -> Result<Vec<Node>> {
-        (0..4).map(|column| self.spoil(column, column * 4)).collect()
+        self.spoil(&[0, 4, 8, 12])
     }
 
     fn await_healing(&self, victims: &[Node]) -> Result<()> {
@@ -105,7 +146,7 @@ fn fsck_calls_nothing_lost_for_bad_sectors_on_four_servers_and_they_heal() -> Re
 fn a_block_that_is_lost_costs_no_other_block_and_keeps_health_from_being_ok() -> Result<()> {
     use std::os::unix::fs::FileExt;
     let scene = Scene::new("1s")?;
-    let victims = (0..3).map(|column| scene.spoil(column, 0)).collect::<Result<Vec<_>>>()?;
+    let victims = scene.spoil(&[0, 0, 0])?;
     await_status(&scene.trial, "three damaged fragments", |status| {
         let is_damaged = |&node: &Node| server(&scene.trial, status, node)["damaged_fragments"] == 1;
         status["health"] == "degraded" && victims.iter().all(is_damaged)

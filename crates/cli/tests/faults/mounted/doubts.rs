@@ -11,17 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use checker::Outcome;
-use client::{Client, Servers};
+use client::Servers;
 use harness::{Node, Plan};
-use host::Host;
-use protocol::cluster::{FetchGroups, ListGroups};
 use protocol::store::{Measure, Refusal};
 use protocol::{FileId, Group, Header};
 use rustix::event::{PollFd, PollFlags, poll};
 use serde_json::Value;
 use soak::Trial;
-use tokio::runtime::Runtime;
-use transport::ClusterKey;
 
 use crate::scene::*;
 
@@ -36,43 +32,24 @@ fn save_disk(trial: &Trial, node: Node) -> Result<()> {
 
 /// Asks servers for their unmarked records of the interrupted file, in the groups that have every troubled server.
 struct Observer {
-    runtime: Runtime,
-    servers: Servers,
-    file: FileId,
-    groups: Vec<Group>,
+    probe: Probe,
     troubled: [String; 3],
 }
 
 impl Observer {
     fn new(trial: &Trial, troubled: [Node; 3]) -> Result<Self> {
-        let (runtime, troubled) = (Runtime::new()?, troubled.map(|node| trial.cluster.address(node)));
-        let key =
-            ClusterKey::from_hex(&fs::read_to_string(trial.cluster.key_file())?).context("a bad key")?;
-        let (servers, file, mut groups) = runtime.block_on(async {
-            let client =
-                Client::connect(&Host::real(), &trial.cluster.meta_addresses(), key, Default::default())
-                    .await?;
-            let file = client.resolve("/load/interrupted").await?;
-            let groups = client.meta().call(FetchGroups(client.meta().call(ListGroups).await?.ids)).await?;
-            let servers = client.servers().clone();
-            client.shutdown().await;
-            anyhow::Ok((servers, file, groups))
-        })?;
-        groups.retain(|group| troubled.iter().all(|address| group.server_at(address).is_some()));
-        Ok(Self { runtime, servers, file, groups, troubled })
+        let mut probe = Probe::new(trial, "interrupted")?;
+        let troubled = troubled.map(|node| trial.cluster.address(node));
+        probe.groups.retain(|group| troubled.iter().all(|address| group.server_at(address).is_some()));
+        Ok(Self { probe, troubled })
     }
 
     /// The most untroubled members that hold any one record. Each of these groups has three.
     fn most_holders(&mut self) -> usize {
-        let mut held = Vec::new();
-        for group in &mut self.groups {
+        let (Probe { runtime, servers, file, groups }, mut held) = (&mut self.probe, Vec::new());
+        for group in groups {
             for member in group.members.clone().iter().filter(|it| !self.troubled.contains(&it.address)) {
-                held.extend(self.runtime.block_on(unmarked(
-                    &self.servers,
-                    group,
-                    &member.address,
-                    self.file,
-                )));
+                held.extend(runtime.block_on(unmarked(servers, group, &member.address, *file)));
             }
         }
         held.iter().map(|header| held.iter().filter(|&other| other == header).count()).max().unwrap_or(0)
