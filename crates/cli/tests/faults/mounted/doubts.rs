@@ -90,8 +90,13 @@ fn pass_the_first_round(trial: &Trial, observer: &mut Observer, forgetful: Node,
 
 /// Kills every node under load, and starts all but one server, which it returns once `status` names it as awaited.
 /// Two servers are frozen first, so that the last writes reach only k members.
+///
+/// With 4+2 the spare server starts only after the crash. The service would otherwise seat it in place of a frozen one
+/// after five seconds, and the writes would complete.
 fn crash(code: &str) -> Result<(Trial, Node)> {
+    let has_old_disk = code != "1+2";
     let plan = Plan {
+        servers: if has_old_disk { 6 } else { 7 },
         code: Some(code.into()),
         mount_flags: vec!["--deadline=40s".into()],
         ..plan(&["--grace=30s"])
@@ -111,9 +116,9 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
     let mut job = Job::new(&mut trial, 64)?;
     let (base, gate) = (first.bytes(), Barrier::new(job.ranks() + 1));
     let await_pause = || (0..2).for_each(|_| _ = gate.wait());
-    let (absent, forgetful, has_old_disk) = (voters[0], others[0], code != "1+2");
-    let mut observer = Observer::new(&trial, [absent, forgetful, others[1]])?;
-    let frozen = if has_old_disk { vec![absent, others[1]] } else { others };
+    let (absent, forgetful) = (voters[0], voters[1]);
+    let mut observer = Observer::new(&trial, [absent, forgetful, others[0]])?;
+    let frozen = if has_old_disk { vec![absent, others[0]] } else { others };
     if has_old_disk {
         // Its truncates would move the header logs on. The peers would then see that a disk has gone back.
         trial.stop_load()?;
@@ -144,6 +149,7 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
         .cluster
         .plan()
         .nodes()
+        .chain([Node::Store(6)])
         .filter(|&node| node != absent)
         .try_for_each(|node| trial.cluster.start(node))?;
     await_status(&trial, "the server to be awaited", |status| {
