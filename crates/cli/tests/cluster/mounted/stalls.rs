@@ -125,16 +125,20 @@ fn a_seek_finds_a_truncated_end_though_the_mount_is_paused_while_it_tells_the_ke
                 assert_eq!(seeker.seek(SeekFrom::End(0)).unwrap(), size);
             }
         });
-        let caught = wait_until("a pause at that step", || {
-            cluster.pause(Node::Mount(0))?;
+        let is_caught = |_| {
+            // The step is short, so the mount runs for only a moment between two pauses.
+            thread::sleep(Duration::from_micros(50));
+            cluster.pause(Node::Mount(0)).unwrap();
             let is_caught = is_in_own_stat(&cluster);
             if is_caught {
                 // Longer than the mount waits for a look at a caller.
                 thread::sleep(Duration::from_secs(6));
             }
             cluster.resume(Node::Mount(0));
-            Ok(is_caught || seeks.is_finished())
-        });
+            is_caught
+        };
+        let caught =
+            wait_until("a pause at that step", || Ok((0..500).any(is_caught) || seeks.is_finished()));
         done.store(true, Relaxed);
         caught.unwrap();
     });
