@@ -363,9 +363,13 @@ impl Share {
 
 #[cfg(test)]
 mod tests {
-    use futures::StreamExt;
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
     use futures::future::join_all;
     use futures::stream::FuturesUnordered;
+    use futures::{FutureExt, StreamExt};
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+    use rustix::time::{ClockId, clock_gettime};
 
     use super::*;
 
@@ -402,5 +406,54 @@ mod tests {
             "{served} in {:?}",
             began.elapsed()
         );
+    }
+
+    fn processor_time() -> Duration {
+        Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap()
+    }
+
+    /// The kernel's count of the times that this thread has waited of its own accord.
+    fn own_waits() -> String {
+        let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+        status.lines().find(|line| line.starts_with("voluntary_ctxt_switches")).unwrap().into()
+    }
+
+    /// Serves one step, during which another thread has this one's only processor for `taken`. Returns by how much the
+    /// charge exceeds the step's processor time, unless the thread has also waited, as it may for a page.
+    fn overcharge(taken: Duration) -> Option<Duration> {
+        let mut only = CpuSet::new();
+        only.set(sched_getcpu());
+        sched_setaffinity(None, &only).ok()?;
+        let (share, has_begun, is_over) =
+            (Shares::default().of(1), AtomicBool::new(false), AtomicBool::new(false));
+        let give_way_until = |flag: &AtomicBool| {
+            while !flag.load(SeqCst) {
+                std::thread::yield_now();
+            }
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                give_way_until(&has_begun);
+                let until = processor_time() + taken;
+                while processor_time() < until {}
+                is_over.store(true, SeqCst);
+            });
+            let (waits, began, before) = (own_waits(), Instant::now(), processor_time());
+            let step = async {
+                has_begun.store(true, SeqCst);
+                give_way_until(&is_over);
+            };
+            share.run_charged(step).now_or_never().unwrap();
+            let (used, charged) = (processor_time() - before, share.account.lock().deficit);
+            (began.elapsed() >= used + taken && own_waits() == waits).then(|| charged.saturating_sub(used))
+        })
+    }
+
+    /// S23. The kernel's account of a thread that is running may be a tick behind, which is 10 ms at most.
+    #[test]
+    fn a_user_is_not_charged_for_the_time_in_which_the_server_was_preempted() {
+        let taken = Duration::from_millis(100);
+        let excess = (0..100).find_map(|_| overcharge(taken)).expect("the thread waits in every step");
+        assert!(excess < taken / 2, "{excess:?}");
     }
 }
