@@ -17,7 +17,7 @@ That part is taken out. No answer suits both calls, and losing an ordinary job's
 
 ## Test
 
-`as_root_an_unseen_caller_overwrites_…` in `cli/tests/cluster/mounted/appends.rs`, and `as_root_pnetcdf_with_fill_values_…` in `applications/mpi.rs`.
+`as_root_an_unseen_caller_overwrites_…` in `cli/tests/cluster/mounted/appends.rs`, and `as_root_pnetcdf_with_fill_values_…` in `applications/mpi.rs`. Both failed in three runs of three with the fix reverted.
 
 ## Cost
 
