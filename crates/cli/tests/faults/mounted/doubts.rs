@@ -88,13 +88,12 @@ fn pass_the_first_round(trial: &Trial, observer: &mut Observer, forgetful: Node,
     await_stalled(trial)
 }
 
-/// Kills every node under load, and starts all but one server, which it returns once `status` names it as awaited.
-/// Two servers are frozen first, so that the last writes reach only k members.
+/// Kills every node under load, and starts all but one server, which it returns. Two servers are frozen first, so that the
+/// last writes reach only k members.
 ///
-/// With 4+2 the spare server starts only after the crash. The service would otherwise seat it in place of a frozen one
+/// With an old disk the spare server starts only after the crash. The service would otherwise seat it in place of a frozen one
 /// after five seconds, and the writes would complete.
-fn crash(code: &str) -> Result<(Trial, Node)> {
-    let has_old_disk = code != "1+2";
+fn interrupt(code: &str, has_old_disk: bool) -> Result<(Trial, Node)> {
     let plan = Plan {
         servers: if has_old_disk { 6 } else { 7 },
         code: Some(code.into()),
@@ -152,6 +151,12 @@ fn crash(code: &str) -> Result<(Trial, Node)> {
         .chain([Node::Store(6)])
         .filter(|&node| node != absent)
         .try_for_each(|node| trial.cluster.start(node))?;
+    Ok((trial, absent))
+}
+
+/// The same, with what it takes to leave a write in doubt. It returns once `status` names the server as awaited.
+fn crash(code: &str) -> Result<(Trial, Node)> {
+    let (trial, absent) = interrupt(code, code != "1+2")?;
     await_status(&trial, "the server to be awaited", |status| {
         server(&trial, status, absent)["awaited"] == true
             && has_finding(&trial, status, absent, "server remove")
@@ -243,6 +248,14 @@ fn remove(mut trial: Trial, absent: Node) -> Result<()> {
 
 fn bring_back(mut trial: Trial, absent: Node) -> Result<()> {
     trial.cluster.start(absent)?;
+    trial.start_load()?;
+    trial.conclude().map(drop)
+}
+
+#[test]
+fn with_no_old_disk_no_stalled_call_waits_for_the_dead_server() -> Result<()> {
+    let (mut trial, absent) = interrupt("4+2", false)?;
+    await_rebuilt(&trial, absent)?;
     trial.start_load()?;
     trial.conclude().map(drop)
 }
