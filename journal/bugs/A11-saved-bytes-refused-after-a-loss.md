@@ -21,7 +21,7 @@ each group with their times (`meta/src/cluster/past_epochs.rs`). A lapse ends th
 A read that meets lost bytes looks up their records, and those bytes become readable for good. If that happens to any bytes during a read, the read is made again.
 
 The fence's own epochs would not do. A virtual machine that was frozen with its clocks accepts writes after its lapse, above whatever was written meanwhile. By age, such a write seems later than it was, which only refuses more.
-So does a delay, or a leader that has forgotten. The error would be the other way only if the leader's clock ran slow by more than a hundredth and half a second, or the mount's as fast.
+So does a delay, or a leader that has forgotten. Clocks that disagreed could make it seem earlier, which was [F1](F1-clocks-date-a-lost-write-too-early.md).
 
 Only reads are mended. `fsync`, unlocks, renames and `syncfs` still fail, because the other node may have appended where the lost bytes should be.
 
@@ -29,6 +29,7 @@ What is left is refused as before:
 
 - Bytes that are compacted before this mount reads them. A compaction's record would have to say how old each of its bytes is.
 - An overwrite in the epoch of the lost write, as after a full disk, where nothing fences the file. The same goes for one in the epoch that a new leader found, if the mount could ask no earlier leader.
+- An overwrite in an epoch that began within a tenth of the time for which the mount was away.
 - An overwrite during a freeze that stopped the mount's clocks. Nothing can tell a write just before that freeze from one just after it.
 
 ## Test

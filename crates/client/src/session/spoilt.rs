@@ -12,7 +12,7 @@ use super::keeper::PAUSE;
 use super::{Session, State};
 use crate::{Error, File, Result};
 
-/// A loss is dated this much later than this client's clock says, and a hundredth of its age more, for clocks' rates differ.
+/// A loss is dated this much later than this client's clock says, and a tenth of its age more, for clocks' rates may differ by that.
 const DATING_SLACK: Duration = Duration::from_millis(500);
 /// A slow answer may date the loss after the fence of its lapse, so the question is then asked again, a few times.
 const DATING_TIME_MAX: Duration = Duration::from_millis(500);
@@ -34,7 +34,7 @@ impl Session {
     ///
     /// A clock that has stood still, as in a frozen virtual machine, makes a write seem later. That only refuses more.
     pub(super) async fn date_losses(&self) {
-        let accepted_at = |state: &State, id| Some(state.spoilt.get(&id)?.losses(|it| it.accepted_at()));
+        let accepted_at = |state: &State, id| state.spoilt.get(&id)?.losses(|it| it.accepted_at());
         loop {
             let (id, groups, time) = self
                 .until(|state| {
@@ -43,10 +43,10 @@ impl Session {
                 })
                 .await;
             let mut epochs = Vec::new();
-            for time in std::iter::repeat_n(time, DATING_ATTEMPTS).flatten() {
+            for (time, lease) in std::iter::repeat_n(time, DATING_ATTEMPTS).flatten() {
                 let (age, sent) = (self.host.uptime().saturating_sub(time), Instant::now());
-                let ago = (age - age / 100).saturating_sub(DATING_SLACK);
-                match self.patient.call(PastEpochs { groups: groups.clone(), ago }).await {
+                let ago = (age - age / 10).saturating_sub(DATING_SLACK);
+                match self.patient.call(PastEpochs { groups: groups.clone(), ago, lease }).await {
                     Ok(answer) => epochs = answer,
                     Err(_) => sleep(PAUSE).await,
                 }

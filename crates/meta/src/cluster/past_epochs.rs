@@ -1,13 +1,16 @@
 //! The epochs that the groups were in earlier in this leader's tenure.
 //!
 //! An answer must never be too low. So whatever is unknown or forgotten counts as the next epoch that is known.
+//!
+//! A client dates its writes by their age, which is wrong if this node's clock has been slower than the client's. So a date
+//! is never taken to be before the client's lease began to lapse. That needs only the order of events on this node.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use layout::GroupId;
-use protocol::namespace::PastEpochs;
+use protocol::namespace::{LeaseId, PastEpochs};
 use protocol::{At, Epoch};
-use tokio::time::Instant;
 
 use super::Service;
 use super::roster::Roster;
@@ -15,17 +18,24 @@ use crate::Deposed;
 
 /// How many ended epochs of each group are remembered.
 const EPOCHS_MAX: usize = 64;
+/// How many lapses are.
+const LAPSES_MAX: usize = 4096;
 
+/// Its times are the host's uptime, which counts suspends.
 #[derive(Default)]
 pub(super) struct Past {
     /// When the roster was last known to be current.
-    current_at: Option<Instant>,
+    current_at: Option<Duration>,
     /// Each group's ended epochs, oldest first, with when each was last known to be current.
-    ended: BTreeMap<GroupId, VecDeque<(Epoch, Instant)>>,
+    ended: BTreeMap<GroupId, VecDeque<(Epoch, Duration)>>,
+    /// When leases began to lapse, oldest first.
+    lapses: VecDeque<(LeaseId, Duration)>,
+    /// No other lease that has ended began to lapse after this.
+    forgotten_lapses: Duration,
 }
 
 impl Past {
-    pub(super) fn note_current(&mut self, time: Instant) {
+    pub(super) fn note_current(&mut self, time: Duration) {
         self.current_at = Some(time);
     }
 
@@ -42,15 +52,27 @@ impl Past {
 }
 
 impl Service {
-    /// Answers a [`PastEpochs`].
-    pub async fn past_epochs(&self, PastEpochs { groups, ago }: PastEpochs) -> Result<Vec<At>, Deposed> {
-        let arrival = Instant::now();
+    /// Call it before these leases are fenced or ended.
+    pub fn note_lapses(&self, leases: &[LeaseId]) {
+        let (mut past, now) = (self.past.lock(), self.leader.host().uptime());
+        past.lapses.extend(leases.iter().map(|&lease| (lease, now)));
+        let excess = past.lapses.len().saturating_sub(LAPSES_MAX);
+        let forgotten = past.lapses.drain(..excess).next_back();
+        past.forgotten_lapses = forgotten.map_or(past.forgotten_lapses, |(_, time)| time);
+    }
+
+    /// Answers a [`PastEpochs`]. `has_lapsed` may be true only if its lease is of this era, and its end was committed.
+    pub async fn past_epochs(&self, call: PastEpochs, has_lapsed: bool) -> Result<Vec<At>, Deposed> {
+        let (PastEpochs { groups, ago, lease }, arrival) = (call, self.leader.host().uptime());
         // No later leader may have begun epochs that this one has not seen.
         self.leader.read(|_| Ok(())).await?;
         let (roster, past) = (self.roster()?, self.past.lock());
+        let lapse = past.lapses.iter().find(|&&(other, _)| other == lease).map(|&(_, time)| time);
+        let earliest = lapse.or(has_lapsed.then_some(past.forgotten_lapses)).unwrap_or(Duration::MAX);
+        let date = arrival.saturating_sub(ago).max(earliest);
         let then = |group| {
             let mut ended = past.ended.get(&group).into_iter().flatten();
-            let ended = ended.find(|&&(_, current_at)| arrival.saturating_duration_since(current_at) <= ago);
+            let ended = ended.find(|&&(_, current_at)| current_at >= date);
             Some(At { group, epoch: ended.map_or(roster.group(group)?.epoch, |&(epoch, _)| epoch) })
         };
         Ok(groups.into_iter().filter_map(then).collect())

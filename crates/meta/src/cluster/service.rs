@@ -196,7 +196,7 @@ impl Service {
     /// The servers and groups as committed.
     pub(super) fn roster(&self) -> Result<Arc<Roster>, Deposed> {
         let mut roster = self.roster.lock();
-        let (known, mut past, now) = (roster.revision, self.past.lock(), Instant::now());
+        let (known, mut past, now) = (roster.revision, self.past.lock(), self.leader.host().uptime());
         let reload = |tables: &vault::Tables| {
             (tables::revision(tables)? != known).then(|| Roster::load(tables)).transpose()
         };

@@ -115,7 +115,11 @@ impl Service {
                 let groups = Vec::from_iter(groups.into_iter().map(|group| (file, group)));
                 return Ok(wire::encode(&self.cluster.fence(&groups).await?));
             }
-            Request::PastEpochs(call) => return Ok(wire::encode(&self.cluster.past_epochs(call).await?)),
+            Request::PastEpochs(call) => {
+                let has_lapsed = self.leader.era().contains(call.lease.0)
+                    && !self.leader.peek(|tables| holds::exists(tables, call.lease))?;
+                return Ok(wire::encode(&self.cluster.past_epochs(call, has_lapsed).await?));
+            }
             Request::AwaitRecall(call) => return Ok(wire::encode(&self.recalls.finish(call.0).await?)),
             Request::AwaitNotices(call) => return Ok(wire::encode(&self.recalls.await_notices(call).await?)),
             Request::Exchange(call) => return self.exchange(id, caller, call).await,

@@ -5,6 +5,8 @@ use client::namespace::{
     RenameMode,
 };
 use client::{Buffering, Client, Handle, Options};
+use protocol::Seats;
+use protocol::cluster::NewEpoch;
 use protocol::guest::Right;
 use tokio::time::{sleep, timeout};
 
@@ -296,13 +298,62 @@ fn what_another_node_wrote_during_a_freeze_is_not_read_in_place_of_a_later_write
     });
 }
 
+/// Another node writes in a new epoch, just before the write that is lost. To a leader whose clock is slower than the
+/// client's, as when it has been frozen, that epoch seems to have begun after the lost write.
+#[test]
+fn an_earlier_write_is_not_read_in_place_of_a_lost_one_though_the_clocks_run_at_different_rates() {
+    for (machine, percent) in [("a", 110), ("m0", 90), ("m0", 10)] {
+        scenario(async |site| {
+            site.world.node(machine).set_clock_rate(percent);
+            let (client, file) = writer(site).await;
+            let group = file.layout().first_group();
+            drop(file);
+            sleep(seconds(10)).await;
+            let at = client.servers().group(group).unwrap().at();
+            let request = NewEpoch { at, silent: Seats::default(), blocking: false };
+            assert!(client.meta().call(request).await.unwrap().unwrap().epoch > at.epoch);
+            let other = site.client("c").await;
+            let theirs = reopen(&other).await;
+            theirs.write(5, b"old!").await.unwrap();
+            theirs.sync().await.unwrap();
+            drop(theirs);
+            other.shutdown().await;
+            let file = reopen(&client).await;
+            assert_eq!(file.buffering(), Buffering::Exclusive);
+            lose_a_write(site, &file).await;
+            let read = reopen(&client).await.read(5, 4).await;
+            assert!(read.is_err(), "{read:?}, with the clock of {machine} at {percent}%");
+
+            overwrite(site, 5, b"new!").await;
+            assert_eq!(reopen(&client).await.read(5, 4).await.unwrap(), "new!");
+        });
+    }
+}
+
+/// The write is accepted after the lapse, so only its age can date it.
+#[test]
+fn what_was_written_during_a_freeze_is_not_read_in_place_of_a_lost_write_though_the_nodes_clock_is_fast() {
+    scenario(async |site| {
+        let machine = site.world.node("a");
+        machine.set_clock_rate(110);
+        let (client, file) = writer(site).await;
+        machine.freeze(overwrite(site, 5, b"old!")).await;
+        lose_a_write(site, &file).await;
+        let read = reopen(&client).await.read(5, 4).await;
+        assert!(read.is_err(), "{read:?}");
+    });
+}
+
 /// Has another client write a byte at a time, which a compaction will gather.
 async fn overwrite_wastefully(site: &Site, range: std::ops::Range<u64>) {
     let other = reopen(&site.client("b").await).await;
     for offset in range {
         other.write(offset, b"x").await.unwrap();
     }
-    site.world.next_rare("compaction").await;
+    // It may have come already, and left too little for another.
+    while site.world.count_rare("compaction") == 0 {
+        sleep(seconds(1)).await;
+    }
     sleep(seconds(30)).await;
 }
 

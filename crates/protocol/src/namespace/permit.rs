@@ -115,4 +115,6 @@ pub struct PastEpochs {
     pub groups: Vec<crate::GroupId>,
     /// Counted back from the request's arrival. Any delay can only raise the answer.
     pub ago: std::time::Duration,
+    /// The lease under which the writes were accepted. The answer is for no moment before that began to lapse.
+    pub lease: LeaseId,
 }

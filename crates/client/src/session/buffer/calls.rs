@@ -434,7 +434,7 @@ impl Handle {
             state.shared = state.accepted;
         }
         let (generation, after) = self.learnt();
-        (state.generation, state.accepted_at) = (generation, session.host.uptime());
+        (state.generation, state.accepted_at) = (generation, Some((session.host.uptime(), lease)));
         state.written = Timestamp(session.host.wall_nanos().max(after.0.saturating_add(1)));
         state.outdate_reads(&range);
         let needs_sender = !mem::replace(&mut state.has_sender, true);

@@ -19,9 +19,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use protocol::namespace::LeaseId;
 use protocol::{At, Epoch, Generation, GroupId, Version, WriterId};
 
 use crate::{Error, Result};
+
+/// When a write was accepted: the host's uptime, which counts suspends, and the lease that the client had.
+pub(in crate::session) type Moment = (Duration, LeaseId);
 
 #[derive(Clone, Default)]
 pub(in crate::session) struct Losses {
@@ -39,8 +43,8 @@ pub(in crate::session) struct Losses {
     clearings: u64,
     /// The file's latest truncate when the last of them was written.
     generation: Generation,
-    /// The host's uptime then.
-    accepted_at: Duration,
+    /// When that was.
+    accepted_at: Option<Moment>,
     /// An epoch that each group had not gone beyond by then. It is empty until the service has said.
     epochs: BTreeMap<GroupId, Epoch>,
     /// This client's writers. A record of theirs may be an older write that landed late, or an append.
@@ -60,7 +64,7 @@ impl Losses {
         error: Error,
         ranges: impl Iterator<Item = Range<u64>> + Clone,
         generation: Generation,
-        accepted_at: Duration,
+        accepted_at: Option<Moment>,
     ) {
         (self.count, self.latest, self.is_unreported) = (self.count + 1, Some(error), true);
         self.ranges.extend(ranges.clone());
@@ -71,7 +75,7 @@ impl Losses {
         }
     }
 
-    pub fn accepted_at(&self) -> Duration {
+    pub fn accepted_at(&self) -> Option<Moment> {
         self.accepted_at
     }
 

@@ -37,8 +37,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use cache::Cache;
-use losses::Losses;
 pub(super) use losses::Sample;
+use losses::{Losses, Moment};
 pub(super) use memory::Memory;
 use runs::{Runs, Waiting};
 
@@ -83,8 +83,8 @@ struct State {
     written: Timestamp,
     /// The same by the monotonic clock.
     last_write: Option<Instant>,
-    /// The same by the host's uptime, which counts suspends.
-    accepted_at: Duration,
+    /// The same for dating a loss.
+    accepted_at: Option<Moment>,
     /// The file's latest truncate at that time. No other client can truncate it while this one has a permit.
     generation: Generation,
     has_sender: bool,
