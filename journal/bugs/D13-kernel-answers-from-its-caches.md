@@ -22,16 +22,34 @@ and raises the kernel's size for the rest. The reader waits, so this is right ev
 - A copy's length is cut to the kept size before the event. If that has left nothing of a file that has more, the mount refuses the call.
   Another thread may raise the size in between, so a copy that starts in a rise of the last 2 s is refused too, unless its thread was told of it (`rises.rs`).
 
+### Mappings
+
+A page that is mapped is read with no system call, so only a push can reach it. The kernel does not report `mmap`, but it must ask for each page, and the mount now makes those reads under a watch
+([how](../../ARCHITECTURE.md#records)). A server that answered holds back its acknowledgement of an overlapping write or cut until the mount has evicted the page.
+
+We did not use read leases, which refuse the write. A fault cannot do without one, so it and a busy writer would starve each other. Watches share the leases' term, and their waits after a restart or a replacement.
+
+| hazard | what the mount does |
+|---|---|
+| An eviction waits for the lock of a page that is being read, and would keep the later pages meanwhile. | It evicts only pages that it has served. A read under way gets 0.1 s, and is otherwise made again. |
+| Evicting a dirty page writes it back, and that write would wait for the eviction. | Servers do not tell a mount of its own writes. It evicts for those by itself, which also covers buffered ones and other lanes. |
+| Dirty pages would be written back behind the mount's own truncate. | With `--shared-maps` it leaves those cuts to the kernel. |
+| A program that is run from a mount which is cut off loses its pages, and would die of `SIGBUS` at the deadline. | A page that was evicted for that reason is waited for without limit. |
+| An eviction makes the kernel drop the short read that tells it of a truncate. Our first build so gave zeros in 8 of 224 first splices beside a truncate, where there had been none. | A splice takes no watch unless the file is mapped (0 of 511). For an unseen caller the gate ends all evictions first, and none comes for 0.3 s after such a read (0 of 2,488). |
+
 ## What is left
 
-- **Mappings.** A page that is mapped is read with no system call, and `filemap_fault` asks no permission. See below.
+- **The mappings of a paused or killed mount.** A page with a page table entry is read without entering the kernel, and `filemap_map_pages` maps a cached one without entering FUSE. Pages have no expiry,
+  and `fuse_abort_conn` evicts none. So either the writer waits for that mount without limit, or its mappings go stale. We wait 2.2 s.
+- **A mapping beyond the kept size.** `filemap_fault` returns `SIGBUS` there before it asks for anything. `fsnotify_mmap_perm` sends only pre-content events, which FUSE does not allow, so the mount cannot even know of that mapping.
+- **A dirty page on a mount that is cut off.** `invalidate_inode_pages2_range` waits for its write-back, and the pages behind it stay.
 - **Mounts with no gate.** `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
 - **A killed mount.** `fanotify_release` allows what is held, and the kernel then answers from its kept size.
 - **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's copy is not refused, nor one that takes over 2 s to reach the gate while another call raises the size.
 
-## Pushing: built roughly, and taken out
+## Pushing sizes: built roughly, and taken out
 
-Only a push can reach a mapping, or a mount with no gate. In our trial, each open for reading kept a long poll at one server of the file's first group, under a lease of 2.2 s. After each write the writer told that
+Only a push can reach a mount with no gate. In our first trial, each open for reading kept a long poll at one server of the file's first group, under a lease of 2.2 s. After each write the writer told that
 server, and waited until every other mount had evicted its pages and raised its size, or had let its lease lapse. With no gate, 6 servers and a load average of about 80:
 
 | | no push | push | push, reader's mount paused |
@@ -42,13 +60,12 @@ server, and waited until every other mount had evicted its pages and raised its 
 | 8 mounts write slabs through `O_RDWR`, 1 MiB calls, MiB/s (three runs) | 222 to 260 | 178 to 207 | |
 | the same in 47,008-byte calls | 24 to 30 | 17 to 20 | |
 
-No push can be right for a paused mount: its kernel goes on serving mapped pages, and only its process can evict them. For running mounts it works. But every write then waits for the slowest mount that has the file open,
-which undoes "no write waits for its slowest server", and this was the cheapest form. A real one needs a quorum in place of the one server, and must cover truncates, buffers and guests. We did not build that.
-It could be confined to files that are mapped, and that is the one fix left to try.
+Every write then waits for the slowest mount that has the file open. Watches could carry sizes too, and that is left to try.
 
 ## Test
 
-`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. The race of a copy showed once in 300 without `rises.rs`. `known_bug_d13_…` show a mapping, and a mount with no gate.
+`cli/tests/cluster/mounted/gate.rs`. Its `as_root_…` tests fail without the gate, except that of `ETXTBSY`, which fails with the gate alone. The race of a copy showed once in 300 without `rises.rs`. `known_bug_d13_…` show a paused mount's mapping, and a mount with no gate.
+Mappings are in `cli/tests/cluster/mounted/mappings.rs`. `sim/src/watches.rs` has restarts, a replacement and a mount that is cut off. Watches are not in `model/`.
 
 ## Cost
 
@@ -67,3 +84,8 @@ A copy of a file that another node appends to every 10 ms was refused midway in 
 A program that falls back only at its first call did fail: see [D50](D50-copy-refused-midway.md). Write leases no longer work: see [D51](D51-write-lease-stops-the-gate.md).
 
 A read that must be measured fails if any of the file's groups cannot answer. For an unseen caller that is every read. `ETXTBSY` takes 2 s, because a close is reported late.
+
+Watches add two requests to the wire format. A mount that has pages sends about three renewals a second to each server that they came from. Page faults no longer get the client's read-ahead.
+A mount that is paused, killed or cut off holds up the first write to its mapped bytes for 2.2 s. Programs that are run from a mount stand still while it is cut off, and read their pages again when a server restarts.
+
+If the kernel has dropped a page by itself and asks for it again in the instant of its eviction, the evicting thread waits for that read and cannot be killed. A mount that is killed just then lingers until `umount -f`.

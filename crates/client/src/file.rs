@@ -26,7 +26,7 @@ use crate::round::Attempts;
 use crate::session::Change;
 use crate::survey::Surveys;
 use crate::write::{Draft, Pinned, Writer};
-use crate::{Error, LayoutCheck, Result, Servers, Turn, WriteOrder};
+use crate::{Error, LayoutCheck, Result, Servers, Turn, Watch, WriteOrder};
 
 /// How many chunks of one large call are under way at a time.
 const PIPELINE: usize = 8;
@@ -61,6 +61,8 @@ pub struct File {
     reader: Option<Arc<Reader>>,
     /// The uid whose share of the servers its calls count against.
     user: u32,
+    /// What its reads are made under. It then has no `reader`.
+    watch: Option<Arc<Watch>>,
 }
 
 /// Decides whether one descriptor may still read and write.
@@ -124,7 +126,7 @@ impl File {
             surveys: Default::default(),
             read_ahead: Arc::default(),
         };
-        Self { shared: Arc::new(shared), guard: None, reader: None, user: ROOT }
+        Self { shared: Arc::new(shared), guard: None, reader: None, user: ROOT, watch: None }
     }
 
     /// The same file, with its calls counted against this user's share of the servers.
@@ -135,12 +137,17 @@ impl File {
     /// The same file, for a descriptor whose I/O must stop when its locks are lost.
     pub(crate) fn guarded(&self, guard: Arc<dyn Guard>) -> Self {
         let reader = Some(Arc::new(self.shared.read_ahead.new_reader()));
-        Self { shared: self.shared.clone(), guard: Some(guard), reader, user: self.user }
+        Self { shared: self.shared.clone(), guard: Some(guard), reader, user: self.user, watch: None }
     }
 
     /// The same file and user, for background work that must not keep the descriptor open.
     pub(crate) fn without_descriptor(&self) -> Self {
-        Self { shared: self.shared.clone(), guard: None, reader: None, user: self.user }
+        Self { shared: self.shared.clone(), guard: None, reader: None, user: self.user, watch: None }
+    }
+
+    /// The same descriptor, with every read made at the servers and under this watch.
+    pub fn watched(&self, watch: Arc<Watch>) -> Self {
+        Self { reader: None, watch: Some(watch), ..self.clone() }
     }
 
     pub(crate) fn read_ahead(&self) -> &ReadAhead {
@@ -495,7 +502,8 @@ impl File {
     ) -> Result<Coverage> {
         let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
         let expects_small_records = has_small_records.load(SeqCst);
-        let options = ReadOptions { lease, expects_small_records, lists_origins: false };
+        let watch = self.watch.as_ref().map(|watch| watch.for_read(self));
+        let options = ReadOptions { watch, lease, expects_small_records, lists_origins: false };
         let rows = out.len() / (layout.code.k() * layout.unit as usize);
         let mut reads = Vec::new();
         for piece in layout.pieces(offset..offset + out.len() as u64) {

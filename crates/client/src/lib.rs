@@ -4,6 +4,7 @@
 //! to records and puts their bytes together. Both talk through a `round` to the group's members, each a
 //! `peer` whose `gauge` tells if it is an outlier, and `stragglers` picks the fragments that a write defers. Storage
 //! servers heal and compact through this code too. `read_ahead` fetches ahead of sequential reads, under short leases.
+//! `watches` has the servers tell of changes to bytes that a mount has left in the kernel.
 //!
 //! A [`Client`] adds `names`, and a `session`: the lease under which it opens and locks files.
 //! A guest has neither: it has a `wallet` of capabilities, which its mount's client gave it.
@@ -30,6 +31,7 @@ mod session;
 mod stragglers;
 mod survey;
 mod wallet;
+mod watches;
 mod write;
 mod write_order;
 
@@ -47,4 +49,5 @@ pub use servers::{Options, Servers};
 pub use session::{AppendTurn, Buffering, Handle};
 pub use survey::Proxy;
 pub use wallet::Wallet;
+pub use watches::{Cache, Cause, Watch, Watcher};
 pub use write_order::{Turn, WriteOrder};

@@ -20,6 +20,7 @@ use crate::gather::{Blocks, Gathering};
 use crate::gauge::Proof;
 use crate::round::{Attempts, Event, Round, Stop};
 use crate::servers::Roster;
+use crate::watches::{Asked, Watching};
 use crate::{Error, Servers};
 
 /// How many fragments one read fetches or decodes at a time, when they did not come with the headers.
@@ -59,7 +60,9 @@ pub(crate) struct Coverage {
 
 /// How a read is made.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct ReadOptions {
+pub(crate) struct ReadOptions<'a> {
+    /// Only answers that come with this watch are used.
+    pub(crate) watch: Option<Watching<'a>>,
     /// Read-ahead gets a lease with every answer, or fails with [`Error::Denied`].
     pub(crate) lease: Option<HolderId>,
     /// Whether the file's last read met records that were shorter than a row of units, on average.
@@ -108,7 +111,7 @@ pub(crate) async fn read(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
-    options: ReadOptions,
+    options: ReadOptions<'_>,
     out: &mut [u8],
 ) -> Result<Coverage, Error> {
     let (mut coverage, mut start) = (Coverage::default(), piece.range.start);
@@ -123,7 +126,7 @@ async fn read_page(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
-    options: ReadOptions,
+    options: ReadOptions<'_>,
     start: u32,
     out: &mut [u8],
     coverage: &mut Coverage,
@@ -155,7 +158,7 @@ pub(crate) struct Reading<'a> {
     pub(crate) piece: &'a Piece,
     /// A compaction reads only what lies below its floor.
     pub(crate) floor: Option<Version>,
-    pub(crate) options: ReadOptions,
+    pub(crate) options: ReadOptions<'a>,
     /// See [`Attempts::patience`].
     pub(crate) patience: u32,
 }
@@ -191,7 +194,8 @@ impl Reading<'_> {
         let avoided = self.roster.outliers(Proof::TO_AVOID);
         let mut asked = self.first_wave(range.clone(), avoided);
         let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
-        let ask = |round: &mut Round<Lookup>, seat, columns| {
+        let mut sessions = Asked::new();
+        let ask = |round: &mut Round<Lookup>, sessions: &mut Asked, seat, columns| {
             let (at, chunk) = (self.roster.group.at(), self.piece.chunk.start);
             let lookup = Lookup {
                 at,
@@ -202,9 +206,14 @@ impl Reading<'_> {
                 floor: self.floor,
                 lease: self.options.lease,
             };
-            round.ask(seat, lookup, Bytes::new());
+            match self.options.watch {
+                None => round.ask(seat, lookup, Bytes::new()),
+                Some(watch) => {
+                    round.expect(seat, watch.look_up((self.servers, self.roster), seat, lookup, sessions))
+                }
+            }
         };
-        asked.iter().for_each(|(&seat, &columns)| ask(&mut round, seat, columns));
+        asked.iter().for_each(|(&seat, &columns)| ask(&mut round, &mut sessions, seat, columns));
 
         // The code cannot do without more than m, and asking them twice would only lengthen their queues.
         let mut late = if avoided.len() > code.m() { Seats::default() } else { avoided };
@@ -212,11 +221,13 @@ impl Reading<'_> {
         let outcome = loop {
             let event = round.next().await?;
             let impatient = matches!(event, Event::Tick) && round.is_overdue();
+            let is_watched =
+                |seat| self.options.watch.is_none_or(|it| it.rely_on(self.roster, seat, &sessions));
             match event {
-                Event::Answer(seat, found, bulk) if found.fits(code, range.start) => {
+                Event::Answer(seat, found, bulk) if found.fits(code, range.start) && is_watched(seat) => {
                     drop(answers.insert(seat, (found, bulk)))
                 }
-                Event::Told(seat) => ask(&mut round, seat, asked[&seat]),
+                Event::Told(seat) => ask(&mut round, &mut sessions, seat, asked[&seat]),
                 Event::Answer(..) | Event::Missed(..) | Event::Tick => {}
             }
             let waiting = round.waiting();
@@ -242,7 +253,7 @@ impl Reading<'_> {
             }
             for seat in code.seats().filter(|&seat| !answers.contains_key(&seat) && !waiting.contains(seat)) {
                 if impatient || !asked.contains_key(&seat) {
-                    ask(&mut round, seat, *asked.entry(seat).or_default());
+                    ask(&mut round, &mut sessions, seat, *asked.entry(seat).or_default());
                 }
             }
         };

@@ -76,6 +76,7 @@ impl Volume {
         };
         let _in_use = self.begin_use(file_of(node), wanted.size.map(|_| Use::Write)).await?;
         let _resizing = wanted.size.map(|_| self.resizes.serve(node));
+        let _truncating = wanted.size.and_then(|_| self.begin_truncate(file_of(node)));
         let changed = match (truncated, origin) {
             (Some(file), Origin::Either(movers)) => {
                 file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted), movers).await

@@ -7,11 +7,12 @@ use bytes::Bytes;
 use client::Buffering;
 use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 
 use crate::appends::Placement;
 use crate::budget::{Budget, Loan};
 use crate::files::{OpenFile, has};
+use crate::mappings::Fault;
 use crate::page_limit::max_request;
 use crate::trails::{Caller, Step};
 use crate::volume::{Failure, Result, Volume};
@@ -115,6 +116,23 @@ impl Volume {
         Ok(Loaned { parts: file.handle.read_parts(offset, length).await?, _loan: loan })
     }
 
+    /// The same for the page cache.
+    pub(crate) async fn read_for_fault(
+        &self,
+        file: FileHandle,
+        fault: Fault,
+        length: usize,
+    ) -> Result<Loaned> {
+        let file = self.files.get(file)?;
+        let loan = loop {
+            match self.borrow_in_time(&self.reads, file.user, 2 * length).await {
+                Err(_) if fault.must_outwait_deadline() => {}
+                loan => break loan?,
+            }
+        };
+        Ok(Loaned { parts: vec![fault.read(&file, &self.kept_sizes).await?], _loan: loan })
+    }
+
     /// Waits for room, until the deadline.
     pub(crate) async fn borrow_in_time(&self, budget: &Budget, user: u32, bytes: usize) -> Result<Loan> {
         Ok(self.client.servers().in_time(budget.borrow(user, bytes).map(Ok)).await?)
@@ -136,7 +154,10 @@ impl Volume {
             self.clear_set_id_unless_root(caller, &target.handle).await?;
             let cost = encoded_size(&target, to.1, read.len());
             let _loan = self.borrow_in_time(&self.writes, target.user, cost).await?;
-            target.handle.write_through(to.1, &read.parts.concat()).await?;
+            let written = target.handle.write_through(to.1, &read.parts.concat()).await;
+            let range = to.1..to.1.saturating_add(read.len() as u64);
+            OptionFuture::from(self.mappings.evict_written(target.handle.id(), range)).await;
+            written?;
             self.kept_sizes.note_written(target.node(), to.1 + read.len() as u64);
         }
         if length > max_request() as u64 {

@@ -11,7 +11,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
+use crate::appends::Placement;
 use crate::data::Write;
+use crate::lanes::file_of;
 use crate::locks::LockRequest;
 use crate::replies::Reply;
 use crate::signals::{GiveUpOn, Interrupts};
@@ -142,16 +144,24 @@ impl Door {
             file.handle.note_writer(caller.uid);
         }
         let (volume, node) = (self.volume.clone(), file.node());
+        // Where an append lands is not known here.
+        let placement = self.volume.glance_at_placement(&write);
+        let changed =
+            end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
         let conclude = move |outcome: std::result::Result<(), Errno>| {
             end.filter(|_| outcome.is_ok()).inspect(|&end| volume.kept_sizes.note_written(node, end));
-            reply.send(outcome.map(|()| length))
+            let answer = move |()| reply.send(outcome.map(|()| length));
+            match changed.and_then(|range| volume.mappings.evict_written(file_of(node), range)) {
+                Some(eviction) => drop(tokio::spawn(eviction.map(answer))),
+                None => answer(()),
+            }
         };
         if let Some(pieces) = write.take_remainder() {
             let acknowledged = unless(GiveUpOn::Nothing, write.acknowledge(pieces));
             self.runtime.spawn(async move { conclude(acknowledged.await) });
             return;
         }
-        write.placement = self.volume.glance_at_placement(&write);
+        write.placement = placement;
         match self.volume.try_buffer(&write, bytes) {
             Ok(false) => {}
             Ok(true) => return conclude(Ok(())),

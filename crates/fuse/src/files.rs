@@ -163,6 +163,7 @@ impl Volume {
         let file = file_of(node);
         let in_use = self.begin_use(file, use_of(flags)).await?;
         let opened = if has(flags, libc::O_TRUNC) {
+            let _truncating = self.begin_truncate(file);
             client.open_truncated_for(file, access(flags)).await
         } else {
             client.open_for(file, access(flags)).await

@@ -48,7 +48,7 @@ impl Followed {
 }
 
 impl KeptSizes {
-    fn likely(&self, node: INodeNo) -> Option<u64> {
+    pub(crate) fn likely(&self, node: INodeNo) -> Option<u64> {
         self.0.lock().get(&node).map(|followed| followed.likely)
     }
 

@@ -10,6 +10,7 @@
 //! - `lanes` lets the ranks on one node grow a file side by side;
 //! - `routes` fetches a call's whole path at once, and `told` keeps that from overtaking later news;
 //! - `sizes` tells the kernel when another node has grown or cut a file;
+//! - `mappings` evicts the pages of mappings when their bytes change;
 //! - `gate` prepares for the reads that the kernel would answer by itself, which `fanotify` holds for it;
 //! - `copies` keeps a run of copies from being refused there;
 //! - `rises` tells it of a size that has risen while a copy was on its way;
@@ -53,6 +54,7 @@ mod isolation;
 mod kept_sizes;
 mod lanes;
 mod locks;
+mod mappings;
 mod mount;
 mod moves;
 mod names;

@@ -390,6 +390,7 @@ impl Filesystem for Door {
         self.volume.files.close(file);
         let is_closed = || !self.volume.lanes.is_open(node);
         self.volume.padding.forget_if(node, is_closed);
+        self.volume.mappings.forget_if(node, is_closed);
         self.volume.resizes.forget_if(node, is_closed);
         self.volume.announcements.forget_if(node, is_closed);
         self.volume.turns.end_if(node, is_closed);

@@ -10,6 +10,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo, PollEvents};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use protocol::guest::Right;
 use tokio::sync::watch;
@@ -160,6 +161,8 @@ impl Volume {
 
     /// Empties a node's page cache.
     pub(crate) async fn evict_pages(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        // An eviction that came during the caller's read could leave the kernel with too large a size.
+        OptionFuture::from(self.mappings.evict_all(node)).await;
         let pages = self.padding.of(node);
         let Some(kernel) = self.kernel.get().cloned().filter(|_| pages.are_cached) else { return Ok(()) };
         let evicted = isolation::notify(caller.uid, move || kernel.inval_inode(node, 0, TO_THE_END)).await;

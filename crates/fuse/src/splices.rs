@@ -13,6 +13,7 @@ use fuser::{Errno, FileHandle, INodeNo};
 use crate::calls::Call;
 use crate::data::Loaned;
 use crate::isolation::{self, JOB_TIMEOUT};
+use crate::lanes::file_of;
 use crate::sizes::untold;
 use crate::trails::Caller;
 use crate::volume::{Result, Volume};
@@ -26,18 +27,27 @@ impl Volume {
         wanted: Range<u64>,
     ) -> Result<Loaned> {
         self.padding.note(node, None);
+        let begin_fault = || self.mappings.begin_fault(self.kernel.get(), node, wanted.clone());
+        let fault = self.mappings.has(node).then(begin_fault);
+        let mut is_diverted = false;
         if let Some(call) = Call::of(caller).await? {
             let divert = |place| self.divert(caller, call.descriptor(place), node);
             match call.number {
-                libc::SYS_sendfile => divert(1).await?,
+                libc::SYS_sendfile => is_diverted = divert(1).await?,
                 // A copy to another mount is made by splicing.
-                libc::SYS_splice | libc::SYS_copy_file_range => divert(0).await?,
+                libc::SYS_splice | libc::SYS_copy_file_range => is_diverted = divert(0).await?,
                 // Advice to read ahead succeeds whatever the answer.
                 libc::SYS_readahead | libc::SYS_fadvise64 => return Err(Errno::EOPNOTSUPP.into()),
                 _ => {}
             }
         }
-        let read = self.read(file, wanted.start, (wanted.end - wanted.start) as usize).await?;
+        let length = (wanted.end - wanted.start) as usize;
+        // A watch would bring the very notifications that `divert` avoids, so a splice has one only if a mapping needs it.
+        let needs_watch = !is_diverted || fault.is_none() && has_mapped(caller, node).await?;
+        let read = match fault.or_else(|| needs_watch.then(begin_fault)) {
+            Some(fault) => self.read_for_fault(file, fault, length).await?,
+            None => self.read(file, wanted.start, length).await?,
+        };
         let short_end = Some(wanted.start + read.len() as u64).filter(|&end| end < wanted.end);
         self.padding.note(node, short_end);
         short_end.inspect(|&end| self.note_lowered_size(node, end));
@@ -62,15 +72,28 @@ impl Volume {
     /// The eviction queues for the pages' locks. The caller will unlock the pages and take them in one go, or
     /// else ask again. A notification would evict them too, but the kernel would then drop every mode and size
     /// that is on its way, and go by the old ones.
-    async fn divert(&self, caller: &Caller, source: RawFd, node: INodeNo) -> Result<()> {
+    ///
+    /// Returns whether the call is a splice from this node.
+    async fn divert(&self, caller: &Caller, source: RawFd, node: INodeNo) -> Result<bool> {
         // A splice from some other file can fault on an argument that lies in a mapping of this one.
-        let Some(source) = self.descriptor(caller, source, node).await? else { return Ok(()) };
-        // Whoever opens the node from now on empties its page cache by doing so.
+        let Some(source) = self.descriptor(caller, source, node).await? else { return Ok(false) };
+        // Whoever opens or maps the node from now on empties its page cache by doing so.
         let is_shared = self.lanes.is_shared(node);
         let diverted = isolation::require(caller.uid, JOB_TIMEOUT, move || {
             source.set_direct()?;
             if is_shared { source.queue_eviction() } else { Ok(()) }
         });
-        diverted.await?.map_err(untold("to keep a splice out of the page cache"))
+        diverted.await?.map(|()| true).map_err(untold("to keep a splice out of the page cache"))
     }
+}
+
+/// Whether the caller's process may have a mapping of the file, touched or not.
+async fn has_mapped(caller: &Caller, node: INodeNo) -> Result<bool> {
+    let Some(thread) = caller.thread else { return Ok(true) };
+    isolation::require(caller.uid, JOB_TIMEOUT, move || {
+        let (maps, inode) = (std::fs::read(format!("/proc/{}/maps", thread.0)), file_of(node).0.to_string());
+        let is_of_file = |line: &str| line.split(' ').nth(4) == Some(&inode);
+        maps.map_or(true, |maps| String::from_utf8_lossy(&maps).lines().any(is_of_file))
+    })
+    .await
 }

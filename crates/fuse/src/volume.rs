@@ -18,6 +18,7 @@ use crate::gate::Gate;
 use crate::intake::Parking;
 use crate::kept_sizes::KeptSizes;
 use crate::lanes::Lanes;
+use crate::mappings::Mappings;
 use crate::moves::{Directories, Sightings};
 use crate::page_limit::least_full_request;
 use crate::patience::Patience;
@@ -72,6 +73,7 @@ pub(crate) struct Volume {
     pub directories: Directories,
     pub sightings: Sightings,
     pub padding: Padding,
+    pub mappings: Mappings,
     pub resizes: Resizes,
     pub announcements: Announcements,
     pub patience: Patience,
@@ -111,6 +113,7 @@ impl Volume {
             directories: Directories::default(),
             sightings: Sightings::default(),
             padding: Padding::default(),
+            mappings: Mappings::default(),
             resizes: Resizes::default(),
             announcements: Announcements::default(),
             parking: Parking::outside(&mount_point),

@@ -16,6 +16,7 @@ pub mod size;
 pub mod status;
 pub mod store;
 pub mod users;
+pub mod watch;
 pub mod wire;
 
 mod group;

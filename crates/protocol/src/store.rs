@@ -15,6 +15,7 @@ use crate::quorum::Standing;
 use crate::read_lease::HolderId;
 use crate::size::{Outline, Reach};
 use crate::users::Limit;
+use crate::watch::{Notice, Renew, WatchedLookup};
 use crate::{
     At, Cut, Epoch, Fact, FileId, Generation, Group, Header, Holding, Mark, Seats, ServerId, Sighting,
     Unwritten, Version,
@@ -46,6 +47,8 @@ crate::calls! {
         ReadClock => Clock,
         HandOver => bool,
         FindFrontier => Vec<Answer<Frontier>>,
+        WatchedLookup => Found,
+        Renew => Vec<Notice>,
     }
 }
 
@@ -224,7 +227,7 @@ pub struct Lookup {
     pub lease: Option<HolderId>,
 }
 
-/// Ends all the read leases of one holder, which has dropped their bytes.
+/// Ends all the read leases of one holder, or a watcher's session. It has dropped their bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release(pub HolderId);
 

@@ -51,6 +51,8 @@ mod sizes;
 mod stragglers;
 mod traps;
 mod voters;
+#[cfg(test)]
+mod watches;
 mod workload;
 
 pub use plan::Plan;

@@ -24,6 +24,7 @@ mod serve;
 mod server;
 mod shares;
 mod unfinished;
+mod watches;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -16,6 +16,7 @@ use protocol::store::{
     Polled, Priority, Refusal, Release, Request, Settlement, Write, WriteMode,
 };
 use protocol::users::Limit;
+use protocol::watch::WatchedLookup;
 use protocol::{At, Cut, Fact, FileId, Header, Mark, Sabotage, sabotaged, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +28,7 @@ use crate::book::{self, Blocks, Book, SizeBudget, Supply};
 use crate::seats::Member;
 use crate::server::{Seen, Server};
 use crate::shares::Share;
+use crate::watches::Wanted;
 
 /// How many fragments one lookup reads at a time.
 const READS: usize = 16;
@@ -95,6 +97,9 @@ impl Handler for Server {
 
 /// The file that a request reads, writes or measures for a user. The servers' own traffic is paced instead.
 fn file_of_user_request(request: &Request) -> Option<FileId> {
+    if let Request::WatchedLookup(call) = request {
+        return Some(call.lookup.file);
+    }
     match Need::of(request) {
         Need::Any(file) | Need::Right(file, _) => Some(file),
         Need::Nothing | Need::Key => None,
@@ -171,7 +176,10 @@ impl Server {
         bulk: Bytes,
     ) -> BoxFuture<'static, Message> {
         // A read needs no commit, and users who compete take turns in rounds that are shorter than one.
-        let is_read = matches!(request, Request::Lookup(_) | Request::Fetch(_) | Request::Measure(_));
+        let is_read = matches!(
+            request,
+            Request::Lookup(_) | Request::WatchedLookup(_) | Request::Fetch(_) | Request::Measure(_)
+        );
         if is_read || self.shares.is_contended() {
             self.vault.stay_responsive();
         }
@@ -181,11 +189,17 @@ impl Server {
             }
             Request::Marks(Marks(marks)) => async move { reply(self.mark(&share, &marks).await) }.boxed(),
             Request::Lookup(call) => {
-                async move { reply_with_bulk(self.look_up(&caller, &share, call).await) }.boxed()
+                async move { reply_with_bulk(self.look_up(&caller, &share, call, None).await) }.boxed()
             }
+            Request::WatchedLookup(WatchedLookup { lookup, session, serial, own_writer }) => {
+                let watch = Some(Wanted { session, serial, own_writer });
+                async move { reply_with_bulk(self.look_up(&caller, &share, lookup, watch).await) }.boxed()
+            }
+            Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
             // At once, so that a write behind it does not find the leases.
             Request::Release(Release(holder)) => {
                 self.leases.lock().release(holder);
+                self.watches.lock().release(holder);
                 ready(reply(Ok(()))).boxed()
             }
             Request::ReadClock(_) => {
@@ -305,6 +319,11 @@ impl Server {
         if write.priority == Priority::Client && write.mode.has_bulk() {
             self.count_write(caller, share, bytes, began);
         }
+        if !ack.is_intent {
+            drop(disk_permit);
+            let told = self.watches.lock().tell_of_record(&write.header, Some(write.header.version.writer));
+            self.await_watchers(told).await;
+        }
         Ok(ack)
     }
 
@@ -329,7 +348,13 @@ impl Server {
         Ok(())
     }
 
-    async fn look_up(&self, caller: &Caller, share: &Share, lookup: Lookup) -> Answer<(Found, Vec<Bytes>)> {
+    async fn look_up(
+        &self,
+        caller: &Caller,
+        share: &Share,
+        lookup: Lookup,
+        watch: Option<Wanted>,
+    ) -> Answer<(Found, Vec<Bytes>)> {
         if lookup.range.is_empty() || lookup.range.end > MAX_CHUNK || lookup.chunk > MAX_FILE_SIZE {
             return Err(Refusal::Invalid("no chunk has that range".into()));
         }
@@ -342,6 +367,11 @@ impl Server {
             self.on_file(lookup.at, lookup.file, |member, book| {
                 if let Some(holder) = lookup.lease
                     && let Err(refusal) = self.leases.lock().grant(holder, share.user, &lookup)
+                {
+                    return Ok(Err(refusal));
+                }
+                if let Some(watch) = watch
+                    && let Err(refusal) = self.watches.lock().extend(watch, &lookup)
                 {
                     return Ok(Err(refusal));
                 }
@@ -498,7 +528,15 @@ impl Server {
                 book.hear(&protocol::store::News::Fact(file, fact), false).map(|()| Ok(member.word()))
             })
         };
-        join_all(facts.into_iter().map(|fact| self.answer(note(fact)))).await
+        let answer = async |step, (_, file, fact)| {
+            let standing = self.answer(step).await?;
+            if let Fact::Cut(cut) = fact {
+                let told = self.watches.lock().tell_of_cut(file, &cut);
+                self.await_watchers(told).await;
+            }
+            Ok(standing)
+        };
+        join_all(facts.into_iter().map(|fact| answer(note(fact), fact))).await
     }
 
     async fn find_cut(&self, FindCut { stamp, file, groups }: FindCut) -> Vec<Answer<Option<Cut>>> {

@@ -18,6 +18,7 @@ use crate::pace::Pace;
 use crate::read_leases::ReadLeases;
 use crate::seats::{Member, Seats};
 use crate::shares::Shares;
+use crate::watches::Watches;
 
 /// How many reads the disk is given at a time.
 const DISK_READS: usize = 32;
@@ -36,6 +37,8 @@ pub(crate) struct Server {
     pub(crate) arrivals: Mutex<Arrivals>,
     /// Locked after the vault.
     pub(crate) leases: Mutex<ReadLeases>,
+    /// Locked after the vault.
+    pub(crate) watches: Mutex<Watches>,
     /// The other servers, for background traffic.
     pub(crate) peers: Servers,
     pub(crate) proxy: Proxy,
@@ -74,6 +77,7 @@ impl Server {
             vault,
             arrivals: Mutex::default(),
             leases: Mutex::new(ReadLeases::new(config.lease_horizon.clone())),
+            watches: Mutex::new(Watches::new(config.lease_horizon.clone())),
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),

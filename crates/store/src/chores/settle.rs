@@ -98,7 +98,10 @@ impl Server {
             }
             book.fill(&header, fragment).map(Ok)
         });
-        self.answer(filled).await
+        self.answer(filled).await?;
+        // No write returns on the strength of a fill, so the watchers need not be waited for.
+        self.watches.lock().tell_of_record(&header, None);
+        Ok(())
     }
 
     /// The other side: drops records for the settler.

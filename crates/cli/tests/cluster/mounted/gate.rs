@@ -350,19 +350,6 @@ fn known_bug_k1_as_root_an_unseen_callers_splice_can_give_zeros_beside_a_seek() 
 }
 
 #[test]
-#[should_panic(expected = "D13: a mapping missed a write that had returned")]
-fn known_bug_d13_a_mapping_keeps_a_page_that_another_mount_has_overwritten() {
-    let [here, there] = files("stale-mapping");
-    there.write_all_at(b"old", 0).unwrap();
-    let look = |mapped: &mut [u8]| {
-        assert_eq!(mapped, b"old");
-        here.write_all_at(b"new", 0).unwrap();
-        assert_eq!(mapped, b"new", "D13: a mapping missed a write that had returned");
-    };
-    syscalls::with_map(&there, 3, libc::MAP_PRIVATE, look).unwrap();
-}
-
-#[test]
 #[should_panic(expected = "D13: a read missed a write that had returned")]
 fn known_bug_d13_without_the_gate_reads_stop_at_the_size_that_the_kernel_keeps() {
     let cluster = launch(&["--no-read-gate"]);

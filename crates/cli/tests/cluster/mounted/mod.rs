@@ -10,6 +10,7 @@ mod growth;
 mod hoarders;
 mod hostile_callers;
 mod locks;
+mod mappings;
 mod odd_mounts;
 mod own_mount;
 mod permissions;

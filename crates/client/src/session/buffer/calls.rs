@@ -211,6 +211,20 @@ impl Handle {
         Ok(vec![bytes.into()])
     }
 
+    /// Reads under a watch. The buffer is drained first, because only the servers' bytes can be watched.
+    pub async fn read_watched(&self, watch: Arc<crate::Watch>, offset: u64, len: usize) -> Result<Bytes> {
+        let file = self.file().watched(watch);
+        self.review_losses().await;
+        loop {
+            let clearings = self.buffer().losses(|losses| losses.clearings());
+            self.buffer().drain().await;
+            let bytes = file.read(offset, len).await?;
+            if self.read_stands(offset, len, bytes.len(), clearings).await? {
+                return Ok(bytes);
+            }
+        }
+    }
+
     /// Fills `out`, unless the file ends first. Returns how much was read.
     pub async fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<usize> {
         self.review_losses().await;

@@ -1,0 +1,180 @@
+//! Mappings of files that change. Each is another process's, because a fault that waits can hold up a whole process.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+
+use harness::{Node, wait_until};
+
+use super::trouble::{freeze, thaw};
+use super::{HEALTHY, launch, on_both, open, syscalls};
+
+/// Far enough for the kernel not to read it in together with the first page.
+const FAR: u64 = 1 << 20;
+
+/// A process that has mapped a file, and prints three bytes of it for each offset that it is given.
+struct Mapper(Child);
+
+impl Mapper {
+    fn start(path: &Path, flags: i32) -> Self {
+        let script = "
+import ctypes, os, resource, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+mmap = ctypes.CDLL(None).mmap
+mmap.restype, mmap.argtypes = ctypes.c_void_p, [ctypes.c_long] * 6
+start = mmap(0, 2 << 20, 1, int(sys.argv[2]), os.open(sys.argv[1], os.O_RDONLY), 0)
+for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode(), flush=True)";
+        let mut python = Command::new("python3");
+        python.args(["-c", script]).arg(path).arg(flags.to_string());
+        Self(python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    fn ask(&mut self, offset: u64) {
+        writeln!(self.0.stdin.as_mut().unwrap(), "{offset}").unwrap();
+    }
+
+    fn answer(&mut self) -> String {
+        let line = BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next();
+        line.expect("the mapper must not have had a SIGBUS").unwrap()
+    }
+
+    fn look(&mut self, offset: u64) -> String {
+        self.ask(offset);
+        self.answer()
+    }
+
+    /// Whether any page of the file is mapped.
+    fn has_pages_of(&self, path: &Path) -> bool {
+        let maps = fs::read_to_string(format!("/proc/{}/smaps", self.0.id())).unwrap();
+        let mut lines = maps.lines().skip_while(|line| !line.ends_with(path.to_str().unwrap()));
+        !lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
+    }
+}
+
+impl Drop for Mapper {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn with_old_bytes(path: &Path) -> File {
+    let file = open(path);
+    file.write_all_at(b"old", 0).unwrap();
+    file
+}
+
+fn assert_follows(writer: &File, mapper: &mut Mapper) {
+    assert_eq!(mapper.look(0), "old");
+    for bytes in (100..120).map(|number| number.to_string()) {
+        writer.write_all_at(bytes.as_bytes(), 0).unwrap();
+        assert_eq!(mapper.look(0), bytes);
+    }
+}
+
+#[test]
+fn a_mapping_sees_another_mounts_overwrite_append_and_truncate() {
+    let [here, there] = on_both(&HEALTHY, "mapped-and-changed");
+    let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_PRIVATE));
+    assert_follows(&writer, &mut mapper);
+    File::options().append(true).open(&here).unwrap().write_all(b"new").unwrap();
+    assert_eq!(mapper.look(3), "new");
+    writer.set_len(4).unwrap();
+    assert_eq!(mapper.look(3), "n\0\0");
+}
+
+#[test]
+fn a_mapping_sees_a_write_through_another_kernel_inode_of_its_own_mount() {
+    let [path, _] = on_both(&HEALTHY, "mapped-beside-lanes");
+    let (_first, mut mapper) = (with_old_bytes(&path), Mapper::start(&path, libc::MAP_PRIVATE));
+    assert_eq!(mapper.look(0), "old");
+    let second = thread::scope(|scope| scope.spawn(|| open(&path)).join().unwrap());
+    assert_follows(&second, &mut mapper);
+}
+
+#[test]
+fn a_shared_mapping_sees_another_mounts_writes_and_what_its_mappings_have_synced() {
+    let cluster = launch(&["--shared-maps", "--no-read-gate"]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_SHARED));
+    assert_follows(&writer, &mut mapper);
+    syscalls::with_map(&writer, 3, libc::MAP_SHARED, |mapped| mapped.copy_from_slice(b"new")).unwrap();
+    writer.sync_all().unwrap();
+    assert_eq!(mapper.look(0), "new");
+}
+
+#[test]
+fn dirty_pages_of_a_shared_mapping_do_not_undo_their_own_mounts_truncate() {
+    let cluster = launch(&["--shared-maps"]);
+    let [here, there] = on_both(&cluster, "file");
+    let file = with_old_bytes(&here);
+    let store_and_truncate = |mapped: &mut [u8]| {
+        mapped.copy_from_slice(b"new");
+        File::create(&here).unwrap();
+    };
+    syscalls::with_map(&file, 3, libc::MAP_SHARED, store_and_truncate).unwrap();
+    file.sync_all().unwrap();
+    assert_eq!(fs::read(there).unwrap(), b"");
+}
+
+#[test]
+fn without_the_gate_a_mapping_keeps_no_page_that_a_splice_has_read_in() {
+    let cluster = launch(&["--no-read-gate"]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, reader) = (with_old_bytes(&here), File::open(there).unwrap());
+    let look = |mapped: &mut [u8]| {
+        assert_eq!(syscalls::read_by_sendfile(&reader).unwrap(), b"old");
+        writer.write_all_at(b"new", 0).unwrap();
+        assert_eq!(mapped, b"new");
+    };
+    syscalls::with_map(&reader, 3, libc::MAP_PRIVATE, look).unwrap();
+}
+
+/// One fault waits all the while, with the lock of a page that comes before the one that must go.
+#[test]
+fn a_mount_that_hears_no_server_evicts_its_pages_and_their_programs_outwait_the_deadline() {
+    let cluster = launch(&["--deadline", "10s"]);
+    let [path, _] = on_both(&cluster, "file");
+    let file = with_old_bytes(&path);
+    file.write_all_at(b"far", FAR).unwrap();
+    let [mut waiter, mut mapper] = [0; 2].map(|_| Mapper::start(&path, libc::MAP_PRIVATE));
+    assert_eq!([waiter.look(FAR), mapper.look(FAR), mapper.look(FAR)], ["far"; 3]);
+    freeze(&cluster);
+    waiter.ask(0);
+    let evicted = wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&path)));
+    mapper.ask(FAR);
+    let reads = [0; 2].map(|_| file.read_at(&mut [0], 0).is_ok());
+    thaw(&cluster);
+    evicted.unwrap();
+    assert_eq!((reads, mapper.answer()), ([false; 2], "far".into()));
+}
+
+/// What a mapping shows after a write that its mount was paused through, and that is not held up for good.
+fn look_beside_a_paused_mount() -> String {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_PRIVATE));
+    // A mount that is short of CPU may let its watch lapse, and evict the page, just before the pause.
+    loop {
+        assert_eq!(mapper.look(0), "old");
+        cluster.pause(Node::Mount(1)).unwrap();
+        writer.write_all_at(b"old", 0).unwrap();
+        if mapper.has_pages_of(&there) {
+            break;
+        }
+        cluster.resume(Node::Mount(1));
+    }
+    writer.write_all_at(b"new", 0).unwrap();
+    let shown = mapper.look(0);
+    cluster.resume(Node::Mount(1));
+    wait_until("the mapping to catch up", || Ok(mapper.look(0) == "new")).unwrap();
+    shown
+}
+
+#[test]
+#[should_panic(expected = "D13: a mapping missed a write that had returned")]
+fn known_bug_d13_a_mapping_keeps_its_pages_for_as_long_as_its_mount_is_paused() {
+    assert_eq!(look_beside_a_paused_mount(), "new", "D13: a mapping missed a write that had returned");
+}

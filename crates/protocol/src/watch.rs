@@ -1,0 +1,72 @@
+//! Watches, under which a mount may leave bytes in its kernel's page cache, where mappings read them unasked.
+//!
+//! A member notes a watch in the step that answers a lookup. It stores later writes and cuts as usual, but acknowledges
+//! one that overlaps only once the watcher has dropped those bytes, or its *session* has run out. A record that the
+//! watcher did not see is lacked by m of the members that answered, so its writer needs the word of one of them.
+//!
+//! A session is a read lease that can be renewed, and it rests on the same waits after a restart or a replacement: see
+//! [`crate::read_lease`]. It is renewed only in the epochs of its lookups. So a member that answered has left the epoch,
+//! and stopped renewing, before any replacement's fence lifts.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::read_lease::{HolderId, SERVER_TERM};
+use crate::store::Lookup;
+use crate::{FileId, WriterId};
+
+/// A watcher starts to drop its bytes this long after it sent the last renewal that was answered. The rest of
+/// [`SERVER_TERM`] is its time to do so.
+pub const WATCHER_TERM: Duration = Duration::from_millis(1700);
+
+/// A server that has no notice for a watcher answers its renewal after this long.
+pub const RENEWAL_WAIT: Duration = Duration::from_millis(300);
+
+const _: () = assert!(WATCHER_TERM.as_millis() + 500 <= SERVER_TERM.as_millis());
+
+/// Names one watch of one file. A watcher never uses a serial number twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WatchId {
+    /// The file.
+    pub file: FileId,
+    /// Tells it from the watcher's others.
+    pub serial: u64,
+}
+
+/// A lookup that also extends a watch over its range. It is refused unless the session stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchedLookup {
+    /// What is asked.
+    pub lookup: Lookup,
+    /// The watcher's session at this server.
+    pub session: HolderId,
+    /// See [`WatchId::serial`].
+    pub serial: u64,
+    /// The watcher sees to this writer's records by itself. They may be the very pages that it is dropping.
+    pub own_writer: WriterId,
+}
+
+/// Renews a session, and asks for notices. It also says that the bytes of all earlier notices have been dropped. So a
+/// watcher sends one at a time, and none after one has failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renew {
+    /// It is random.
+    pub session: HolderId,
+    /// Whether it begins the session. It is then answered at once.
+    pub is_first: bool,
+    /// Watches that are no longer needed.
+    pub ended: Vec<WatchId>,
+}
+
+/// Tells a watcher of bytes that may have changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// The watch that covers them.
+    pub watch: WatchId,
+    /// Their file offsets.
+    pub range: Range<u64>,
+    /// Whether a truncate has taken them.
+    pub is_cut: bool,
+}
