@@ -24,6 +24,18 @@ and an error would fail a call that may yet succeed. The holder cannot be told t
 
 They retry once. [S21](S21-stuck-buffer-holds-the-rename-lock.md) uses that to take one kind of wait out from under a directory's lock. It cannot do so for a change that has been sent, because the retry would look the name up and fail on the call's own effect.
 
+We also had creating opens queue in the mount. The kernel asks for a directory's mode just before it takes that directory's lock, so the mount held that answer until the create before had been answered.
+Eight processes ran in one directory, the servers were paused, and every other process was killed. That was done four times for each row, on a heavily loaded machine.
+
+| the processes | still there after 1.5 s, of 16 | with the queue |
+|---|---|---|
+| All create files | 11 | 0 |
+| Four create, and four look up new names | 16 | 2 |
+| Six create, and two make and remove directories | 13 | 5 |
+
+So it helps only while nothing else takes that lock, and any lookup of a name that the kernel does not know takes it. Nor is the mount told when a call that it has let through fails in the kernel, so a turn must also end by a timer.
+With 100 ms for that, four processes of a user who may not even write the directory cut another's creates from 131 a second to 12. A shorter time lets the queue form in the kernel again whenever the machine is busy. We took it out.
+
 A directory cannot have lanes, because the kernel allows it only one place in the tree. The fixes of [D7](D7-eintr-repeats-append.md) and [D9](D9-killed-mapper-drops-pages.md) add two cases.
 All end by the deadline, and killing the whole job ends this one at once.
 
