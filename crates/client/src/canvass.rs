@@ -108,25 +108,6 @@ impl Question for HowLong {
     }
 }
 
-/// The same, by members on which a bar stands. What they lack, they will not be given.
-struct HowLongBarred(HowLong);
-
-impl Question for HowLongBarred {
-    type Call = Measure;
-    type Answer = Extent;
-
-    fn call(&self, items: &[(usize, At)]) -> Measure {
-        self.0.call(items)
-    }
-
-    fn judge(&self, group: &Group, answers: &[(Seat, &Extent)]) -> Result<(), Doubt> {
-        let barred = Vec::from_iter(answers.iter().copied().filter(|(_, extent)| extent.is_barred));
-        // A record that is under way is not passed over here, for a cut would take it.
-        self.0.doubted.lock().clear();
-        self.0.judge(group, &barred)
-    }
-}
-
 struct Remember<'a>(&'a [(GroupId, FileId, Fact)]);
 
 impl Question for Remember<'_> {
@@ -213,7 +194,7 @@ impl Question for PastBars {
 /// How far a file can still grow with no help from a caller that lives.
 ///
 /// A record is sent only once k + 1 members have staged it, and takes effect only while k seats keep a fragment. So none
-/// can if members that would settle it have no trace of it: see [`are_settled`].
+/// can if a read quorum with no formers has no trace of it, or every member: compare [`are_settled`].
 struct HowFar {
     file: FileId,
     /// `None` once a group has left that unknown.
@@ -233,7 +214,8 @@ impl Question for HowFar {
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Frontier)]) -> Result<(), Doubt> {
         let heard = Vec::from_iter(answers.iter().map(|(seat, answer)| (*seat, answer.standing)));
-        let is_sure = are_settled(group, &heard);
+        let without_formers = heard.iter().filter(|(seat, _)| group.member(*seat).formers.is_empty());
+        let is_sure = without_formers.count() >= read_quorum(group.code) || are_settled(group, &heard);
         let tally: Tally = heard.iter().map(|(_, standing)| *standing).collect();
         if !tally.serves_read(group.code) || !is_sure && self.is_patient.load(SeqCst) {
             return Err(Doubt::TooFew);
@@ -370,13 +352,6 @@ impl Servers {
         let question = HowLong::of(file);
         self.canvass(&question, groups).await?;
         Ok(question.known.into_inner())
-    }
-
-    /// The same while a bar is complete. No write can add to the result for as long as that bar stands.
-    pub(crate) async fn barred_outline(&self, file: FileId, groups: &[GroupId]) -> Result<Outline, Error> {
-        let question = HowLongBarred(HowLong::of(file));
-        self.canvass(&question, groups).await?;
-        Ok(question.0.known.into_inner())
     }
 
     /// What a file's first group knows of its size. `None` as soon as one member says that it has spilled.

@@ -79,6 +79,7 @@ impl Volume {
         let _truncating = wanted.size.and_then(|_| self.begin_truncate(file_of(node)));
         let changed = match (truncated, origin) {
             (Some(file), Origin::Either(movers)) => {
+                self.clear_set_id_unless_root(caller, &file.handle).await?;
                 file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted), movers).await
             }
             (Some(file), _) if file.allows(Right::Write) => {

@@ -41,8 +41,6 @@ pub(crate) enum Through {
     Name,
     /// One that is open for writing.
     Descriptor,
-    /// The same, for a truncate that must not change the size. It fails with [`Error::Overtaken`] if it would.
-    DescriptorAtSameSize,
 }
 
 impl Client {
@@ -110,7 +108,7 @@ impl Client {
         let written = before.map_or(Timestamp::default(), |measure| measure.written);
         let open_for_writing = through != Through::Name;
         let change = SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None };
-        let change = self.send_change(under_lock, change, through);
+        let change = self.send_change(under_lock, change);
         if let Some(file) = open.filter(|_| before.is_none() && changes.size.is_none()) {
             let ((inode, _), measure) = futures::try_join!(change, self.session().measure(&file))?;
             return Ok(combine(&inode, Some(measure)));
@@ -193,15 +191,11 @@ impl Client {
         &self,
         under_lock: Option<Change>,
         change: SetAttributes,
-        through: Through,
     ) -> Result<(Inode, Option<Committed<'_>>)> {
         let send = |bar| {
             let change = SetAttributes { lease: self.session().current_lease(), bar, ..change.clone() };
             let hold = under_lock.as_ref().map(Change::hold);
             async move {
-                if let (Through::DescriptorAtSameSize, Some(size)) = (through, change.changes.size) {
-                    self.check_barred_size(change.id, size).await?;
-                }
                 match hold {
                     Some(hold) => self.ask(SetUnderLock { hold, change }).await,
                     None => self.ask(change).await,
@@ -213,7 +207,7 @@ impl Client {
             Some(size) => self.under_bar(Truncate { id, size, open_for_writing }, send).await,
             None => send(None).await.map(|inode| (inode, None)),
         };
-        if matches!(outcome, Ok(_) | Err(Error::Refused(_) | Error::Overtaken)) {
+        if matches!(outcome, Ok(_) | Err(Error::Refused(_))) {
             under_lock.into_iter().for_each(Change::conclude);
         }
         outcome

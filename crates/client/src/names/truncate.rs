@@ -100,21 +100,6 @@ impl Client {
         }
     }
 
-    /// Fails unless an open file, whose bar is complete, has this size for as long as that bar stands.
-    pub(super) async fn check_barred_size(&self, id: FileId, size: u64) -> Result<()> {
-        let file = self.session().file(id).ok_or(Refusal::NotFound)?;
-        let measuring = Box::pin(self.servers().barred_outline(id, &file.layout().groups));
-        // The bar may have been lifted meanwhile, and then no member would ever count.
-        let Ok(outline) = timeout(MEASURE_TIMEOUT, measuring).await else {
-            return Err(Refusal::Unbarred(id).into());
-        };
-        match outline?.size() {
-            None => Err(Refusal::Unbarred(id).into()),
-            Some(reach) if reach.end == size => Liveness::check(),
-            Some(_) => Err(Error::Overtaken),
-        }
-    }
-
     /// A write in doubt can keep a file from being measured, and must not keep it from being emptied.
     async fn shortens_by(&self, id: FileId, size: u64) -> Result<Option<u64>> {
         let excess = Box::pin(async { Ok(self.stat(id).await?.size.checked_sub(size)) });

@@ -6,7 +6,9 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use protocol::guest::{Capability, LIFETIME, Pass, Right, Terms};
-use protocol::namespace::{Attributes, Body, Changes, Contents, Credentials, Inode, LeaseId, Refusal};
+use protocol::namespace::{
+    Attributes, Body, Changes, Contents, Credentials, Fence, Inode, LeaseId, Refusal, SetTime,
+};
 use protocol::users::ROOT;
 use protocol::{FileId, Timestamp, wire};
 use transport::Credential;
@@ -71,40 +73,37 @@ impl Handle {
 
     /// The same for a user who need not be the one who opened it. The handle must have been opened for writing.
     pub async fn set_attributes_as(&self, user: Credentials, changes: Changes) -> Result<Attributes> {
-        self.set_through(user, changes, Through::Descriptor).await
+        self.note_writer(user.uid);
+        let change = self.0.watch.begin_change()?;
+        self.0.client.as_user(user).set_under(change, self.id(), changes, Through::Descriptor).await
     }
 
-    /// The same for a truncate that must not change the size. All that it does is to end writes that have failed.
+    /// The same for a truncate that may be nobody's wish. It makes no cut, for even one at the file's end would take an
+    /// append that is under way. It sets the time, and makes the other changes.
     ///
-    /// The file must have had that size since `movers` was found. If it has another now, the truncate counts as made
-    /// back then, and only the other changes are made. But that would put it before a write which may have been over
-    /// when it began, so with [`Movers::Any`] it fails with [`crate::Error::Overtaken`] instead.
+    /// The file must have had that size since `movers` was found, and the truncate counts as made back then. But with
+    /// [`Movers::Any`] that could be before a write which was over when it began. So such writes are then fenced, and it
+    /// fails with [`crate::Error::Overtaken`] unless the file still has that size.
     pub async fn set_attributes_at_same_size(
         &self,
         user: Credentials,
         changes: Changes,
         movers: Movers,
     ) -> Result<Attributes> {
-        // A bar that is not used holds up writers until it is lifted.
-        if Some(self.measure().await?.size) == changes.size {
-            match self.set_through(user.clone(), changes, Through::DescriptorAtSameSize).await {
-                Err(crate::Error::Overtaken) => {}
-                outcome => return outcome,
-            }
-        }
         if movers == Movers::Any {
+            let fence = Fence { file: self.id(), groups: self.layout().groups.clone() };
+            let fencing = async { Ok(self.0.watch.session.patient.call(fence).await?) };
+            self.servers().in_time(Box::pin(fencing)).await?;
+        }
+        if Some(self.measure().await?.size) != changes.size && movers == Movers::Any {
             tracing::warn!(
                 file = %self.id(),
                 "refused a truncate, because a failed write may have changed the file's size during the call; repeat it"
             );
             return Err(crate::Error::Overtaken);
         }
-        self.set_attributes_as(user, Changes { size: None, ..changes }).await
-    }
-
-    async fn set_through(&self, user: Credentials, changes: Changes, through: Through) -> Result<Attributes> {
-        self.note_writer(user.uid);
-        self.0.client.as_user(user).set_under(self.0.watch.begin_change()?, self.id(), changes, through).await
+        let mtime = changes.mtime.or(Some(SetTime::Now));
+        self.set_attributes_as(user, Changes { size: None, mtime, ..changes }).await
     }
 
     /// Lets one of this node's users go straight to the servers. The caller answers for the right.

@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use client::namespace::Changes;
+use client::namespace::{Changes, Credentials};
 use client::{Client, Error, Handle, Movers};
 use futures::future::join;
+use simhost::Latency;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::late_truncates::{OLD, Scene};
@@ -174,5 +175,53 @@ fn beside_a_live_writer_the_call_succeeds_and_erases_nothing_even_with_a_server_
         };
         let (end, ()) = join(write, truncate).await;
         assert_eq!(scene.next.read(END, 1 << 20).await.unwrap(), vec![b'x'; (end - END) as usize]);
+    });
+}
+
+/// Nobody has asked for these truncates: each is the kernel's own, after a spare announcement.
+#[test]
+fn the_call_cuts_off_no_append_that_is_under_way() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let blind = Blind::open(site, &scene).await;
+        site.world.node("b").set_link_latency(Some(Latency { usual: 30, slow_share: 0.0, slow: 0 }));
+        for (millis, has_dead_write) in (0..400).step_by(20).flat_map(|it| [(it, false), (it, true)]) {
+            if has_dead_write {
+                kill_writer_in_first_round(site, &scene).await;
+            }
+            let announced @ (_, size) = blind.announce().await;
+            let rollback = async {
+                sleep(seconds(millis) / 1000).await;
+                let _may_be_refused = blind.truncate(size, announced).await;
+            };
+            assert_eq!(join(scene.next.append(b"line"), rollback).await.0.unwrap(), size);
+            assert_eq!(blind.size().await, size + 4, "after {millis} ms");
+        }
+    });
+}
+
+/// It leaves staged fragments beyond the end.
+async fn kill_writer_in_first_round(site: &Site, scene: &Scene) {
+    let servers = SERVERS.map(|name| site.world.node(name));
+    scene.dying.write(0, OLD).await.unwrap();
+    servers.iter().for_each(|server| site.world.cut(server, &scene.machine));
+    assert!(timeout(seconds(1) / 2, scene.dying.write(10_000, b"DEAD")).await.is_err());
+    servers.iter().for_each(|server| site.world.mend(server, &scene.machine));
+}
+
+#[test]
+fn the_call_sets_the_time_for_any_user_who_has_the_file_open_for_writing() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let blind = Blind::open(site, &scene).await;
+        let before = blind.client.stat(blind.file.id()).await.unwrap();
+        let (stranger, changes) =
+            (Credentials::new(77, 77, None), Changes { size: Some(END), ..Changes::default() });
+        let after = blind
+            .file
+            .set_attributes_at_same_size(stranger, changes, blind.announce().await.0)
+            .await
+            .unwrap();
+        assert!(after.mtime > before.mtime && (after.atime, after.size) == (before.atime, END));
     });
 }

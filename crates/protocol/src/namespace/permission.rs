@@ -175,7 +175,7 @@ impl Credentials {
         match (atime, mtime) {
             _ if self.owns(inode) => {}
             (None, None) => {}
-            (None, Some(SetTime::Now)) if size.is_some() => {}
+            (None, Some(SetTime::Now)) if size.is_some() || open_for_writing => {}
             (Some(SetTime::Now), Some(SetTime::Now)) => may_write.clone()?,
             _ => return Err(Refusal::NotPermitted),
         }
