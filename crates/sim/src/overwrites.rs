@@ -316,11 +316,33 @@ fn a_first_round_that_reaches_only_a_member_that_lags_is_ruled_out() {
     }
 }
 
-/// The record's one holder is cut off from its peers while the dead writer's lock passes on, and they free what they have
-/// staged. The power then fails, and one of them is lost.
+/// The record's k - 1 holders stand still while the dead writer's lock passes on. The others free
+/// what they have staged. The power then fails, and one of those is lost.
 #[test]
-#[should_panic(expected = "L4: saved bytes under a record of a settled epoch wait for an operator")]
-fn known_bug_l4_a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss() {
+fn a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss() {
+    for (code, count) in [("2+2", 6), ("3+3", 8), ("2+3", 8)] {
+        let plan = |dice: &Dice| Plan { grace: SECOND * 90, ..plan(code, count)(dice) };
+        passes(2, plan, async |cluster, workload| {
+            let (scene, holders) = (Scene::set(cluster, workload, 500).await, cluster.plan.code.k() - 1);
+            let mut worker = workload.worker(cluster).await;
+            worker.create("a", false).await.expect("all is well");
+            scene.die_in_write(0..500, holders).await;
+            scene.all[..holders].iter().for_each(Node::pause);
+            let lock = worker.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
+            worker.open.as_ref().expect("it is open").lock(lock).await.expect("enough servers answer");
+            scene.cut_power();
+            scene.destroy(holders);
+            sleep(SECOND * 240).await;
+            worker.read(0, 500).await.expect("the saved bytes wait for an operator");
+            Ok(())
+        });
+    }
+}
+
+/// The same, but the power fails when the fence has freed the staged fragments, and has not yet told the group so.
+#[test]
+#[should_panic(expected = "L4: saved bytes wait for an operator after an interrupted fence")]
+fn known_bug_l4_a_record_is_decided_beside_a_loss_that_interrupts_its_fence() {
     let plan = |dice: &Dice| Plan { grace: SECOND * 90, ..plan("2+2", 6)(dice) };
     passes(1, plan, async |cluster, workload| {
         let scene = Scene::set(cluster, workload, 500).await;
@@ -328,15 +350,29 @@ fn known_bug_l4_a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss() {
         worker.create("a", false).await.expect("all is well");
         scene.die_in_write(0..500, 1).await;
         scene.all[0].pause();
-        let lock = worker.new_lock(LockFamily::Whole, LockMode::Exclusive, Lock::EVERYTHING);
-        worker.open.as_ref().expect("it is open").lock(lock).await.expect("one server may be silent");
+        begin_fence(cluster, &worker, &scene.all[1..4]).await;
         scene.cut_power();
         scene.destroy(1);
         sleep(SECOND * 240).await;
         let read = worker.read(0, 500).await;
-        assert!(read.is_some(), "L4: saved bytes under a record of a settled epoch wait for an operator");
+        assert!(read.is_some(), "L4: saved bytes wait for an operator after an interrupted fence");
         Ok(())
     });
+}
+
+/// Takes these members to a new epoch, in which they report the old one as settled, and free what they have staged.
+async fn begin_fence(cluster: &Cluster, fencer: &Worker, members: &[Node]) {
+    let (file, servers) = (fencer.open.as_ref().expect("it is open").file(), fencer.client.servers());
+    let old = servers.group(file.layout().first_group()).expect("it came with the open");
+    let request = NewEpoch { at: old.at(), silent: Seats::default(), blocking: false };
+    let group = cluster.service().call(request).await.expect("the service is up").expect("it exists");
+    for server in members {
+        let check = CheckSettled { items: vec![(group.at(), file.id(), old.epoch)], frees_staged: true };
+        let address = daemon(cluster, server).address();
+        _ = servers.ask_at(&group, &address, Learn(group.clone()), Bytes::new()).await;
+        let (answers, _) = servers.ask_at(&group, &address, check, Bytes::new()).await.expect("it is up");
+        assert!(answers[0].as_ref().is_ok_and(|it| it.is_settled));
+    }
 }
 
 /// A call's record reaches one member, which is then cut off. The other three take a fence's first step, and report its
@@ -352,18 +388,7 @@ async fn revive_after_a_fence_has_begun(cluster: &Cluster, workload: &Workload, 
     };
     assert!(after_intent(cluster, &machine, timeout(SECOND / 2, call), cut).await.is_err());
     machine.reset_connections(1.0);
-
-    let (file, servers) = (fencer.open.as_ref().expect("it is open").file(), fencer.client.servers());
-    let old = servers.group(file.layout().first_group()).expect("it came with the open");
-    let request = NewEpoch { at: old.at(), silent: Seats::default(), blocking: false };
-    let group = cluster.service().call(request).await.expect("the service is up").expect("it exists");
-    for server in &all[1..] {
-        let check = CheckSettled { items: vec![(group.at(), file.id(), old.epoch)], frees_staged: true };
-        let address = daemon(cluster, server).address();
-        _ = servers.ask_at(&group, &address, Learn(group.clone()), Bytes::new()).await;
-        let (answers, _) = servers.ask_at(&group, &address, check, Bytes::new()).await.expect("it is up");
-        assert!(answers[0].as_ref().is_ok_and(|it| it.is_settled));
-    }
+    begin_fence(cluster, &fencer, &all[1..]).await;
 
     all[3].pause();
     all[1].power_off();

@@ -525,7 +525,11 @@ impl Server {
                 if matches!(fact, Fact::Unwritten(_)) && !book.tables.has_room(Growth::Last) {
                     return Ok(Err(Refusal::Full));
                 }
-                book.hear(&protocol::store::News::Fact(file, fact), false).map(|()| Ok(member.word()))
+                book.hear(&protocol::store::News::Fact(file, fact), false)?;
+                if matches!(fact, Fact::Settled(_)) && member.word() == Standing::CaughtUp {
+                    book.clear_settled(file)?;
+                }
+                Ok(Ok(member.word()))
             })
         };
         let answer = async |step, (_, file, fact)| {
@@ -567,6 +571,9 @@ impl Server {
                 let is_settled = at.epoch > epoch && !member.fenced && !book.has_unsettled(file, epoch)?;
                 if is_settled && frees_staged {
                     book.free_staged_up_to(file, epoch)?;
+                    if member.word() == Standing::CaughtUp {
+                        book.clear_settled(file)?;
+                    }
                 }
                 Ok(Ok(Settlement { standing: member.word(), is_settled }))
             })

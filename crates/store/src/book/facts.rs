@@ -76,6 +76,25 @@ impl Book<'_, '_> {
         Ok(!header.compacted && settled.is_some_and(|(epoch, _)| header.epoch <= epoch))
     }
 
+    /// Notes that the book has no unmarked record of the file's settled epochs, if so. Its member must be caught up.
+    ///
+    /// No such record becomes complete any more. So any disk that has this note, however old, has the mark of each one
+    /// that the member helped to complete. The member need not inherit the others, and so still counts against them
+    /// after a restart. Nothing else could decide them beside a silent member, since their staged fragments are gone.
+    pub(crate) fn clear_settled(&mut self, file: FileId) -> Result<()> {
+        let old = self.object(file)?;
+        let Some((epoch, _)) = old.settled else { return Ok(()) };
+        if epoch < self.epoch && old.cleared < Some(epoch) && !self.has_unsettled(file, epoch)? {
+            self.put_object(file, old, Object { cleared: Some(epoch), ..old });
+        }
+        Ok(())
+    }
+
+    /// Whether the note of [`Self::clear_settled`] applies to the record.
+    pub(super) fn is_cleared(&self, header: &Header) -> Result<bool> {
+        Ok(!header.compacted && Some(header.epoch) <= self.object(header.file)?.cleared)
+    }
+
     /// The generation of the newest cut that is known.
     pub(crate) fn generation(&self, file: FileId) -> Result<Generation> {
         Ok(self.object(file)?.outline.generation)

@@ -237,7 +237,7 @@ impl Book<'_, '_> {
         let lack = if blank { Lack::InheritedBlank } else { Lack::Inherited };
         let is_news =
             known.as_ref().is_none_or(|it| blank && it.lack == Lack::Inherited && it.fragment.is_none());
-        if is_news && !self.is_moot(header)? {
+        if is_news && (blank || !self.is_cleared(header)?) && !self.is_moot(header)? {
             tracing::debug!(rare = "inherited a header", ?header, blank);
             self.replace(
                 known.as_ref(),

@@ -237,6 +237,8 @@ pub(super) struct Object {
     pub(super) spill_logged: Option<Cursor>,
     /// The latest [`protocol::Fact::Settled`], and its place in the log.
     pub(super) settled: Option<(Epoch, Cursor)>,
+    /// The latest settled epoch of which this member has been found with no unmarked record. It is never passed on.
+    pub(super) cleared: Option<Epoch>,
     /// Whether it has a row in [`BARS`]. This spares each write a search of that table.
     pub(super) is_barred: bool,
     /// Whether it has ever had a row in [`UNWRITTEN`]. This spares each read a search of that table.

@@ -433,3 +433,25 @@ fn a_dropped_record_leaves_its_fragment_staged() {
         assert_eq!(book.staged_page(None).unwrap(), [overwrite, first]);
     });
 }
+
+#[test]
+fn a_member_inherits_no_write_of_a_settled_epoch_once_it_has_noted_that_it_has_none() {
+    with_book(|book| {
+        let epoch = book.epoch;
+        book.epoch = epoch.next();
+        let inherits = |book: &mut Book, header: Header, blank| {
+            book.clear_settled(FILE).unwrap();
+            book.inherit(&header, blank).unwrap();
+            knows(book, &header)
+        };
+        let write = |counter| Header { epoch, ..header(counter, 0..4) };
+        assert!(inherits(book, write(1), false), "the epoch is not known to be settled");
+        book.note(FILE, Fact::Settled(epoch)).unwrap();
+        assert!(inherits(book, write(2), false), "it has an unmarked record");
+        [1, 2].into_iter().for_each(|counter| book.discard(&write(counter)).unwrap());
+        assert!(!inherits(book, write(3), false));
+        assert!(inherits(book, write(4), true), "a blank member may have lost anything");
+        assert!(inherits(book, Header { epoch: epoch.next(), ..write(5) }, false));
+        assert!(inherits(book, Header { compacted: true, ..write(6) }, false));
+    });
+}
