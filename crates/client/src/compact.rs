@@ -86,7 +86,6 @@ impl Servers {
             stripe,
             compacted: true,
         };
-        tracing::debug!(rare = "compaction sent", ?header);
-        write::send_harmless(self, &roster, &header, &fragments).await.map(drop)
+        write::send_compaction(self, &roster, &header, &fragments).await
     }
 }

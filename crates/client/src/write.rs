@@ -24,7 +24,7 @@ use layout::Stripe;
 use parking_lot::Mutex;
 use protocol::guest::Receipt;
 use protocol::namespace::BAR_USE_TIMEOUT;
-use protocol::quorum::{Standing, Tally};
+use protocol::quorum::{Standing, Tally, stages_compactions};
 use protocol::read_lease::SERVER_TERM;
 use protocol::size::Reach;
 use protocol::store::{Ack, Refusal, Write, WriteMode};
@@ -312,7 +312,7 @@ impl Servers {
 type Acks = BTreeMap<Seat, Ack>;
 
 /// What a quorum has said in one round.
-pub(crate) struct Heard {
+struct Heard {
     /// The highest versions that any acknowledgement named.
     highest: Version,
     floor: Version,
@@ -332,10 +332,7 @@ struct Stagers {
 }
 
 /// One round, for a record that changes no byte, and so needs no intent.
-///
-/// A compaction must not be staged. The settler could then fill it in though no member holds it, and hide a record that
-/// the members have taken beneath it meanwhile.
-pub(crate) async fn send_harmless(
+async fn send_harmless(
     servers: &Servers,
     roster: &Arc<Roster>,
     header: &Header,
@@ -351,6 +348,25 @@ pub(crate) async fn send_harmless(
         Stagers::default(),
     )
     .await
+}
+
+/// Sends a compaction's record, once every member has staged it if the code calls for that.
+pub(crate) async fn send_compaction(
+    servers: &Servers,
+    roster: &Arc<Roster>,
+    header: &Header,
+    fragments: &[Bytes],
+) -> std::result::Result<(), Stop> {
+    let (held_back, mut stagers) = (HeldBack::default(), Stagers::default());
+    if stages_compactions(roster.group.code) {
+        let heard = send(servers, roster, header, fragments, &held_back, WriteMode::Stage, stagers).await?;
+        if heard.floor > header.version {
+            return Err(Stop::Again);
+        }
+        stagers = heard.stagers;
+    }
+    tracing::debug!(rare = "compaction sent", ?header);
+    send(servers, roster, header, fragments, &held_back, WriteMode::Unconditional, stagers).await.map(drop)
 }
 
 /// One round: returns when a quorum has the record or its intent, and the stragglers may be left behind. The `stagers`

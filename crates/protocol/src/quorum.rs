@@ -119,6 +119,12 @@ pub fn is_stranded(code: Code, heard: usize, holders: usize) -> bool {
     heard == code.n() && holders < code.k()
 }
 
+/// Whether compactions are staged. With one parity, a lost server could otherwise leave one on k - 1 members, with too
+/// few others to rule it out.
+pub fn stages_compactions(code: Code) -> bool {
+    code.m() == 1 && code.k() > 1
+}
+
 /// How many members a read must hear.
 pub fn read_quorum(code: Code) -> usize {
     code.m() + usize::from(code.k() > 1)

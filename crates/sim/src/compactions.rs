@@ -53,12 +53,41 @@ fn with_two_parities_a_compaction_is_decided_without_its_lost_compactor() {
 }
 
 #[test]
-#[should_panic(expected = "L52: a compaction waits for an operator")]
-fn known_bug_l52_with_one_parity_a_compaction_is_decided_without_its_lost_compactor() {
+fn with_one_parity_a_compaction_is_decided_without_its_lost_compactor() {
     for code in ["4+1", "2+1", "3+1"] {
         passes(3, plan(code, 7), async |cluster, workload| {
-            assert!(!lose_the_compactor(cluster, workload).await, "L52: a compaction waits for an operator");
+            assert!(!lose_the_compactor(cluster, workload).await, "a compaction waits for an operator");
             Ok(())
+        });
+    }
+}
+
+/// Each member misses the record or not, and any one is lost.
+#[test]
+fn with_one_parity_a_compaction_is_decided_whoever_has_its_record_and_whoever_is_lost() {
+    for code in ["4+1", "2+1"] {
+        let plan = |dice: &Dice| Plan { compact_after: SECOND * 5, ..plan(code, 7)(dice) };
+        passes(12, plan, async |cluster, workload| {
+            let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
+            let dice = world.dice().fork();
+            worker.create("a", false).await.expect("all is well");
+            sleep(SECOND * 30).await;
+            for offset in 0..40 {
+                worker.write(offset * 2, 1).await.expect("all is well");
+            }
+            let compactor = await_compactor(cluster).await;
+            let members = &members_then_spares(cluster, &worker)[..cluster.plan.code.n()];
+            let unreached = Vec::from_iter(members.iter().filter(|&it| *it != compactor && dice.chance(0.4)));
+            unreached.iter().for_each(|member| world.cut(&compactor, member));
+            // This one goes above the compaction, and must not be hidden by it.
+            worker.write(7, 3).await.expect("all is well");
+            cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
+            unreached.iter().for_each(|member| world.mend(&compactor, member));
+            let lost = dice.pick(members);
+            cluster.scrap(&cluster.daemons().into_iter().find(|it| it.node == lost).expect("it is a server"));
+            sleep(SECOND * 120).await;
+            worker.read(0, 79).await.expect("what lies beneath can be read");
+            inspection::await_health(cluster).await
         });
     }
 }

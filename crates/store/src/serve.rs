@@ -298,6 +298,10 @@ impl Server {
                 return Ok(Err(Refusal::Full));
             }
             if let Some(ack) = intent {
+                // The floor has risen if this member has taken a record beneath the compaction.
+                if write.header.compacted && ack.floor > write.header.version {
+                    return Ok(Ok(ack));
+                }
                 return book.stage(&write.header, fragment).map(|()| Ok(ack));
             }
             let fragment = if is_at_hand { Supply::Staged } else { Supply::Sent(fragment) };
@@ -424,7 +428,7 @@ impl Server {
         let find = |tables: &vault::Tables| match book::entry(tables, tenure, &fetch.header)?
             .and_then(|it| it.blob())
         {
-            None => book::staged(tables, tenure, &fetch.header),
+            None if !fetch.header.compacted => book::staged(tables, tenure, &fetch.header),
             stored => Ok(stored),
         };
         let fragment = find(&self.vault.lock()).map_err(crate::server::refusal)?.ok_or(Refusal::Missing)?;

@@ -15,6 +15,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use layout::MAX_CHUNK;
+use protocol::quorum::stages_compactions;
 use protocol::store::News;
 use protocol::users::Limit;
 use protocol::{Fact, Header, Ranges, Sabotage, Seats, Version, overlap, sabotaged};
@@ -173,6 +174,9 @@ impl Book<'_, '_> {
             return Ok(());
         }
         self.sweep_under(header)?;
+        if stages_compactions(header.stripe.code) {
+            self.free_staged_compactions_above(header)?;
+        }
         let mut entry = Entry { lack: Lack::Inherited, ..known.clone().unwrap_or_else(|| bare(header)) };
         if entry.fragment.is_none() {
             // Until the settler has filled a record in, its file cannot be measured, and so not opened or truncated.
@@ -305,7 +309,8 @@ impl Book<'_, '_> {
     /// misses this decision may bring the record to a later settler.
     pub(crate) fn discard(&mut self, header: &Header) -> Result<()> {
         let Some(mut entry) = self.entry(header)?.filter(|entry| !entry.is_marked()) else { return Ok(()) };
-        if !header.compacted
+        // A former's fragment of a compaction says nothing of what this member has taken beneath it.
+        if (!header.compacted || stages_compactions(header.stripe.code) && entry.is_held())
             && let Some(fragment) = entry.fragment.take()
         {
             self.keep_staged(&entry.header, fragment)?;

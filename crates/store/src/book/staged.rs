@@ -3,15 +3,20 @@
 //! A staged fragment is only a source. No lookup, size or header log shows it, and it makes its member neither a holder
 //! of the record nor one that knows it. So it never takes effect by itself, and to lose one can cost only a wait.
 //!
+//! That of a compaction is not even a source, for its member refuses nothing beneath it. The member frees it when it takes
+//! a record there. At one parity every member must take such a record before it can be read. So if k members still have
+//! their fragments, of which one disk may be old, the compaction hides nothing, and the settler has them store it.
+//!
 //! [`WriteMode::Stage`]: protocol::store::WriteMode::Stage
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use layout::MAX_CHUNK;
 use protocol::{Epoch, FileId, Header};
 use vault::{Blob, Tables};
 
-use super::schema::{RecordKey, STAGED, Staged};
+use super::schema::{COMPACTIONS, RecordKey, STAGED, Staged};
 use super::{Book, Result, Tenure};
 
 /// The staged fragment of a record in any book, a former's too.
@@ -69,20 +74,34 @@ impl Book<'_, '_> {
         self.free_staged(header)
     }
 
-    /// Frees a file's staged fragments of this epoch and earlier ones.
+    /// Frees the staged compactions of a record's chunk that are above it.
+    pub(super) fn free_staged_compactions_above(&mut self, header: &Header) -> Result<()> {
+        let chunk = RecordKey::of(self.tenure, header).chunk;
+        let rows = self.tables.range(STAGED, RecordKey::near(chunk, COMPACTIONS, MAX_CHUNK, &(0..MAX_CHUNK)));
+        let rows = rows.collect::<Result<Vec<_>>>()?;
+        let mut above = rows.iter().filter(|(key, _)| key.version > header.version);
+        above.try_for_each(|(_, row)| self.abandon_staged(&row.header))
+    }
+
+    /// Frees what is staged of a file's writes of this epoch and earlier ones.
     pub(crate) fn free_staged_up_to(&mut self, file: FileId, epoch: Epoch) -> Result<()> {
         let rows = self.tables.range(STAGED, RecordKey::of_files(self.tenure, file.0..=file.0));
         let rows = rows.collect::<Result<Vec<_>>>()?;
-        let mut headers = rows.iter().map(|(_, row)| &row.header).filter(|header| header.epoch <= epoch);
+        let mut headers = rows
+            .iter()
+            .map(|(_, row)| &row.header)
+            .filter(|header| header.epoch <= epoch && !header.compacted);
         headers.try_for_each(|header| self.abandon_staged(header))
     }
 
-    /// Inherits the header of a record that another member knows, if its fragment is staged here.
+    /// Inherits the header of a record that another member knows, if its fragment is staged here. A compaction is
+    /// stored instead.
     pub(crate) fn adopt(&mut self, header: &Header) -> Result<()> {
-        if self.staged(header)?.is_some() && !self.is_buried(header.file)? {
-            self.inherit(header, false)?;
+        if self.staged(header)?.is_none() || self.is_buried(header.file)? {
+            return Ok(());
         }
-        Ok(())
+        // A fill takes the staged fragment.
+        if header.compacted { self.fill(header, Bytes::new()) } else { self.inherit(header, false) }
     }
 
     /// A page of the records that have a staged fragment, after one of them.

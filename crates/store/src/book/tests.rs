@@ -455,3 +455,21 @@ fn a_member_inherits_no_write_of_a_settled_epoch_once_it_has_noted_that_it_has_n
         assert!(inherits(book, Header { compacted: true, ..write(6) }, false));
     });
 }
+
+#[test]
+fn a_staged_compaction_is_stored_for_the_settler_unless_a_record_has_been_filled_in_beneath_it() {
+    for is_filled in [false, true] {
+        with_book(|book| {
+            let (mut failed, mut compaction) = rivals();
+            [failed.stripe.code, compaction.stripe.code] = ["2+1".parse().unwrap(); 2];
+            book.stage(&compaction, FRAGMENT).unwrap();
+            book.free_staged_up_to(FILE, compaction.epoch).unwrap();
+            if is_filled {
+                book.fill(&failed, FRAGMENT).unwrap();
+            }
+            book.adopt(&compaction).unwrap();
+            assert_eq!(book.entry(&compaction).unwrap().map(|it| it.is_held()), (!is_filled).then_some(true));
+            assert!(book.staged_page(None).unwrap().is_empty());
+        });
+    }
+}

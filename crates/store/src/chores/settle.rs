@@ -58,13 +58,16 @@ impl Server {
         let (mut to_fill, mut to_drop, mut to_adopt) = (Vec::new(), Vec::new(), Vec::new());
         for finding in open {
             match decide(&post, &finding)? {
-                Some(Decision::Fill) => to_fill.push(finding),
+                Some(Decision::Fill) => {
+                    to_adopt.extend(is_staged_compaction(&finding).then(|| finding.header.clone()));
+                    to_fill.push(finding);
+                }
                 Some(Decision::Drop) => to_drop.push(finding.header),
                 None if awaits_stagers(&post, &finding) => to_adopt.push(finding.header),
                 None => {}
             }
         }
-        // The members that know these records will bring them again.
+        // The members that know these writes will bring them again. The compactions are filled in below.
         if !to_adopt.is_empty() {
             let poll = Poll { at, headers: to_adopt, first: 0, adopts: true };
             join_all(heard.iter().map(|seat| timeout(PATIENCE, post.ask(seat, poll.clone(), Bytes::new()))))
@@ -126,7 +129,8 @@ fn decide(post: &Post, finding: &Finding) -> Answer<Option<Decision>> {
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
         Some(_) if header.compacted && !evidence.may_fill_compaction(post.group.code) => None,
-        Some(_) => (*may_fill && sources >= post.group.code.k()).then_some(Decision::Fill),
+        Some(_) => (*may_fill && (sources >= post.group.code.k() || is_staged_compaction(finding)))
+            .then_some(Decision::Fill),
     };
     post.step(|member, _| {
         let decisions = &mut member.term.decisions.0;
@@ -141,19 +145,34 @@ fn decide(post: &Post, finding: &Finding) -> Answer<Option<Decision>> {
     })
 }
 
-/// How many seats may supply a fragment. A staged one counts only if its seat passes the test.
+/// How many seats may supply a fragment. A staged one counts only if it is a write's, and its seat passes the test.
 fn count_sources(post: &Post, finding: &Finding, test: impl Fn(Seat) -> bool) -> usize {
     let is_source = |&seat: &Seat| {
         finding.evidence.may_supply(seat)
             || !post.group.member(seat).formers.is_empty()
-            || finding.stagers.contains(seat) && test(seat)
+            || finding.stagers.contains(seat) && !finding.header.compacted && test(seat)
     };
     post.group.code.seats().filter(is_source).count()
 }
 
-/// Whether an undecided record could be filled in, if the members that have staged it knew of it.
+/// Whether it is a compaction that some members have staged, and of which k have a fragment of their own.
+///
+/// Formers do not count: one may have left before the members took a record beneath the compaction.
+fn is_staged_compaction(finding: &Finding) -> bool {
+    finding.header.compacted
+        && !finding.stagers.is_empty()
+        && count_keepers(finding) >= finding.header.stripe.code.k()
+}
+
+fn count_keepers(Finding { header, evidence, stagers, .. }: &Finding) -> usize {
+    let seats = header.stripe.code.seats();
+    seats.filter(|&seat| evidence.holders.contains(seat) || stagers.contains(seat)).count()
+}
+
+/// Whether an undecided write could be filled in, if the members that have staged it knew of it.
 fn awaits_stagers(post: &Post, finding: &Finding) -> bool {
     finding.verdict == Some(Verdict::Undecided)
+        && !finding.header.compacted
         && finding.may_fill
         && !finding.stagers.is_empty()
         && count_sources(post, finding, |_| true) >= post.group.code.k()
@@ -167,10 +186,8 @@ fn is_beyond_filling(post: &Post, finding: &Finding) -> bool {
 
 /// A lock passes on once fewer than k seats keep a fragment. So k must, even of a short record that fewer could decode.
 async fn fill_in(post: &Post, finding: &Finding, heard: Seats) {
-    let Finding { header, evidence, stagers, .. } = finding;
-    let code = header.stripe.code;
-    let keepers = code.seats().filter(|&seat| evidence.holders.contains(seat) || stagers.contains(seat));
-    if keepers.count() < code.k()
+    let (header, code) = (&finding.header, finding.header.stripe.code);
+    if count_keepers(finding) < code.k()
         && code.seats().any(|seat| header.stripe.sealed_len(seat) == 0)
         && !post.server.peers.is_kept_by_k_seats(post.group.id, header).await
     {
