@@ -116,6 +116,15 @@ impl Office {
                 self.witnesses.explain(&mut status)?;
                 Ok(wire::encode(&Status { backup: self.backups.status(&self.leader)?, ..status }))
             }
+            Request::Cluster(protocol::cluster::Request::Heartbeat(mut report)) => {
+                self.count("Heartbeat");
+                let files = std::mem::take(&mut report.compacting);
+                let mut orders = self.cluster.heartbeat(report).await?;
+                if let Some((orders, namespace)) = orders.as_mut().zip(self.namespace.get()) {
+                    orders.append_turns = namespace.append_turns(&files);
+                }
+                Ok(wire::encode(&orders))
+            }
             Request::Cluster(request) => {
                 self.count(request.name());
                 self.cluster.handle(id, request).await

@@ -187,6 +187,8 @@ pub struct Heartbeat {
     pub bars: Vec<(crate::FileId, crate::Generation)>,
     /// Other leaders' stamps, from the peers that it has caught up from. They may show a restore that its own does not.
     pub peer_stamps: Vec<Stamp>,
+    /// Truncated files that it wants to compact: see [`Orders::append_turns`].
+    pub compacting: Vec<FileId>,
 }
 
 /// How one seat is doing.
@@ -325,6 +327,8 @@ pub struct Orders {
     pub roll_call: u64,
     /// For it to put on disk at once, unless it has this one already.
     pub testament: Option<crate::history::Testament>,
+    /// Who is appending to each file of [`Heartbeat::compacting`], if anyone. A file is left out if that is not known.
+    pub append_turns: Vec<(FileId, Option<crate::namespace::AppendTurnId>)>,
 }
 
 /// The tombstones of a run of file ids.

@@ -10,6 +10,7 @@
 //! A request checks the epoch and changes the book under one lock, and is answered only when all that it
 //! saw or did is on disk.
 
+mod appends;
 mod arrivals;
 mod book;
 mod chores;

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use vault::{Lsn, Vault};
 
 use crate::Config;
+use crate::appends::Appends;
 use crate::arrivals::Arrivals;
 use crate::book::{Book, Result};
 use crate::meter::Clients;
@@ -56,6 +57,8 @@ pub(crate) struct Server {
     pub(crate) garbage: Notify,
     /// Wakes the chore that compacts.
     pub(crate) untidy: Notify,
+    /// Locked after the vault.
+    pub(crate) appends: Mutex<Appends>,
     /// Wakes the chore that reclaims in crowded chunks.
     pub(crate) unreclaimed: Notify,
     /// When it last found that it had not been paused.
@@ -90,6 +93,7 @@ impl Server {
             rescuing: Semaphore::new(DECODING),
             garbage: Notify::new(),
             untidy: Notify::new(),
+            appends: Mutex::default(),
             unreclaimed: Notify::new(),
             awake: watch::Sender::new(Instant::now()),
             answered: Mutex::default(),

@@ -151,7 +151,7 @@ impl Service {
         Ok(checked)
     }
 
-    pub(super) async fn heartbeat(&self, report: Heartbeat) -> Result<Option<Orders>, Deposed> {
+    pub(crate) async fn heartbeat(&self, report: Heartbeat) -> Result<Option<Orders>, Deposed> {
         let (report, deadline) = (Arc::new(report), Instant::now() + HOLD);
         let mut summons = self.summons.subscribe();
         if !is_current(&*self.roster()?, &report)

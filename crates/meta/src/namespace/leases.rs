@@ -27,8 +27,8 @@ use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{
-    AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, LEASE_TIME, LeaseId, Patience, RenewLease, Setback,
-    Term, Ticket, Verdict,
+    AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, LEASE_TIME, LeaseId, Patience,
+    RenewLease, Setback, Term, Ticket, Verdict,
 };
 use tokio::sync::watch;
 use vault::Tables;
@@ -228,6 +228,12 @@ impl Leases {
         memory.lapsing.remove(&lease);
         memory.doubts.remove(&lease);
         memory.files.values_mut().for_each(|locks| locks.forget(lease));
+    }
+
+    pub fn append_turns(&self, files: &[FileId]) -> Vec<(FileId, Option<AppendTurnId>)> {
+        let memory = self.memory.lock();
+        let turn = |file| memory.files.get(&file).map_or(Some(None), FileLocks::append_turn);
+        files.iter().filter_map(|&file| Some((file, turn(file)?))).collect()
     }
 
     /// Counts ticks and ends silent leases, for as long as this node leads.

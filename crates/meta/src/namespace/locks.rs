@@ -10,7 +10,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::namespace::{Claim, LeaseId, Lock, LockOwner, Patience, Ticket, Verdict, Wish};
+use protocol::namespace::{
+    AppendTurnId, Claim, LeaseId, Lock, LockFamily, LockOwner, Patience, Ticket, Verdict, Wish,
+};
 use tokio::sync::watch;
 
 const COURTESY: u32 = 2;
@@ -135,6 +137,14 @@ impl FileLocks {
             || self.held().any(|held| held.lease == lease && held.lock.guards_others())
     }
 
+    /// Who has the turn to append, if anyone. `None` while a client may have it from an earlier leader.
+    pub fn append_turn(&self) -> Option<Option<AppendTurnId>> {
+        let turn = self.held().find(|held| held.lock.family == LockFamily::Append);
+        self.unheard
+            .is_empty()
+            .then(|| turn.map(|held| AppendTurnId { lease: held.lease, owner: held.lock.owner }))
+    }
+
     /// Withdraws a client's undecided wishes, and leaves it what it holds.
     pub fn stop_granting(&mut self, lease: LeaseId) {
         self.queue.retain(|queued| queued.lease != lease || !queued.is_undecided());
@@ -246,7 +256,6 @@ mod tests {
     use std::ops::RangeInclusive;
 
     use protocol::FileId;
-    use protocol::namespace::LockFamily;
     use protocol::namespace::LockMode::{self, Exclusive, Shared};
 
     use super::*;

@@ -12,8 +12,8 @@ use client::PerUser;
 use host::Task;
 use protocol::meta::RequestId;
 use protocol::namespace::{
-    Answer, Bar, Capacity, Credentials, Exchange, Fence, HoldId, MAX_REQUESTS_PER_USER, RaiseBar, Refusal,
-    Request,
+    Answer, AppendTurnId, Bar, Capacity, Credentials, Exchange, Fence, HoldId, MAX_REQUESTS_PER_USER,
+    RaiseBar, Refusal, Request,
 };
 use protocol::{FileId, Sabotage, Timestamp, sabotaged, wire};
 use serde::Serialize;
@@ -74,6 +74,11 @@ impl Service {
     /// Makes the root directory, unless there is one.
     pub async fn format(&self) -> Result<(), Deposed> {
         self.leader.propose(None, Command::new(&self.leader, Change::MakeRoot)).await.map(drop)
+    }
+
+    /// See [`protocol::cluster::Orders::append_turns`].
+    pub fn append_turns(&self, files: &[FileId]) -> Vec<(FileId, Option<AppendTurnId>)> {
+        self.leases.append_turns(files)
     }
 
     /// Serves a request, and encodes the reply.

@@ -255,7 +255,8 @@ enum HeldUp {
     Record,
 }
 
-/// Holds an append up while its file is truncated to `size`, written again and compacted.
+/// Holds an append up while its file is truncated to `size` and written again, until that is compacted or two minutes
+/// have passed.
 async fn append_across_a_compaction(
     site: &Site,
     scene: &Scene,
@@ -281,7 +282,7 @@ async fn append_across_a_compaction(
         for offset in 0..500 {
             scene.next.write(offset, b"n").await.unwrap();
         }
-        site.world.next_rare("compaction").await;
+        _ = timeout(seconds(120), site.world.next_rare("compaction")).await;
         servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
     };
     join(scene.dying.append(b"line"), meanwhile).await.0
@@ -294,14 +295,33 @@ fn an_append_that_is_held_up_while_its_file_is_emptied_refilled_and_compacted_su
             let scene = Scene::set(site).await;
             let offset = append_across_a_compaction(site, &scene, 0, held_up).await.unwrap();
             assert_eq!(offset, OLD.len() as u64 + 5);
+            assert!(site.world.count_rare("compaction") > 0);
             assert_eq!(scene.contents().await, [b'n'; 500]);
         });
     }
 }
 
 #[test]
+fn a_compaction_waits_for_an_append_that_is_held_up_while_its_file_is_lengthened() {
+    for (held_up, size) in [(HeldUp::Intent, 100), (HeldUp::Record, 100), (HeldUp::Record, 1 << 40)] {
+        scenario(async |site| {
+            let scene = Scene::set(site).await;
+            let offset = append_across_a_compaction(site, &scene, size, held_up).await.unwrap();
+            assert_eq!(offset, OLD.len() as u64 + 5);
+            site.world.next_rare("compaction").await;
+            let bytes = scene.contents().await;
+            assert!(bytes[..500] == [b'n'; 500] && bytes[500..].iter().all(|&byte| byte == 0), "{bytes:?}");
+        });
+    }
+}
+
+/// With this limit, 500 records crowd a chunk, whose compaction then waits for no append.
+const SMALL_PILE: usize = 600;
+
+#[test]
 fn an_append_that_has_sent_no_record_starts_over_if_its_file_is_lengthened_and_compacted() {
     scenario(async |site| {
+        site.pile_limit = SMALL_PILE;
         let scene = Scene::set(site).await;
         assert_eq!(append_across_a_compaction(site, &scene, 100, HeldUp::Intent).await.unwrap(), 500);
         // What it staged at its first offset never takes effect.
@@ -312,8 +332,9 @@ fn an_append_that_has_sent_no_record_starts_over_if_its_file_is_lengthened_and_c
 
 #[test]
 #[should_panic(expected = "L51: an append that was only held up fails")]
-fn known_bug_l51_an_append_whose_record_is_held_up_while_its_file_is_lengthened_and_compacted_succeeds() {
+fn known_bug_l51_an_append_whose_record_is_held_up_while_its_file_is_lengthened_and_crowded_succeeds() {
     scenario(async |site| {
+        site.pile_limit = SMALL_PILE;
         let scene = Scene::set(site).await;
         let outcome = append_across_a_compaction(site, &scene, 100, HeldUp::Record).await;
         assert!(

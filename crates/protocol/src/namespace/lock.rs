@@ -15,6 +15,15 @@ use crate::{FileId, GroupId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LockOwner(pub u64);
 
+/// Who holds a file's lock of [`LockFamily::Append`]. Each turn has an owner of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendTurnId {
+    /// The client.
+    pub lease: LeaseId,
+    /// The turn, among that client's.
+    pub owner: LockOwner,
+}
+
 /// Whether a lock admits others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockMode {

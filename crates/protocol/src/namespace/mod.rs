@@ -18,8 +18,8 @@ pub use lease::{
     Setback, Term,
 };
 pub use lock::{
-    AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode, LockOwner, Patience,
-    Ticket, Verdict, Wish,
+    AppendTurnId, AwaitDoubts, AwaitVerdict, Claim, Declare, Doubt, Fence, Lock, LockFamily, LockMode,
+    LockOwner, Patience, Ticket, Verdict, Wish,
 };
 pub use permission::{Access, Credentials, MAX_GROUPS, MODE_BITS, SET_ID_BITS};
 pub use permit::{

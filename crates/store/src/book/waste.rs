@@ -6,10 +6,12 @@ use std::ops::Bound;
 
 use layout::{MAX_CHUNK, Piece, Stripe};
 use protocol::users::ROOT;
-use protocol::{Cut, FileId, Header, Version, WriterId};
+use protocol::{Cut, FileId, Generation, Header, Version, WriterId};
 use vault::Tables;
 
-use super::schema::{CHUNKS, COMPACTIONS, ChunkKey, Cost, RecordKey, Summary, UNMARKED, UNTIDY, object_key};
+use super::schema::{
+    CHUNKS, COMPACTIONS, CUTS, ChunkKey, Cost, RecordKey, Summary, UNMARKED, UNTIDY, object_key,
+};
 use super::{Book, Result};
 
 /// About what a record takes in each member's index.
@@ -66,6 +68,30 @@ impl Book<'_, '_> {
             cost.highest_counter.max(summary.floor.map_or(0, |(floor, _)| floor.counter)).saturating_add(1);
         let piece = Piece { group: self.tenure.group, chunk: cost.chunk, range: cost.hull };
         Ok(Some((piece, Version { generation, epoch: self.epoch, counter, writer })))
+    }
+
+    /// The latest past generation whose appends a new floor in this chunk could turn away: see [`crate::appends`].
+    ///
+    /// `None` also for a chunk that is half way to refusing writes, for those must not wait for the metadata service.
+    pub(crate) fn last_generation_to_await(
+        &self,
+        key @ (object, start): ChunkKey,
+    ) -> Result<Option<Generation>> {
+        let (summary, present) = (self.summary(key)?, self.generation(FileId(object.1))?);
+        if summary.records > self.tuning.pile_limit as u64 / 2 {
+            return Ok(None);
+        }
+        // An append lies at or beyond its generation's cut, and matters only if it lies before all later ones.
+        let mut past = Generation::default();
+        for row in self.tables.range(CUTS, (object, 0)..(object, start + u64::from(MAX_CHUNK))).rev() {
+            let (_, (cut, _)) = row?;
+            if cut.generation < present || cut.from <= start {
+                past = cut.generation;
+                break;
+            }
+        }
+        let floor = summary.floor.map(|(floor, _)| floor.generation).unwrap_or_default();
+        Ok((floor..present).contains(&past).then_some(past))
     }
 
     /// Whether the last compaction's record still waits for some member to take it.

@@ -25,7 +25,12 @@ pub(super) async fn run(server: Arc<Server>) {
         if resumptions.is_empty() {
             sleep(server.config.tuning.compact_after).await;
         }
-        match pass(&server, &mut resumptions).await {
+        let passed = pass(&server, &mut resumptions).await;
+        // A chunk whose user's turn ran out has yet to be looked at.
+        if resumptions.is_empty() {
+            server.appends.lock().end_pass();
+        }
+        match passed {
             Ok(0) => server.untidy.notified().await,
             Ok(_) => {}
             Err(error) => return super::log_end("compact", &error),
@@ -61,7 +66,11 @@ async fn compact(server: &Server, chunk: ChunkKey) -> Option<()> {
     let planned = server.in_group(tenure.group, |member, book| {
         // The record would count for nothing until every member had it.
         let is_whole = member.tenure == tenure && member.term.silent.is_empty();
-        if is_whole { book.plan_compaction(chunk, writer) } else { Ok(None) }
+        let plan = if is_whole { book.plan_compaction(chunk, writer)? } else { None };
+        let Some((_, floor)) = &plan else { return Ok(None) };
+        let have_ended = |past| server.appends.lock().have_ended(FileId(file), past, floor.generation);
+        let may_begin = book.last_generation_to_await(chunk)?.is_none_or(have_ended);
+        Ok(plan.filter(|_| may_begin))
     });
     let (piece, floor) = planned.ok()?.value?;
     if server.vault.space().free < piece.range.len() as u64 {

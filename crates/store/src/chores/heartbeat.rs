@@ -135,7 +135,9 @@ async fn report(server: &Arc<Server>) -> Result<()> {
             outcome?;
             (stored, storing) = (id, None);
         }
-        let heartbeat = Heartbeat { roll_call, stored, ..vouch(server).await? };
+        let questions = server.appends.lock().questions();
+        let compacting = questions.keys().copied().collect();
+        let heartbeat = Heartbeat { roll_call, stored, compacting, ..vouch(server).await? };
         tracing::trace!(seats = ?heartbeat.seats);
         if heartbeat.disk_hung {
             // The service may answer at once, with tombstones that cannot be stored.
@@ -146,6 +148,7 @@ async fn report(server: &Arc<Server>) -> Result<()> {
         let reply = server.config.meta.call(heartbeat).await;
         if let Ok(Some(orders)) = &reply {
             roll_call = orders.roll_call;
+            server.appends.lock().hear(&questions, &orders.append_turns);
         }
         match reply {
             // The old leader has delivered something meanwhile, and the new one must show that it knows of that too.
@@ -232,6 +235,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         seen: server.config.meta.stamp().unwrap_or_default(),
         stored: TestamentId::default(),
         peer_stamps: seats.members().flat_map(|member| member.peer_stamps.iter().copied()).collect(),
+        compacting: Vec::new(),
         bars: book::standing_bars(&tables, || server.host.random())?,
     };
     Ok((heartbeat, tables.lsn()))
