@@ -30,7 +30,7 @@ A review found two holes, both closed:
 
 - An append keeps its generation, so it ignored a highest version from a later one, and with it a dead write's intent. Beside a truncate that made the file longer, the dead
   record then replaced the append. A later generation is now named with the highest counter around, which the append goes above. [L42](L42-later-generation-hides-a-counter.md) closed three gaps in that.
-  The model has no generations beside intents. An append that is told nothing is its `without-named-intents`.
+  In the model, that is `dead-append-*`, `without-named-counter` and `without-kept-counter`.
 - A dead first attempt could take the place of a later writer's intent, and then find the range vacant if it was sent again. Its own intent now occupies the range too.
   The model has that too (`without-merged-intent`).
 

@@ -22,14 +22,24 @@ k - 1 survivors hold the record. The member that restarted may have an old disk,
   | A member that drops a record stages its fragment again. | A member that missed the drop could bring back a record that nobody can decode. |
   | A leftover is freed only when all n members have caught up in a later epoch, have no formers, and lack the record. | Likewise. |
 
+  A lock's fence frees the staged fragments, so afterwards a record that a slow or silent member still holds can only be dropped. But members that restarted inherited its header, and then no longer counted against it.
+  Now a member that is caught up, knows that the epoch is settled and has no unmarked record of it **notes** that on its own disk, and inherits no such record again. None becomes complete after that fact.
+  So any disk that has the note, however old, has the mark of each that its member helped to complete.
+
 - (2) A record with no bytes is staged too. At first it was filled in with no fragments, which was [O31](O31-empty-fragments-outlive-a-fence.md).
 - (3) A lapse that takes over 2 s fences the files that look settled by themselves, and commits the end of their permits and holds (`LapseInPart`). No leader takes the client back after that.
 - (4) Members report a write that needs a silent member's word, and `status` names that member. The `server remove --force` that it gives needs no spare.
 
 ## What is left
 
-(1) can still wait if the record was found absent, and a lock's fence has called its epoch settled, or a former with a staged fragment has been let go. The loss and the restart must then come before its holder has
-dropped it. [A10](A10-first-write-in-doubt.md) closed the other cases, by staging first writes too.
+(1) can still wait in two cases. In each, k - 1 survivors hold the record, and the loss and the restarts come before they have dropped it.
+
+- The fence has freed the staged fragments, and fewer than m survivors have made their note. That lasts one round trip, unless the fence is interrupted, or they were not caught up, or their seats have changed hands since.
+- A former with a staged fragment has been let go. Nothing was tried for this.
+
+To make the note in the step that frees the fragment would close the first. That was built in the model, and fails S6 (`without-clearing-on-fact`): a fill that is on its way completes the record on a member that has made its note,
+and that member's disk then goes back to the note. If the member refused the fill instead, one note would be enough to block a fill and too few to allow a drop. What is needed is a vote that can be taken back:
+fills and fences would each have to be accepted by a quorum first, with their epochs as ballots, and the fence would free nothing. That replaces the rules by which locks pass on, and was not built.
 
 Another rule was tried in the model: an overwrite returns only once k + 1 members have its mark, and the settler drops one that none of n - 1 members has marked. No acknowledged write is lost (`marks-first-writer`).
 But a reader can see the write and then the older bytes, with one old disk and one server that is only silent:
@@ -45,7 +55,7 @@ To mend that, reading and reclaiming would both have to wait for a second kind o
 
 ## Test
 
-`sim/src/overwrites.rs` has (1), beside a restart, a drain and a power cut, at 1+2 to 8+2, and `known_bug_l4_…` for what is left. In the model, `staged-*`.
+`sim/src/overwrites.rs` has (1), beside a restart, a drain and a power cut, at 1+2 to 8+2, `a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss`, and `known_bug_l4_…` for what is left. In the model, `staged-*` and `cleared-*`.
 In `sim/src/doubts.rs`: `a_fallocate_in_doubt_is_filled_in_with_no_operator`, `a_write_in_doubt_holds_up_no_other_file_of_its_dead_writer`,
 `a_member_that_no_spare_can_replace_is_awaited_and_its_removal_ends_the_doubt`.
 Each of the four parts was taken out by itself, and its tests then failed. So did a test when a fence freed no staged fragment, and when leftovers were freed early.
@@ -53,7 +63,7 @@ For the rules that a stager must know the record, and that a dropped fragment is
 
 ## Cost
 
-For what a write pays, see [A10](A10-first-write-in-doubt.md#cost). A dead writer's staged fragments take room, and count against its user, for about a minute, or for as long as a member is silent. Two write modes, a table, and a field each in `Poll`, `Polled` and `CheckSettled` are new, and a lock's fence takes one more round.
+For what a write pays, see [A10](A10-first-write-in-doubt.md#cost). A dead writer's staged fragments take room, and count against its user, for about a minute, or for as long as a member is silent. Two write modes, a table, and a field each in `Poll`, `Polled` and `CheckSettled` are new, and a lock's fence takes one more round. The note is a new field in each file's row.
 
 For (2) to (4), a new command, a flag in each lease's row, and a field in `SeatReport`. A lapse that is stuck asks each server once every 2 s. These still wait for an operator: the bytes of a write in doubt; the locks and opens
 of its file, if its dead writer had it locked or buffered; and that writer's exclusive locks on other files. A new leader does not know a dead client's locks, so it takes each file that the client had open for locked.

@@ -15,13 +15,20 @@ An append stays in the generation that it measured. Its bytes belong beneath the
 
 An append that has only staged its fragments measures the file again and starts over, since those never take effect.
 
-One that has sent a record still fails: it was held up between its rounds, or between two of its chunks. Its bytes may have landed and been read, and nothing records that once they are compacted.
-To start over could then store them twice, and to succeed could lose them. A fix needs members to remember which appends a compaction has merged, which was not built.
+One that has sent a record cannot. Its bytes may have landed and been read, and nothing records that once they are compacted. To start over could then store them twice, and to succeed could lose them.
+So **the compaction waits for the append** (`store/src/appends.rs`). An append holds its file's turn from before it measures until it ends. Before a server lays a chunk's first floor since a truncate to beyond
+that chunk's start, it asks in its heartbeats who has the turn. It goes on once nobody has, or the turn has changed hands. No answer of a read rests on this, and no timer does.
+
+## What is left
+
+A chunk with more than half of `pile_limit` records, 8,192 by default, is compacted at once, and the append then fails as before. Such a chunk would soon refuse writes, and writes must not wait for the
+metadata service or for another node's append. To close that, members would have to remember which appends a compaction has merged, which was not built.
 
 ## Test
 
-`an_append_that_has_sent_no_record_starts_over_…` and `known_bug_l51_…`, in `node/tests/service/late_truncates.rs`.
+`a_compaction_waits_for_an_append_…`, `an_append_that_has_sent_no_record_starts_over_…` and `known_bug_l51_…`, in `node/tests/service/late_truncates.rs`.
 
 ## Cost
 
-None.
+Such a compaction begins one pass later, about 5 s. It waits for as long as the service is down, the append is held up, or the file keeps being truncated to ever greater lengths near that chunk.
+`Heartbeat` and `Orders` each have a new field. No request is new.

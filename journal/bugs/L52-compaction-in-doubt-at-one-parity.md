@@ -1,6 +1,6 @@
 # L52. With one parity, a compaction can wait for an operator
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -14,19 +14,23 @@ With two parities a second lacker rules the record out, or else k members hold i
 
 ## Fix
 
-One was built and undone. With one parity, a compaction was staged on every member before any could hold it, as a [write](A10-first-write-in-doubt.md) is. That ended the wait in the simulator.
-But the model fails S6 at 2+1 once it stages compactions too (`stages=1`, with the exception for compactions taken out of the steps that stage and store). The trace has 26 steps, with one old disk.
-With compactions not staged, the same bounds pass in all 20 million states.
+With one parity, every member stages its fragment of a compaction before any may hold it, so k fragments outlive one loss. To drop the record instead would be unsafe if the silent server returned with its mark.
 
-With one parity the settler fills in any compaction that it can decode, because each holder refuses the records beneath it. A member that has only staged it refuses nothing. So an unfinished write
-beneath it can be filled in and read, and then be hidden by a compaction that is decoded from staged fragments alone. That is a wrong answer, which is worse than the wait. It was not staged in the simulator.
+A member that holds a compaction refuses the records beneath it, but one that has only staged it refuses nothing. So an unfinished write beneath can be filled in and read, and must not be hidden afterwards. Two attempts failed on that:
 
-Left to try, in the model first: a member gives up its staged compaction when it takes a record beneath it. To drop the record instead would be unsafe if the silent server returned with its mark.
+| attempt | what the model showed at 2+1 |
+|---|---|
+| The staged fragments are sources, as a write's are. This was landed, and undone. | S6 fails with one old disk. |
+| Also, a member frees its staged compaction when it takes a record beneath it. | That passes with one old disk, but S5 and S6 fail once a seat changes hands too. The former and the old disk have freed nothing, and together they decode the compaction. |
+
+So a staged compaction is **no source**: no member hands it out. A member still frees it when it takes a record beneath. The settler has the members *store* their staged fragments, and only if k members that answer
+in its epoch have one of their own, staged or held. The rest is an ordinary fill. With one parity, a write can be read only once every member has taken it. After that, one old disk at most has the compaction, and k is at least two.
 
 ## Test
 
-`sim/src/compactions.rs` has `known_bug_l52_…`, which tries nine scenes since not every one ends in the wait, and the same scene at 2+2 and 4+2.
+`sim/src/compactions.rs` has that scene at three codes with one parity and two with two, and one in which any members miss the record, a write goes above it, and any member is lost.
+In the model, `aside-*` pass, with an old disk and a change of hands too, and each of three weaker rules fails. Two changes of hands are covered by random walks only.
 
 ## Cost
 
-None.
+With one parity, a compaction takes one more round and one more sync, and each record that is stored takes one more search of a small table. `Poll` has a new meaning for compactions, and no new field.
