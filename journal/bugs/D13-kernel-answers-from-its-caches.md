@@ -60,7 +60,21 @@ server, and waited until every other mount had evicted its pages and raised its 
 | 8 mounts write slabs through `O_RDWR`, 1 MiB calls, MiB/s (three runs) | 222 to 260 | 178 to 207 | |
 | the same in 47,008-byte calls | 24 to 30 | 17 to 20 | |
 
-Every write then waits for the slowest mount that has the file open. Watches could carry sizes too, and that is left to try.
+Every write then waits for the slowest mount that has the file open.
+
+Our second trial used watches, on files of one group. Each open for reading watched the file to its end and beyond. At a notice the mount measured the file and raised the kernel's size, and only then let the write return.
+With no gate, and one thread on the reading node:
+
+| | no push | push | push, with a splice's pages left unwatched |
+|---|---|---|---|
+| copies that stopped at the old end | 200 of 200 | 0 of 200 | 0 of 200 |
+| first splices **with zeros**, beside a node that truncates and rewrites | 0 of 3,424 | **4 of 2,401** | **2 of 4,734** |
+| the same beside one that only appends | 0 of 1,168 | 0 of 1,218 | 0 of 1,290 |
+| an append, median in ms | 1.3 | 3.4 | 3.8 |
+
+It mends the early end, but it makes the mount itself the second call that K1 needs. `filemap_splice_read` reads the size after it has taken its pages, and holds no lock between the two, so nothing can order a push
+against it. A store also makes `fuse_short_read` keep a size that is too large. The early end is certain and the zeros are rare. But the end is one that the file once had, and an `fstat` avoids it, while no program can avoid or
+notice the zeros. So we took it out. It would also leave a mount that is cut off with the old size, for a size cannot be evicted as a page can.
 
 ## Test
 
@@ -85,7 +99,16 @@ A program that falls back only at its first call did fail: see [D50](D50-copy-re
 
 A read that must be measured fails if any of the file's groups cannot answer. For an unseen caller that is every read. `ETXTBSY` takes 2 s, because a close is reported late.
 
+Medians in ms, one run each (6 servers in memory, load average about 400, a release build before and a development build after, so the cost is overstated):
+
+| | before | after |
+|---|---|---|
+| overwriting 8 bytes that another node has mapped | 1.8 | 6.8 |
+| touching a mapping of 8 MiB, in all | 78 | 210 |
+| stale pages, of 299 | 299 | 0 |
+
 Watches add two requests to the wire format. A mount that has pages sends about three renewals a second to each server that they came from. Page faults no longer get the client's read-ahead.
 A mount that is paused, killed or cut off holds up the first write to its mapped bytes for 2.2 s. Programs that are run from a mount stand still while it is cut off, and read their pages again when a server restarts.
 
-If the kernel has dropped a page by itself and asks for it again in the instant of its eviction, the evicting thread waits for that read and cannot be killed. A mount that is killed just then lingers until `umount -f`.
+If the kernel has dropped a page by itself and asks for it again in the instant of its eviction, the evicting thread waits for that read and cannot be killed. A mount that is killed just then would linger until `umount -f`.
+We aimed 40 kills at that, and none hit it.

@@ -27,6 +27,13 @@ A copy is still refused midway if an append comes between two calls, and
 
 A larger size would give those other calls wrong answers. To return 0 would miss a write that had returned, and an error is the lesser harm. The same call succeeds if it is repeated.
 
+No fix is left that we can find. `vfs_copy_file_range` calls `generic_copy_file_checks`, which cuts the length, before `rw_verify_area`, and returns 0 for a length of 0 whatever the gate has done. So the size must be
+large enough before the call begins. There are two ways to make it so:
+
+- **Push the size** before the append returns. We built that roughly (see D13), and behind the gate 200 copies of 200 were refused. The event carries neither the length nor the size that the kernel used, so the gate
+  cannot tell a copy that began just after a push from one that was cut off just before it. To let both through would give a false end.
+- **Keep the extra byte through a `stat`**, by having the kernel drop that reply. It would drop the mode with it, and check permissions by the old one. An open makes the same requests, and may go on to append, seek or map.
+
 Beside an append every 10 ms, so many loops of copies were refused:
 
 | | before | after |

@@ -17,8 +17,14 @@ The events' files are opened with `O_NONBLOCK`. The open then fails at once, and
 
 ## What is left
 
-The holder of a write lease gets `SIGIO` at its first read, and `EPERM` until it has given the lease up or made it a read lease. The kernel offers no way to allow an event whose file it could not open. It takes no `O_PATH`
-for these opens, and sends permission events only with an open file. FUSE does not tell the mount of leases, so it cannot refuse them. A lease is of little use here in any case, because no other node's open breaks it.
+The holder of a write lease gets `SIGIO` at its first read, and `EPERM` until it has given the lease up or made it a read lease. With a gate, such a read cannot be made to work:
+
+- `create_fd` opens each event's file with `dentry_open`, which calls `break_lease`. Any open conflicts with a write lease, and `fanotify_init` takes no `O_PATH` for these.
+- `fanotify_read` denies a permission event whose file could not be opened, even with `FAN_REPORT_FD_ERROR`. A group that reports file handles in place of open files gets no permission events.
+- FUSE does not tell the mount of a lease, so it can neither refuse one nor exempt that file before the first read.
+
+The kernel would refuse the lease itself, with `EAGAIN`, if the mount kept a second open of every file. We did not build that. It would only change which call fails, and since a close is reported late, every
+unmount that follows one could find the mount busy. A lease is of little use here in any case, because no other node's open breaks it.
 
 ## Test
 
