@@ -5,11 +5,11 @@ Status: open, tried
 ## How it showed
 
 While the servers were paused, a process that appended behind another was still there 8 s after `SIGKILL`. So is one that waits for a directory's lock.
-A process that exits with buffered writes is C11.
+The promise check has also seen a seek to the end take 18 s to die, behind another's on the same file. A process that exits with buffered writes is C11.
 
 ## Cause
 
-It waits for the kernel's lock on the inode (`inode_lock` in `fuse_dio_lock`, and in the VFS for a directory), which no signal ends. The mount has not been sent its request.
+It waits for the kernel's lock on the inode (`inode_lock` in `fuse_dio_lock` and `fuse_file_llseek`, and in the VFS for a directory), which no signal ends. The mount has not been sent its request.
 
 ## Fix
 
