@@ -5,7 +5,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::regressions::passes;
-use crate::traps::{SECOND, members_then_spares};
+use crate::traps::{SECOND, members_then_spares, set_paths};
 use crate::workload::Workload;
 use crate::{Plan, inspection};
 
@@ -90,4 +90,42 @@ fn with_one_parity_a_compaction_is_decided_whoever_has_its_record_and_whoever_is
             inspection::await_health(cluster).await
         });
     }
+}
+
+/// One member has missed the compaction's record. After the power cut, one of its two surviving holders is away for so
+/// long that it is replaced. Not every scene ends in the wait, and the first that does ends the test.
+#[test]
+#[should_panic(expected = "L53: a compaction waits for an operator")]
+fn known_bug_l53_a_compaction_is_decided_though_its_compactor_is_lost_and_a_holder_is_replaced() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 3, ..plan("2+2", 9)(dice) };
+    passes(40, plan, async |cluster, workload| {
+        let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        sleep(SECOND * 30).await;
+        for offset in 0..40 {
+            worker.write(offset * 2, 1).await.expect("all is well");
+        }
+        let compactor = await_compactor(cluster).await;
+        let mut others = members_then_spares(cluster, &worker);
+        others.retain(|server| *server != compactor);
+        world.cut(&compactor, &others[0]);
+        sleep(SECOND / 10).await;
+        let late = [others.remove(1)];
+        let mut rest = Vec::from_iter(cluster.daemons().iter().map(|daemon| daemon.node.clone()));
+        rest.iter().for_each(Node::power_off);
+        rest.retain(|node| *node != late[0]);
+        set_paths(cluster, false, &late, &rest);
+        cluster
+            .scrap(&cluster.daemons().into_iter().find(|it| it.node == compactor).expect("it is a server"));
+        sleep(SECOND * 60).await;
+        set_paths(cluster, true, &late, &rest);
+        sleep(SECOND * 120).await;
+        worker.read(0, 79).await.expect("what lies beneath can be read");
+        let status = inspection::status(cluster).await.expect("the service is up");
+        assert!(
+            status.servers.iter().all(|server| !server.awaited),
+            "L53: a compaction waits for an operator"
+        );
+        Ok(())
+    });
 }
