@@ -1,6 +1,6 @@
 # M6. After `recover`, the old majority served beside the new one
 
-Status: fixed
+Status: partly fixed. The rest cannot be
 
 ## How it showed
 
@@ -31,9 +31,12 @@ The old side could also make up its half from servers that the restored side had
   is then as it was when the copy was made. A service that had merely lost power at that moment would see the same, and it must serve. `recover` is not affected, for it always begins an era.
 - An operator removes servers that still run beside the old voters. A server that is cut off cannot be told from one that is gone, which is why removal takes an operator's word.
 
+In the first case no wait would help, not even one for every server that the copy lists: they may all have been replaced. The same limit applies to the rule of [M12](M12-file-ids-unique-by-chance.md), which counts those
+servers too. If the seats have passed to other servers since the copy, a majority of the later ones can be one short of a majority of the earlier, and one old disk can then hide the restore from a bare majority.
+
 ## Test
 
-`restores.rs`, in the tests of `node`.
+`restores.rs`, in the tests of `node`. `known_bug_m6_…` there has the removal.
 
 ## Cost
 

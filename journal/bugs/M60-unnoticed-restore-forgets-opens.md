@@ -16,22 +16,19 @@ Each answer about names carries the leader's stamp, and the client shows the las
 a renewal under way, so that happens as soon as it finds the leader.
 
 A client that is paused or cut off shows nothing, and meanwhile it and another node could miss each other's buffered writes. To the service, such a copy is the same as a power cut at the moment
-when it was taken. So an open is now answered only once half of the servers have stored a stamp that reveals it, and a permit once most have.
+when it was taken. So an open is now answered only once most of the servers have stored a stamp that reveals it.
 
 That was once taken back, because a test of full disks then failed. That test also failed on two seeds of eight without the wait, and [E4](E4-full-cluster-wedges.md) has both causes.
 
-## What cannot be told
-
-Only a bare half of the servers has stored the open's stamp when the power fails. After the restore all of those stay silent, except one whose disk has gone back too. Every disk that the service can reach is then
-as it would be had the open never been made, and a permit may be given while the opener is paused. [M12](M12-file-ids-unique-by-chance.md) has the same limit. It holds for as long as files may be opened with half of
-the servers down, and buffered with a bare majority up. It was found by reasoning, and has not been staged.
+At first half were enough for an open with no permit, and a restored service could hear from a bare majority. If the only server in both sets had an old disk, it gave a permit while the forgotten opener was paused.
+Opens now wait for the rule of [M12](M12-file-ids-unique-by-chance.md), and have its limits.
 
 ## Test
 
-`a_restore_that_only_a_client_can_show_is_noticed` and the two tests after it, in the tests of `node`.
+`a_restore_that_only_a_client_can_show_is_noticed` and the two tests after it, and `one_old_disk_does_not_hide_a_paused_opener_from_a_bare_majority`, in the tests of `node`.
 
 ## Cost
 
-A stamp in each request and answer. Each open waits for a heartbeat and a sync on half of the servers, which opens that arrive together share. On twelve servers of one busy machine, an open took 11.6 ms
-where it had taken 7.6, and a create 13.5 where it had taken 9.8. This was not measured on a large cluster, or on busy disks. Buffered opens wait while half of the servers with seats are down.
-Other opens wait while more than half can store nothing. A server that is down to five eighths of its reserve stores one stamp a second, so that opens do not use up the log's ballast. If most servers are that full, an open takes a second.
+A stamp in each request and answer. Each open waits for a heartbeat and a sync on most of the servers, which opens that arrive together share. On twelve servers of one busy machine, an open took 11.6 ms
+where it had taken 7.6, and a create 13.5 where it had taken 9.8. This was not measured on a large cluster, or on busy disks. Opens wait while half of the servers with seats are down
+or can store nothing, and after the power cuts that M12 lists. A server that is down to five eighths of its reserve stores one stamp a second, so that opens do not use up the log's ballast. If most servers are that full, an open takes a second.

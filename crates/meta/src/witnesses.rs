@@ -130,7 +130,11 @@ impl Witnesses {
     /// Says in `status` why names wait, if they do.
     pub fn explain(&self, status: &mut Status) -> Result<(), Deposed> {
         let (finding, awaited) = self.finding()?.unzip();
-        if let Some(finding) = finding.or_else(|| self.cluster.stalled_testament()) {
+        let (finding, awaited) = match finding.or_else(|| self.cluster.stalled_testament()) {
+            None => self.cluster.restart_finding()?.unzip(),
+            finding => (finding, awaited),
+        };
+        if let Some(finding) = finding {
             status.findings.insert(0, finding);
             status.health = status.health.max(Health::Unavailable);
         }

@@ -13,7 +13,7 @@ use vault::{Error, Tables};
 
 use super::placement::most_in_one_domain;
 use super::tables::{self, CHARTER, Charter, Duty, SERVERS, STAND_INS_MAX, Server};
-use super::{cuts, restore};
+use super::{cuts, restarts, restore};
 use crate::history;
 
 /// The address of a server whose place another server has taken, until it registers again. It has no port, so
@@ -53,6 +53,8 @@ pub enum Command {
     SkipBar(FileId, Generation),
     /// Removes a server, and has these groups go on without what only it knew.
     Force(ServerId, Vec<GroupId>),
+    /// The leader has ruled out that a server's restart hides a restore.
+    ClearRestarts,
 }
 
 /// A group's code, and its members by seat.
@@ -84,6 +86,10 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
         }
         Command::LiftBars(bars) => return cuts::lift(tables, &bars).map(|()| None),
         Command::SkipBar(file, generation) => return cuts::skip(tables, file, generation).map(|()| None),
+        Command::ClearRestarts => {
+            tables.delete(tables::RESTARTS, &());
+            return Ok(None);
+        }
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
         Command::Found { code, first_code, unit, chunk, groups } => {
             let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
@@ -118,7 +124,11 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
 
 fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {
     let groups = tables::all_groups(tables)?;
-    let is_new = tables.get(SERVERS, &request.server.0)?.is_none();
+    let last_boot = tables.get(SERVERS, &request.server.0)?.map(|known| known.boot);
+    if last_boot != Some(request.boot) {
+        restarts::note(tables, &groups)?;
+    }
+    let is_new = last_boot.is_none();
     let mut server = admit(tables, request)?;
 
     // The server that had the address is silent from now on, and no more than that: an empty directory proves no loss.

@@ -32,6 +32,7 @@ mod misconfiguration;
 mod past_epochs;
 mod placement;
 mod pulse;
+mod restarts;
 mod restore;
 mod retire;
 mod roster;

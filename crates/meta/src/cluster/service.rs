@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,6 +56,8 @@ pub struct Service {
     pub(super) deliveries: watch::Sender<()>,
     pub(super) bars: Mutex<super::bars::Bars>,
     pub(super) testaments: Mutex<super::testaments::Testaments>,
+    /// See [`super::restarts`].
+    pub(super) is_sure: AtomicBool,
     /// For each [`super::Quorum`], the turn to wait for one.
     pub(super) testifying: [tokio::sync::Mutex<()>; 2],
     /// Keeps each user's proposals of bars as few as that user's other requests.
@@ -86,6 +89,7 @@ impl Service {
             deliveries: watch::Sender::new(()),
             bars: Mutex::default(),
             testaments: Mutex::default(),
+            is_sure: AtomicBool::new(false),
             testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),
@@ -181,6 +185,7 @@ impl Service {
                 narrate(&survey, &command);
                 self.propose(None, command).await?;
             }
+            self.clear_restarts().await?;
             sleep(REST).await;
             _ = timeout(TICK - REST, self.steward_bell.notified()).await;
         }

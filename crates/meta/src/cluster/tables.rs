@@ -1,6 +1,6 @@
 //! The replicated state of the cluster. Tables 16 to 47 are this module's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use layout::{Code, GroupId};
 use protocol::cluster::Grave;
@@ -33,6 +33,8 @@ const GROUP_IDS: Table<(), BTreeMap<Code, Vec<GroupId>>> = Table::new(40);
 pub const CAPABILITIES_OFF: Table<(), ()> = Table::new(41);
 /// By file: what has become of its bars, if it has had one.
 pub const BARS: Table<u64, Numbers> = Table::new(46);
+/// Present from a server's restart until a leader has ruled out a restore. It lists the servers that the groups named then.
+pub const RESTARTS: Table<(), BTreeSet<ServerId>> = Table::new(47);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -238,14 +238,12 @@ impl Service {
             (true, false) => change.without_room(),
             (true, true) => change,
         };
-        let (can_open, permits) = (change.can_open(), change.permit_test());
+        let can_open = change.can_open();
         let command = Command { caller, may_grow, ..Command::new(&self.leader, change) };
         let outcome = self.leader.propose(Some(id), command).await?;
         drop(grant);
         if can_open {
-            // Of a forgotten open and a later one, either may have the permit. Half and most share a server.
-            let quorum = if permits(&outcome) { cluster::Quorum::Most } else { cluster::Quorum::Half };
-            self.cluster.testify(quorum, "opens").await?;
+            self.cluster.testify(cluster::Quorum::Most, "opens").await?;
         }
         Ok(outcome)
     }

@@ -4,7 +4,7 @@ use client::namespace::{OpenOptions, Striping};
 use client::{Client, MetaLink};
 use protocol::GroupId;
 use protocol::cluster::{FetchGroups, GetStatus, Retire, Retirement};
-use simhost::{Latency, World};
+use simhost::{Image, Latency, World};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::site::{Site, await_voters, count, make, scenario, seconds, voters};
@@ -177,13 +177,116 @@ fn a_restore_that_forgets_where_file_ids_came_from_is_noticed_before_it_gives_ou
         let link = site.cluster(6).await;
         await_health(&link).await;
         sleep(seconds(5)).await;
-        let copies = everyone(site).into_iter().map(|name| (name.clone(), site.world.node(&name).snapshot()));
-        let copies = Vec::from_iter(copies);
+        let copies = live_copies(site);
         make(&link, 0).await;
         restore(site, &copies).await;
         let link = site.link("m0").with_deadline(None);
         make(&link, 0).await;
         assert_eq!(era(&link), 1);
+    });
+}
+
+/// Puts back the copies, with the whole disk of most servers, and leaves four of nine switched off. Returns those four.
+///
+/// That is how things stand if a bare majority had stored the last stamp: those four, and one that now has an old disk.
+async fn restore_behind_an_old_disk(
+    site: &mut Site,
+    voters: &[String],
+    copies: Vec<(String, Image)>,
+) -> String {
+    site.power_off(&everyone(site).join(" "));
+    let mut silent = without(&everyone(site), &["m0"]);
+    silent.sort_by_key(|name| voters.contains(name));
+    silent.truncate(4);
+    for (name, image) in copies {
+        if silent.contains(&name) {
+            site.world.node(&name).restore_directory(&image, "/node/voter");
+        } else {
+            site.world.node(&name).restore(image);
+            site.start(&name).await;
+        }
+    }
+    silent.join(" ")
+}
+
+fn live_copies(site: &Site) -> Vec<(String, Image)> {
+    everyone(site).into_iter().map(|name| (name.clone(), site.world.node(&name).snapshot())).collect()
+}
+
+#[test]
+fn one_old_disk_does_not_hide_from_a_bare_majority_where_file_ids_came_from() {
+    scenario(async |site| {
+        let link = site.cluster(9).await;
+        await_health(&link).await;
+        sleep(seconds(5)).await;
+        let (seated, copies) = (voters(&link).await, live_copies(site));
+        make(&link, 0).await;
+        let silent = restore_behind_an_old_disk(site, &seated, copies).await;
+        let link = site.link("m0").with_deadline(None);
+        assert_eq!(count(&link).await, 0);
+        assert!(timeout(seconds(200), make(&link, 1)).await.is_err(), "it took an id in the same era");
+        let status = link.call(GetStatus).await.unwrap();
+        assert!(status.findings[0].starts_with("opens and new files wait until 6 of the 9"), "{status:?}");
+        assert_eq!(status.servers.iter().filter(|it| it.awaited).count(), 4);
+        site.start(&silent).await;
+        make(&link, 2).await;
+        assert_eq!(era(&link), 1);
+    });
+}
+
+#[test]
+fn one_old_disk_does_not_hide_a_paused_opener_from_a_bare_majority() {
+    scenario(async |site| {
+        let link = site.cluster(9).await;
+        await_health(&link).await;
+        let opener = site.client("opener").await;
+        let striping = Striping { buffered: Some(true), ..Default::default() };
+        drop(opener.create_path("f", OpenOptions { striping, ..Default::default() }).await.unwrap());
+        let id = opener.find(protocol::namespace::ROOT, b"f").await.unwrap().id;
+        sleep(seconds(5)).await;
+        let (seated, copies) = (voters(&link).await, live_copies(site));
+        let _file = opener.open(id).await.unwrap();
+        site.world.node("opener").pause();
+        let silent = restore_behind_an_old_disk(site, &seated, copies).await;
+        sleep(seconds(60)).await;
+        let writer = site.client("writer").await;
+        assert!(timeout(seconds(60), writer.open(id)).await.is_err(), "the opener would miss its writes");
+        site.start(&silent).await;
+        await_health(&link).await;
+        let file = site.client("second").await.open(id).await.unwrap();
+        assert!(file.buffering() != client::Buffering::Exclusive, "the opener would miss its writes");
+    });
+}
+
+/// Only a restart can bring an old disk, so a new leader needs no more servers than the last.
+#[test]
+fn a_bare_majority_that_has_not_restarted_lets_a_new_leader_create() {
+    scenario(async |site| {
+        let link = site.cluster(9).await.with_deadline(None);
+        site.power_off("s0");
+        site.start("s0").await;
+        await_health(&link).await;
+        sleep(seconds(5)).await;
+        let (seated, mut servers) = (voters(&link).await, without(&everyone(site), &["m0"]));
+        servers.sort_by_key(|name| seated.contains(name));
+        site.power_off(&format!("m0 {}", servers[..4].join(" ")));
+        timeout(seconds(30), make(&link, 0)).await.expect("five of nine are enough");
+    });
+}
+
+/// The operator's word is all that tells a server that is cut off from one that is gone.
+#[test]
+#[should_panic(expected = "M6: the old voters serve beside the restored ones")]
+fn known_bug_m6_servers_that_are_forced_out_after_a_restore_let_the_old_voters_serve() {
+    scenario(async |site| {
+        let (_, old_link, new_link) = restore_beside_an_old_majority(site, 2, |_| {}).await;
+        sleep(seconds(60)).await;
+        for server in new_link.call(GetStatus).await.unwrap().servers.iter().filter(|it| it.awaited) {
+            new_link.call(Retire { server: server.id, how: Retirement::Force }).await.unwrap().unwrap();
+        }
+        make(&new_link, 1).await;
+        let stale = timeout(seconds(30), names(&old_link)).await.is_ok_and(|names| !names.contains(&1));
+        assert!(!stale, "M6: the old voters serve beside the restored ones");
     });
 }
 
@@ -193,8 +296,7 @@ fn a_restore_that_only_a_client_can_show_is_noticed() {
         let link = site.cluster(6).await.with_deadline(None);
         make(&link, 0).await;
         sleep(seconds(5)).await;
-        let copies = everyone(site).into_iter().map(|name| (name.clone(), site.world.node(&name).snapshot()));
-        let copies = Vec::from_iter(copies);
+        let copies = live_copies(site);
         make(&link, 1).await;
         restore(site, &copies).await;
         assert_eq!((count(&link).await, era(&link)), (1, 1));
@@ -208,8 +310,7 @@ async fn forget_an_open(site: &mut Site, options: OpenOptions) -> (Client, clien
     let opener = site.client("opener").await;
     drop(opener.create_path("f", options).await.unwrap());
     sleep(seconds(5)).await;
-    let copies = everyone(site).into_iter().map(|name| (name.clone(), site.world.node(&name).snapshot()));
-    let copies = Vec::from_iter(copies);
+    let copies = live_copies(site);
     let file = opener.open_path("f").await.unwrap();
     site.world.node("opener").pause();
     restore(site, &copies).await;
