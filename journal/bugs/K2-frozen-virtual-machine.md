@@ -18,12 +18,13 @@ without a round trip *after the call began* can be right in both cases.
   on in an epoch that it learnt since the last confirmation (`client/src/session/certainty.rs`). Having servers refuse a lapsed lease's records would do the same, but they would
   have to store the lapsed leases and hand them on with every seat.
 - **Reads and sizes from a buffer** go to the servers too, and then take the same test. A write that another node has completed is in a new epoch, which the read cannot miss.
-- **Read-ahead** asks m members of a group, and two at least, for the time at each read, and counts the lease by their clocks too (`client/src/read_ahead/timekeeper.rs`). That reads no disk and no index.
+- **Read-ahead** asks a read quorum of each group that the bytes are in, and two members at least, for the time at each read, and counts the lease by their clocks too (`client/src/read_ahead/timekeeper.rs`). That reads no disk and no index.
   Asking one server whether it still has the lease is not sound: the reader may have been frozen between its questions to two members, and a write needs only k + 1 of them. Asking
   m + 1 would need no clock at all, but costs as many messages as the lookup that read-ahead is there to save.
 
-The first fix asked one server, and gave a stale read when that server was frozen with the reader, as it is if they share a machine. Read-ahead now assumes only that
-the reader is not frozen together with all m, which are in different failure domains. With so many servers stopped, no write is promised to go on.
+The first fix asked one server, and gave a stale read when that server was frozen with the reader, as it is if they share a machine. The second asked m members of any one of the file's groups. That gave a stale read too,
+when those were frozen with the reader for so long that they were replaced. With a read quorum stopped, the group that has the bytes can neither complete a write nor replace anybody, unless an operator forces it ([O21](O21-forced-out-behind-a-partition.md)).
+`a_reader_that_was_frozen_together_with_servers_that_were_replaced_sees_a_write` in `sim/src/read_leases.rs` has that case.
 
 ## Test
 
@@ -36,4 +37,5 @@ The `Freeze` cases of `lapses::` in `crates/node/tests/service`, and `a_reader_t
   back, on a machine that is never frozen. One `dd` on five local servers read 74 against 251 MB/s in 8 KiB calls, and 656 against 758 in 1 MiB calls (medians of
   three, development build, on an overloaded machine, when one server was asked).
 - The first locked or buffered call after a new epoch waits for the metadata service, and so for an election if there is one.
+- Each such read asks m + 1 servers, or m at k = 1, and that many again for each further group that it touches. That was not measured.
 - Two new requests: `ConfirmLease` and `ReadClock`.

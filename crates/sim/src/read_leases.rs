@@ -174,6 +174,23 @@ async fn frozen_beside_a_server(cluster: &Cluster, workload: &Workload) -> Resul
     Ok(())
 }
 
+/// The same with two members of a group at 2+2, for so long that they are replaced. Each pair of neighbours takes its turn.
+#[cfg(test)]
+async fn frozen_beside_two_servers(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    for number in 0..4 {
+        crate::inspection::await_health(cluster).await?;
+        let writer = writer_of_a_new_file(cluster, workload).await;
+        let members = crate::traps::members_then_spares(cluster, &writer);
+        let mut reader = Reader::new(cluster, workload, number).await;
+        reader.read_ahead().await;
+        let write = members[number].freeze(members[(number + 1) % 4].freeze(writer.write(0, SIZE)));
+        reader.machine.freeze(write).await.expect("the two are replaced");
+        reader.read_on().await;
+        sleep(SECOND * 30).await;
+    }
+    Ok(())
+}
+
 async fn write_within(writer: &Worker, limit: Duration) -> Result<(), Failure> {
     let began = Instant::now();
     writer.write(0, SIZE).await.expect("all is well");
@@ -222,6 +239,21 @@ mod tests {
         for seed in 0..5 {
             let plan = |dice: &Dice| Plan { trusts_clocks: false, ..plan(dice) };
             let report = stage(seed, Tracing::Off, plan, frozen_beside_a_server);
+            assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
+            assert!(report.rare.contains_key("read from read-ahead"), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_reader_that_was_frozen_together_with_servers_that_were_replaced_sees_a_write() {
+        for seed in 0..4 {
+            let plan = |dice: &Dice| Plan {
+                trusts_clocks: false,
+                span: 256,
+                deadline: SECOND * 120,
+                ..Plan::quiet(dice, "2+2", 9)
+            };
+            let report = stage(seed, Tracing::Off, plan, frozen_beside_two_servers);
             assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
             assert!(report.rare.contains_key("read from read-ahead"), "seed {seed}");
         }

@@ -167,7 +167,7 @@ impl Reader {
         let may_open = *writes == 0 && paused_until.is_none_or(|until| now >= until);
         run.calls = run.calls.saturating_add(1);
         if run.window.is_none() && may_open && run.calls >= CALLS_MIN && run.bytes >= threshold {
-            run.window = self.open_window(file, run.id, read.end + AHEAD_MAX > size).map(Box::new);
+            run.window = Some(Box::new(self.open_window(file, run.id, read.end + AHEAD_MAX > size)));
         }
         (run.position, run.bytes) = (read.end, run.bytes + (read.end - read.start));
 
@@ -186,7 +186,7 @@ impl Reader {
     }
 
     /// A lease beyond the end of the file would delay an appender, so a window stays below the size that is known.
-    fn open_window(&self, file: &File, run: u64, needs_size: bool) -> Option<Window> {
+    fn open_window(&self, file: &File, run: u64, needs_size: bool) -> Window {
         let (reader, file_for_task) = (self.id, file.without_descriptor());
         let idle_check = file.servers().host().spawn(async move {
             let file = file_for_task;

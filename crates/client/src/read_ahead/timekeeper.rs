@@ -3,8 +3,8 @@
 //! A virtual machine can be frozen with all its clocks stopped. When it wakes, nothing in it shows that its leases have run
 //! out. So each read asks servers for the time, and compares that with a reading from before its bytes were fetched.
 //!
-//! A server may be on the reader's machine, or be frozen with it. So it asks as many members of a group as the code has
-//! parities, and two at least. They are in different failure domains, and with so many stopped no write is promised to go on.
+//! Servers may be frozen with the reader. So it asks a read quorum of each group that the bytes are in, and two members at
+//! least. With so many stopped, that group can neither complete a write nor replace them.
 //!
 //! Asking whether a server still has the lease would not do. A reader may be frozen between its questions to two
 //! members, so that one has the lease long after the others have let a write through.
@@ -15,11 +15,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use protocol::quorum::read_quorum;
 use protocol::read_lease::READER_TERM;
 use protocol::store::{Clock, ReadClock};
+use protocol::{GroupId, ServerId};
 use tokio::time::{Instant, timeout};
 
-use crate::File;
+use crate::Servers;
 use crate::peer::Peer;
 
 /// A fetch is dated by a reading of up to this age. The reader loses that much of its lease.
@@ -31,23 +33,37 @@ const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 pub(super) type Reading = Arc<[Clock]>;
 
 pub(super) struct Timekeeper {
+    group: GroupId,
+    ids: Vec<ServerId>,
     servers: Vec<Arc<Peer>>,
     /// The last reading, and when it was asked for.
     latest: Mutex<Option<(Reading, Instant)>>,
 }
 
 impl Timekeeper {
-    /// Picks members of one of the file's groups at random, but no slow ones.
-    pub(super) fn choose(file: &File) -> Option<Self> {
-        let (servers, groups) = (file.servers(), &file.layout().groups);
-        let pick = |count: usize| (servers.host().random() as usize).checked_rem(count);
-        let roster = servers.roster(groups[pick(groups.len())?]).ok()?;
-        let (code, outliers) = (roster.group.code, servers.outliers(roster.group.id));
+    /// Picks members of a group at random, but no slow ones.
+    pub(super) fn choose(servers: &Servers, group: GroupId) -> Option<Self> {
+        let roster = servers.roster(group).ok()?;
+        let (code, outliers) = (roster.group.code, servers.outliers(group));
         let mut seats = Vec::from_iter(code.seats().filter(|&seat| !outliers.contains(seat)));
-        let first = pick(seats.len())?;
+        let first = (servers.host().random() as usize).checked_rem(seats.len())?;
         seats.rotate_left(first);
-        let servers = seats.get(..code.m().max(2))?.iter().map(|&seat| roster.peer(seat).clone()).collect();
-        Some(Self { servers, latest: Mutex::default() })
+        let seats = seats.get(..read_quorum(code).max(2))?;
+        Some(Self {
+            group,
+            ids: seats.iter().map(|&seat| roster.group.member(seat).server).collect(),
+            servers: seats.iter().map(|&seat| roster.peer(seat).clone()).collect(),
+            latest: Mutex::default(),
+        })
+    }
+
+    pub(super) fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// Whether its servers are all members still, as far as this client knows. The group can go on without any other.
+    pub(super) fn is_seated(&self, servers: &Servers) -> bool {
+        servers.roster(self.group).is_ok_and(|it| self.ids.iter().all(|&id| it.group.seat_of(id).is_some()))
     }
 
     /// A reading that was taken during this call.

@@ -3,6 +3,7 @@
 //! The leases are released when the last [`Block`] and the [`Window`] have been dropped. So ownership ensures the rule
 //! that a client drops its bytes, fetched or on their way, before it gives their leases back.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{OptionFuture, Shared, join, join_all};
+use futures::future::{Shared, join, join_all};
 use host::Task;
 use layout::Layout;
 use parking_lot::Mutex;
@@ -54,15 +55,17 @@ pub(super) struct Block {
     expires: Duration,
     /// `None` if the fetch failed or found a hole. Dropping the last clone cancels the fetch.
     bytes: Shared<Task<Option<Fetched>>>,
+    /// One for each group that it is in. It is empty if this machine's own clock is enough.
+    timekeepers: Arc<[Arc<Timekeeper>]>,
     _charge: Arc<Charge>,
-    holder: Arc<Holder>,
+    _holder: Arc<Holder>,
 }
 
 #[derive(Clone)]
 struct Fetched {
     bytes: Bytes,
-    /// The timekeeper's clocks before the lease was asked for.
-    began: Option<Reading>,
+    /// Each timekeeper's clocks before the lease was asked for.
+    began: Arc<[Reading]>,
 }
 
 /// Releases the leases when it is dropped.
@@ -71,25 +74,16 @@ struct Holder {
     servers: Servers,
     /// The groups that have been asked for a lease.
     groups: Mutex<BTreeSet<GroupId>>,
-    /// `None` if this machine's own clock is enough.
-    timekeeper: Option<Arc<Timekeeper>>,
+    timekeepers: Mutex<BTreeMap<GroupId, Arc<Timekeeper>>>,
 }
 
 impl Window {
-    pub(super) fn new(file: &File, idle_check: Task) -> Option<Self> {
+    pub(super) fn new(file: &File, idle_check: Task) -> Self {
         let servers = file.servers().clone();
-        let timekeeper =
-            if servers.options().trusts_clocks { None } else { Some(Arc::new(Timekeeper::choose(file)?)) };
         let charge = servers.read_ahead_memory().add_window(file.user());
-        let holder =
-            Holder { id: HolderId(servers.host().random()), servers, groups: Mutex::default(), timekeeper };
-        Some(Self {
-            blocks: VecDeque::new(),
-            holder: Arc::new(holder),
-            charge,
-            last_position: 0,
-            _idle_check: idle_check,
-        })
+        let (id, (groups, timekeepers)) = (HolderId(servers.host().random()), Default::default());
+        let holder = Arc::new(Holder { id, servers, groups, timekeepers });
+        Self { blocks: VecDeque::new(), holder, charge, last_position: 0, _idle_check: idle_check }
     }
 
     pub(super) fn contains(&self, offset: u64) -> bool {
@@ -147,25 +141,26 @@ impl Window {
         }
     }
 
-    /// `None` if there is no memory for the block.
+    /// `None` if there is no memory for the block, or too few servers to keep its time.
     fn fetch(&self, file: &File, range: Range<u64>) -> Option<Block> {
         let length = (range.end - range.start) as usize;
         let (charge, fragments) = (self.charge.try_add(length)?, self.charge.try_add(length)?);
-        self.holder.groups.lock().extend(file.layout().pieces(range.clone()).map(|piece| piece.group));
+        let groups = BTreeSet::from_iter(file.layout().pieces(range.clone()).map(|piece| piece.group));
+        let timekeepers = self.holder.timekeepers_for(&groups)?;
+        self.holder.groups.lock().extend(groups);
         let (host, holder, offset) = (self.holder.servers.host(), self.holder.id, range.start);
         let expires = host.uptime() + READER_TERM;
-        let (file, timekeeper) = (file.without_descriptor(), self.holder.timekeeper.clone());
+        let (file, keepers) = (file.without_descriptor(), timekeepers.clone());
         let fetch = host.spawn(async move {
-            let began = match timekeeper {
-                Some(timekeeper) => Some(timekeeper.lately().await?),
-                None => None,
-            };
+            let began =
+                join_all(keepers.iter().map(|it| it.lately())).await.into_iter().collect::<Option<_>>()?;
             let (mut buffer, _fragments) = (fragments.buffer(), fragments);
             let fetched =
                 timeout(FETCH_TIME_MAX, file.read_pieces(offset, buffer.as_mut(), Some(holder))).await;
             match fetched.unwrap_or(Err(Error::Unavailable)) {
                 Ok(coverage) if coverage.holes.is_none() => {
-                    return Some(Fetched { bytes: Bytes::from_owner(buffer), began });
+                    let is_timed = keepers.iter().all(|it| it.is_seated(file.servers()));
+                    return is_timed.then(|| Fetched { bytes: Bytes::from_owner(buffer), began });
                 }
                 // Another rank may be about to fill the hole, and should not have to wait.
                 Ok(_) => file.read_ahead().pause(SERVER_TERM),
@@ -180,7 +175,8 @@ impl Window {
             expires,
             bytes: fetch.shared(),
             _charge: Arc::new(charge),
-            holder: self.holder.clone(),
+            timekeepers,
+            _holder: self.holder.clone(),
         })
     }
 }
@@ -195,15 +191,15 @@ fn block_end(layout: &Layout, start: u64, length: u64) -> u64 {
 
 /// The bytes of a read, from [`Window::blocks_for`]. `None` if any block could not be fetched, or may be stale.
 pub(super) async fn parts(blocks: Vec<Block>, read: &Range<u64>) -> Option<Vec<Bytes>> {
-    let now =
-        OptionFuture::from(blocks.first()?.holder.timekeeper.as_ref().map(|timekeeper| timekeeper.now()));
+    let keepers = || blocks.iter().flat_map(|block| &*block.timekeepers);
+    let asked = BTreeMap::from_iter(keepers().map(|it| (it.group(), it)));
+    let now = join_all(asked.into_iter().map(|(group, it)| it.now().map(move |now| Some((group, now?)))));
     let (now, fetched) = join(now, join_all(blocks.iter().map(|block| block.bytes.clone()))).await;
+    let now = now.into_iter().collect::<Option<BTreeMap<_, _>>>()?;
     let mut parts = Vec::with_capacity(blocks.len());
-    for (Block { range, .. }, fetched) in blocks.iter().zip(fetched) {
+    for (Block { range, timekeepers, .. }, fetched) in blocks.iter().zip(fetched) {
         let Fetched { bytes, began } = fetched?;
-        if let Some(began) = began
-            && !is_within_term(&began, now.as_ref()?.as_ref()?)
-        {
+        if !timekeepers.iter().zip(&*began).all(|(it, began)| is_within_term(began, &now[&it.group()])) {
             return None;
         }
         let within = |offset: u64| (offset.clamp(range.start, range.end) - range.start) as usize;
@@ -213,6 +209,17 @@ pub(super) async fn parts(blocks: Vec<Block>, read: &Range<u64>) -> Option<Vec<B
 }
 
 impl Holder {
+    fn timekeepers_for(&self, groups: &BTreeSet<GroupId>) -> Option<Arc<[Arc<Timekeeper>]>> {
+        let mut chosen = self.timekeepers.lock();
+        let of_group = |&group: &GroupId| match chosen.entry(group) {
+            Entry::Occupied(known) => Some(known.get().clone()),
+            Entry::Vacant(new) => {
+                Some(new.insert(Arc::new(Timekeeper::choose(&self.servers, group)?)).clone())
+            }
+        };
+        groups.iter().filter(|_| !self.servers.options().trusts_clocks).map(of_group).collect()
+    }
+
     /// The requests are queued at once, so they are ahead of any write that this client makes next. Nobody waits for
     /// the replies, because a lease that is not released runs out.
     fn release(&self) {
