@@ -99,6 +99,8 @@ pub struct ServerStatus {
     pub former_seats: usize,
     /// Whether it is down, and some group cannot recover until it returns or `server remove --force` declares it lost.
     pub awaited: bool,
+    /// Whether an operator has removed it. It is listed until no group names it.
+    pub removed: bool,
     /// Whether it votes in the metadata service.
     pub votes: bool,
     /// Its disk, when it last reported.

@@ -463,6 +463,8 @@ pub struct Page {
     pub fenced: bool,
     /// Whether it is a replacement that has lost nothing of its own, so that its formers know the rest.
     pub heir: bool,
+    /// Whether it is a replacement that has heard from its formers that they have left the earlier epochs.
+    pub formers_left: bool,
     /// The entries.
     pub news: Vec<News>,
     /// Where the next page of the log starts.

@@ -597,3 +597,42 @@ fn a_forced_out_member_is_replaced_though_a_former_of_its_seat_lives() {
         Ok(())
     });
 }
+
+/// The same with two seats. The two other members that are left are silent, so each successor needs the other's seat to lift
+/// its fence.
+#[test]
+fn two_forced_out_members_are_replaced_though_formers_of_their_seats_live() {
+    passes(3, plan("4+2", 16), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let id = worker.open.as_ref().expect("it is open").file().layout().first_group();
+        let group = async || cluster.service().call(FetchGroups(vec![id])).await.expect("it is up").remove(0);
+        let formers = [0, 1].map(|nth| daemon(cluster, &all[nth]));
+        // The successors never hear from the members.
+        set_paths(cluster, false, &all[6..], &all[2..6]);
+        all[..2].iter().for_each(Node::power_off);
+        let removals = async {
+            sleep(SECOND * 30).await;
+            let mut successors = group().await.members;
+            successors.retain(|member| !member.formers.is_empty());
+            assert_eq!(successors.len(), 2);
+            let is_successor =
+                |it: &Rc<Daemon>| successors.iter().any(|member| member.address == it.address());
+            let mut absent = Vec::from_iter(cluster.daemons().into_iter().filter(is_successor));
+            absent.extend([2, 3].map(|nth| daemon(cluster, &all[nth])));
+            absent.iter().for_each(|it| it.node.power_off());
+            set_paths(cluster, true, &all[6..], &all[2..6]);
+            let recovery = async {
+                for member in &successors {
+                    assert_eq!(retire(cluster, member.server, Retirement::Force).await, Ok(()));
+                }
+                sleep(SECOND * 150).await;
+                worker.write(0, cluster.plan.span).await.expect("four seats were enough to go on from");
+            };
+            join(join_all(absent.iter().map(|it| cluster.hold_down(it, SECOND * 240))), recovery).await;
+        };
+        join(join_all(formers.iter().map(|it| cluster.hold_down(it, SECOND * 90))), removals).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("every disk is intact");
+        Ok(())
+    });
+}

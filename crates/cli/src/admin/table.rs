@@ -37,6 +37,7 @@ pub fn remarks(server: &ServerStatus) -> String {
     let state = server.state.to_string();
     let remarks = [
         (server.state != ServerState::Up, &*state),
+        (server.removed, "removed"),
         (server.awaited, "AWAITED"),
         (server.hung, "HUNG"),
         (server.slow, "SLOW"),

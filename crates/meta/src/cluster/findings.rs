@@ -259,23 +259,39 @@ fn forced_out(server: &ServerStatus, survey: &Survey) -> Option<String> {
 
 fn down(server: &ServerStatus, survey: &Survey, is_cramped: bool) -> Option<String> {
     let (silence, grace) = (survey.silence(server.id), survey.tuning.grace);
+    if server.removed {
+        return removed(server, survey);
+    }
+    let is_replaceable = || steward::is_replaceable(survey, server.id);
     let outlook = match grace.checked_sub(silence) {
         _ if is_cramped => {
             "there is no room to rebuild its share; start it, delete files or add servers".to_owned()
         }
-        Some(left) if !survey.is_gone(server.id) && !survey.is_displaced(server.id) => {
+        Some(left) if !survey.is_displaced(server.id) && is_replaceable() => {
             format!("it will be replaced within {} s", left.as_secs() + 1)
         }
         _ => "it is replaced once its groups have enough members up, and a spare failure domain".to_owned(),
     };
+    // A leader knows nothing of the time before its tenure.
+    let bound = if survey.pulses.contains_key(&server.id) { "" } else { "at least " };
+    let span = format!("{bound}{} s", silence.as_secs());
     match (server.state == ServerState::Down, server.hung) {
-        (true, false) => Some(format!("has not answered for {} s; {outlook}", silence.as_secs())),
-        (true, true) => {
-            Some(format!("has a disk that hangs, and has been down for {} s; {outlook}", silence.as_secs()))
-        }
+        (true, false) => Some(format!("has not answered for {span}; {outlook}")),
+        (true, true) => Some(format!("has a disk that hangs, and has been down for {span}; {outlook}")),
         (false, true) => Some("has a disk that hangs; other servers have its seats".to_owned()),
         (false, false) => None,
     }
+}
+
+/// A removed server stays on the list for as long as a group names it.
+fn removed(server: &ServerStatus, survey: &Survey) -> Option<String> {
+    let outlook = match server.seats {
+        0 => "it leaves the list once its groups have healed",
+        _ => {
+            "its seats are rebuilt once their groups have enough members up, a spare failure domain, and room"
+        }
+    };
+    survey.roster.needs(server.id).then(|| format!("has been removed; {outlook}"))
 }
 
 /// This stays after the fragments have healed, until the server restarts, because a disk with bad sectors grows more.

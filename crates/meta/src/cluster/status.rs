@@ -166,6 +166,7 @@ fn server_status(survey: &Survey, server: &Server, votes: bool, slow: bool) -> S
         seats: survey.roster.groups_of(server.id).len(),
         former_seats: survey.roster.former_groups_of(server.id).len(),
         awaited: false,
+        removed: server.duty == Duty::Gone,
         votes,
         space,
         full: space.percent_full() >= NEARLY_FULL,

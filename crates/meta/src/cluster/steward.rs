@@ -183,6 +183,19 @@ impl Steward {
     }
 }
 
+/// Whether every seat of a server that is down could be given to another, if things stay as they are.
+pub fn is_replaceable(survey: &Survey, server: ServerId) -> bool {
+    survey.roster.groups_of(server).all(|group| {
+        let is_spare = |it: &Server| {
+            let has_own_domain = group.seat_of(server).is_some_and(|seat| !clashes(survey, group, seat, it));
+            has_own_domain && group.seat_of(it.id).is_none()
+        };
+        restore::is_confirmed(group, survey.roster.era)
+            && can_replace(survey, group, Duration::ZERO)
+            && survey.serving().any(is_spare)
+    })
+}
+
 /// Whether the members that have been up for this long could take in a replacement.
 fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
     let steady = group.code.seats().filter(|&seat| survey.is_steady(group.member(seat).server, span));
@@ -191,8 +204,7 @@ fn can_replace(survey: &Survey, group: &Group, span: Duration) -> bool {
     // is not vacant, and only a successor can speak for it.
     let is_heirless = |member: &&Member| (member.forced || member.address.is_empty()) && !member.is_vacant();
     let heirless = group.members.iter().filter(is_heirless).count();
-    let unfences =
-        tally.size() + group.forced_vacancies().len() + heirless.min(1) >= fence_quorum(group.code);
+    let unfences = tally.size() + group.forced_vacancies().len() + heirless >= fence_quorum(group.code);
     let mut with_heirs = tally;
     (0..heirless).for_each(|_| with_heirs.add(Standing::Blank));
     let mut with_successor = tally;

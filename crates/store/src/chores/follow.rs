@@ -166,7 +166,7 @@ impl Member {
             self.term.witnesses.clear();
             book.set_trust(self.trust());
         }
-        if !page.fenced || self.group.member(peer).follows_forced_removal() {
+        if !page.fenced || page.formers_left || self.group.member(peer).follows_forced_removal() {
             self.note_unfenced(peer, book);
         }
     }
@@ -227,14 +227,17 @@ impl Server {
             let mut news = self.seats.lock().member_at(at)?.note_collected(seat, cursor)?.subscribe();
             let _ = timeout(LONG_POLL, news.wait_for(|&latest| latest > cursor)).await;
         }
-        let page = self.in_epoch(at, |member, book| match &from {
-            Start::News(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
-                page_of(book, seat, &Start::Log(book.head()?), member.word(), member.trust())
-            }
-            Start::Unmarked(Some(after)) if member.check(after).is_err() => {
-                page_of(book, seat, &Start::Unmarked(None), member.word(), member.trust())
-            }
-            _ => page_of(book, seat, &from, member.word(), member.trust()),
+        let page = self.in_epoch(at, |member, book| {
+            let page = match &from {
+                Start::News(cursor) if *member.term.news[seat.index()].borrow() <= *cursor => {
+                    page_of(book, seat, &Start::Log(book.head()?), member.word(), member.trust())
+                }
+                Start::Unmarked(Some(after)) if member.check(after).is_err() => {
+                    page_of(book, seat, &Start::Unmarked(None), member.word(), member.trust())
+                }
+                _ => page_of(book, seat, &from, member.word(), member.trust()),
+            };
+            Ok(Page { formers_left: member.term.unfenced.contains(member.tenure.seat), ..page? })
         });
         self.durable(page?).await
     }
@@ -265,7 +268,8 @@ pub(super) fn page_of(
         Start::Log(cursor) => book.excerpt(*cursor, None)?,
     };
     let (followed, graves) = (book.cursor(seat)?, book::graves(book.tables)?.read);
-    Ok(Page { standing, fenced, heir, news, next, last, followed, graves, stamp: book::stamp(book.tables)? })
+    let stamp = book::stamp(book.tables)?;
+    Ok(Page { standing, fenced, heir, formers_left: false, news, next, last, followed, graves, stamp })
 }
 
 impl Member {

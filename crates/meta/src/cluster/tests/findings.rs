@@ -1,5 +1,7 @@
-use protocol::cluster::Traffic;
+use protocol::ServerId;
+use protocol::cluster::{Retire, Retirement, Traffic};
 
+use super::super::retire;
 use super::Cluster;
 
 fn usual() -> Traffic {
@@ -12,6 +14,11 @@ fn writes(count: u64, millis_each: u64) -> Traffic {
 }
 
 impl Cluster {
+    fn findings_about(&mut self, server: u64) -> String {
+        let name = format!("(host{server})");
+        Vec::from_iter(self.status().findings.into_iter().filter(|it| it.contains(&name))).join("\n")
+    }
+
     /// Every server writes as usual, but for server 3. Gives the findings about slowness.
     fn write_for(&mut self, seconds: u32, odd_one: Traffic) -> Vec<String> {
         for _ in 0..seconds {
@@ -44,4 +51,47 @@ async fn a_server_that_takes_in_little_is_named_only_if_it_is_missing_writes() {
     cluster.lagging.insert(3);
     let slow = cluster.write_for(8, writes(10, 10));
     assert!(matches!(&slow[..], [one] if one.contains("(host3) is slow: it takes in 10%")), "{slow:?}");
+}
+
+#[tokio::test]
+async fn a_replacement_is_announced_only_if_it_will_come() {
+    for (servers, down, will_come) in [(12, 1, true), (12, 5, false), (10, 1, false)] {
+        let mut cluster = Cluster::with_code(servers, "8+2".parse().unwrap()).await;
+        cluster.stop(0..down);
+        cluster.pass(8);
+        let finding = cluster.findings_about(0);
+        assert!(finding.contains("has not answered for 8 s"), "{finding}");
+        assert_eq!(finding.contains("will be replaced within"), will_come, "{finding}");
+        cluster.pass(100);
+        assert_eq!(cluster.seats(0) == 0, will_come);
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_was_forced_out_is_listed_as_removed() {
+    for (servers, outlook) in [(10, "its seats are rebuilt once"), (12, "it leaves the list once")] {
+        let mut cluster = Cluster::with_code(servers, "8+2".parse().unwrap()).await;
+        cluster.lagging.extend(0..servers);
+        cluster.stop([0]);
+        cluster.pass(8);
+        let request = Retire { server: ServerId(0), how: Retirement::Force };
+        cluster.apply(retire::decide(&cluster.survey(), &request).unwrap());
+        cluster.pass(8);
+        let finding = cluster.findings_about(0);
+        assert!(finding.contains(&format!("has been removed; {outlook}")), "{finding}");
+        assert!(cluster.status().servers.iter().all(|it| it.removed == (it.id == ServerId(0))));
+    }
+}
+
+#[tokio::test]
+async fn a_new_leader_gives_a_silent_server_one_more_grace_and_does_not_say_when_it_stopped() {
+    let mut cluster = Cluster::formatted(12).await;
+    cluster.stop([0]);
+    cluster.pass(50);
+    cluster.change_leader();
+    cluster.pass(20);
+    let finding = cluster.findings_about(0);
+    assert!(finding.ends_with("for at least 20 s; it will be replaced within 41 s"), "{finding}");
+    cluster.pass(41);
+    assert_eq!(cluster.seats(0), 0);
 }
