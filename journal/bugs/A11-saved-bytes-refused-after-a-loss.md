@@ -23,19 +23,23 @@ A read that meets lost bytes looks up their records, and those bytes become read
 The fence's own epochs would not do. A virtual machine that was frozen with its clocks accepts writes after its lapse, above whatever was written meanwhile. By age, such a write seems later than it was, which only refuses more.
 So does a delay, or a leader that has forgotten. Clocks that disagreed could make it seem earlier, which was [F1](F1-clocks-date-a-lost-write-too-early.md).
 
+If the epoch that the leader names still lasts, it now ends it. So an overwrite that follows the report of the loss is in a later one, even if nothing has fenced the file, as after a full disk, or if the leader is new, or the mount's clocks stood still.
+Losses end one epoch of a group in 30 s at most, or any user could keep the group from deciding its writes.
+
 Only reads are mended. `fsync`, unlocks, renames and `syncfs` still fail, because the other node may have appended where the lost bytes should be.
 
 What is left is refused as before:
 
-- Bytes that are compacted before this mount reads them. A compaction's record would have to say how old each of its bytes is.
-- An overwrite in the epoch of the lost write, as after a full disk, where nothing fences the file. The same goes for one in the epoch that a new leader found, if the mount could ask no earlier leader.
+- Bytes that are compacted before this mount reads them. A compaction's record would have to say how old each of its bytes is. Comparing them with a copy of what lay beneath the lost write cannot work:
+  an overwrite may repeat some of those bytes, and a byte that differs may come from an older write that failed and landed late.
+- An overwrite in the epoch that the leader names. That is one that was made before the mount could ask, if the loss had no lapse or the leader has changed since, or within 30 s of another loss in that group.
 - An overwrite in an epoch that began within a tenth of the time for which the mount was away.
 - An overwrite during a freeze that stopped the mount's clocks. Nothing can tell a write just before that freeze from one just after it.
 
 ## Test
 
-In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read` and the three tests after it. `known_bug_a11_…` has the compaction. `lapses` in `audit/runs` showed the bug.
+In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read` and the five tests after it. `known_bug_a11_…` has the compaction. `lapses` in `audit/runs` showed the bug.
 
 ## Cost
 
-One reading of the clock for each buffered write, and one request to the service for each loss. `PastEpochs` is new on the wire. A read of lost bytes fetches them twice, and waits up to 5 s for the service's answer.
+One reading of the clock for each buffered write, and one request to the service for each loss, which may give the file's groups new epochs. `PastEpochs` is new on the wire. A read of lost bytes fetches them twice, and waits up to 5 s for the service's answer.

@@ -4,6 +4,9 @@
 //!
 //! A client dates its writes by their age, which is wrong if this node's clock has been slower than the client's. So a date
 //! is never taken to be before the client's lease began to lapse. That needs only the order of events on this node.
+//!
+//! The asker has lost buffered writes, and may read only what others write in later epochs. So an epoch that is given as an
+//! answer is ended, if it still lasts.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,15 +14,19 @@ use std::time::Duration;
 use layout::GroupId;
 use protocol::namespace::{LeaseId, PastEpochs};
 use protocol::{At, Epoch};
+use tokio::time::Instant;
 
-use super::Service;
 use super::roster::Roster;
+use super::{Command, Service};
 use crate::Deposed;
 
 /// How many ended epochs of each group are remembered.
 const EPOCHS_MAX: usize = 64;
 /// How many lapses are.
 const LAPSES_MAX: usize = 4096;
+/// Losses end at most one epoch of a group in this time. Any user can lose writes, and a group that has a write to decide
+/// needs an epoch of several seconds.
+const ENDING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Its times are the host's uptime, which counts suspends.
 #[derive(Default)]
@@ -32,11 +39,20 @@ pub(super) struct Past {
     lapses: VecDeque<(LeaseId, Duration)>,
     /// No other lease that has ended began to lapse after this.
     forgotten_lapses: Duration,
+    /// When a loss last ended an epoch of each group.
+    ended_for_loss: BTreeMap<GroupId, Instant>,
 }
 
 impl Past {
     pub(super) fn note_current(&mut self, time: Duration) {
         self.current_at = Some(time);
+    }
+
+    /// Whether a loss may end this group's epoch now.
+    fn admit_ending(&mut self, group: GroupId) -> bool {
+        let is_due = self.ended_for_loss.get(&group).is_none_or(|at| at.elapsed() >= ENDING_INTERVAL);
+        self.ended_for_loss.extend(is_due.then(|| (group, Instant::now())));
+        is_due
     }
 
     pub(super) fn note_change(&mut self, old: &Roster, new: &Roster) {
@@ -63,6 +79,18 @@ impl Service {
 
     /// Answers a [`PastEpochs`]. `has_lapsed` may be true only if its lease is of this era, and its end was committed.
     pub async fn past_epochs(&self, call: PastEpochs, has_lapsed: bool) -> Result<Vec<At>, Deposed> {
+        let (epochs, survey) = (self.look_back(call, has_lapsed).await?, self.survey()?);
+        let current =
+            epochs.iter().filter_map(|&at| survey.roster.group(at.group).filter(|it| it.at() == at));
+        let due = current.filter(|group| self.past.lock().admit_ending(group.id));
+        let amendments = Vec::from_iter(due.map(|group| survey.amendment(group, Vec::new())));
+        if !amendments.is_empty() {
+            self.propose(None, Command::Amend(amendments)).await?;
+        }
+        Ok(epochs)
+    }
+
+    async fn look_back(&self, call: PastEpochs, has_lapsed: bool) -> Result<Vec<At>, Deposed> {
         let (PastEpochs { groups, ago, lease }, arrival) = (call, self.leader.host().uptime());
         // No later leader may have begun epochs that this one has not seen.
         self.leader.read(|_| Ok(())).await?;

@@ -257,6 +257,48 @@ fn a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read() {
     });
 }
 
+/// The write is lost at its deadline, while the lease stands. A full disk loses one in the same way.
+#[test]
+fn an_overwrite_can_be_read_after_a_loss_that_no_lapse_has_fenced() {
+    scenario(async |site| {
+        await_leader(&site.cluster(5).await, "m0").await;
+        let options = Options { buffered: true, deadline: seconds(5), ..Options::default() };
+        let client = site.client_with("c", options).await;
+        let file = client.create_path("second", OpenOptions::default()).await.unwrap();
+        let (machine, servers) = (site.world.node("c"), ["s0", "s1", "s2", "s3", "s4"]);
+        servers.iter().for_each(|server| site.world.cut(&machine, &site.world.node(server)));
+        file.write(0, b"lost!").await.unwrap();
+        assert!(file.sync().await.is_err());
+        machine.reset_connections(1.0);
+        servers.iter().for_each(|server| site.world.mend(&machine, &site.world.node(server)));
+        sleep(seconds(5)).await;
+        let again = site.client("b").await.open_path("second").await.unwrap();
+        again.write(1, b"new").await.unwrap();
+        let later = client.open_path("second").await.unwrap();
+        assert_eq!(later.read(1, 3).await.unwrap(), "new");
+        assert!(later.read(0, 4).await.is_err());
+    });
+}
+
+#[test]
+fn an_overwrite_can_be_read_though_the_leader_that_knew_the_time_of_the_loss_has_gone() {
+    scenario(async |site| {
+        let ((client, file), machine) = (writer(site).await, site.world.node("a"));
+        file.write(0, b"lost!").await.unwrap();
+        machine.pause();
+        sleep(LEASE_TIME * 2).await;
+        site.power_off("m0");
+        site.start("m0").await;
+        sleep(seconds(30)).await;
+        machine.resume();
+        assert!(file.sync().await.is_err());
+        sleep(seconds(5)).await;
+        overwrite(site, 1, b"new").await;
+        assert_eq!(reopen(&client).await.read(1, 3).await.unwrap(), "new");
+        assert!(reopen(&client).await.read(0, 4).await.is_err());
+    });
+}
+
 #[test]
 fn of_lost_bytes_only_those_that_were_overwritten_while_their_node_was_away_can_be_read() {
     for is_suspended in [false, true] {
