@@ -5,7 +5,7 @@ use client::namespace::OpenOptions;
 use protocol::cluster::GetStatus;
 use tokio::time::sleep;
 
-use crate::site::{Site, scenario, seconds};
+use crate::site::{Site, scenario, seconds, voters};
 
 /// Six servers at 2+2, each with about 8 MiB of one file.
 async fn loaded(site: &mut Site) -> Client {
@@ -69,5 +69,29 @@ fn rescues_leave_room_too() {
         let fullest = fullest_in_the_end(&client).await;
         assert!((96..=98).contains(&fullest), "a disk is {fullest}% full");
         write(&client, "new", 16 << 10).await;
+    });
+}
+
+/// The one server that does not vote must take a lost voter's place, while rescues use up the room on its disk.
+#[test]
+fn a_new_voter_fits_on_a_disk_that_rescues_are_filling() {
+    scenario(async |site| {
+        let (client, link) = (loaded(site).await, site.link("m0"));
+        shrink_disks(site, &client).await;
+        sleep(seconds(5)).await;
+        let seated = voters(&link).await;
+        let newcomer = site.nodes.keys().find(|name| !seated.contains(name)).unwrap().clone();
+        site.power_off(&seated[4..].join(" "));
+        let fullest = fullest_in_the_end(&client).await;
+        assert!((96..=99).contains(&fullest), "a disk is {fullest}% full");
+        assert!(voters(&link).await.contains(&newcomer));
+        assert!(client.meta().call(GetStatus).await.unwrap().voters_whole);
+        for name in (0..192).map(|name| name.to_string()) {
+            let bytes = client.open_path(&name).await.unwrap().read(0, 128 << 10).await.unwrap();
+            assert!(Vec::from(bytes) == [7; 128 << 10]);
+            client.remove_path(&name).await.unwrap();
+        }
+        sleep(seconds(60)).await;
+        write(&client, "new", 128 << 10).await;
     });
 }
