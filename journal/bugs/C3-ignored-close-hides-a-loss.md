@@ -33,7 +33,7 @@ The first fix had four holes, each now with a test:
 After a loss, writes to the file on that node fail until someone runs `sync FILE`, empties it or deletes it. While a node has such a file, each rename and unlink there
 costs more requests, and renaming a directory lists all that is under it.
 
-- The mount cannot tell that another node has overwritten the lost bytes in place, because compaction merges records. It goes on refusing them until it is mounted again.
+- The mount cannot always tell that another node has overwritten the lost bytes in place: see [A11](A11-saved-bytes-refused-after-a-loss.md).
 - A program that recovers in place must rewrite all the lost bytes before a sync succeeds. Meanwhile the file is unbuffered there, each read costs another lookup, and `syncfs` fails.
 - Renaming a directory waits for the buffers of the files below it, open or not: see S20.
 - A permit that is granted after the open costs one more request.

@@ -1,6 +1,6 @@
 # C30. A lock file does not guard a command that runs as another user
 
-Status: fixed
+Status: partly fixed. The rest cannot be
 
 ## How it showed
 
@@ -21,11 +21,13 @@ on that user's own descendants. A descriptor keeps the principals of the open, a
 a capability at each call, and is refused by the same rule. A caller that the mount cannot trace counts as everyone's.
 
 A command that has left its parent, its session and its login, and has closed the lock's descriptor, is no longer under the lock. Nothing tells it from a stranger's, any more than one that was sent to another node by `ssh`.
+The same goes for work that the holder hands to another user's service. The mount gets the same requests from the same kind of process as when a stranger writes, so it must stop both or neither. If it stopped both, any user
+who kept a lock could make a node that had once been cut off refuse everybody's changes for good. A control group is no trace either: where nothing gives each login its own, strangers share one.
 
 ## Test
 
 `applications/lock_files.rs` in `crates/cli/tests/cluster/mounted` has one command for each trace, and a stranger who has the lock file open and is not stopped.
-`lapses::a_lock_of_roots_guards_a_command_that_runs_as_any_user` in `crates/node/tests/service`, and the test after it.
+`lapses::a_lock_of_roots_guards_a_command_that_runs_as_any_user` in `crates/node/tests/service`, and the test after it. `known_bug_c30_…` follows those.
 
 ## Cost
 

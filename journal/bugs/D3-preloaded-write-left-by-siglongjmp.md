@@ -1,6 +1,6 @@
 # D3. A preloaded write that was left by `siglongjmp` went on
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -16,6 +16,8 @@ The calling thread waited with its signals open, while the library's threads hel
 The preload library and the C API block every signal that has a handler for the length of a call on a mount (`direct/src/signals.rs`), and unblock them
 as their last step. Signals with no handler stay open, so `SIGTERM`, Ctrl-C and Ctrl-Z act at once, also while the call waits in the kernel.
 The handlers are looked up as the call begins, so one that another thread installs during the call is not held back.
+If that one jumps out of the call, the bug is back (`known_bug_d3_…` in `direct/src/signals.rs`). Blocking every signal would close that, but `SIGTERM` and Ctrl-C would then wait for a stalled call.
+The preload library could instead make `sigaction` wait for the calls that are under way. That has not been tried.
 
 ## Test
 

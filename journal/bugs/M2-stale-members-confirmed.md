@@ -22,4 +22,4 @@ The descriptor says `unconfirmed` until then, and members refuse every call in s
 ## Cost
 
 **Waits for an operator:** after a restore, a group at 1+2 or 2+2 with one member down, or a wider group with fewer than m + 2 up, serves nothing until one returns or is removed with `--force`.
-A group's descriptor has one more field. Two old disks in one group can still hide a change of its members, as they can hide a write.
+A group's descriptor has one more field. Two old disks in one group can still hide a change of its members, as they can hide a write. That takes a restore and two losses in one group at once, which no promise covers.

@@ -24,3 +24,4 @@ kernel has moved it (`fuse/src/moves.rs`). A rename that may have used its retry
 ## Cost
 
 One more walk after such a lookup. A mount that cannot see its callers remembers one directory for each user, so two of a user's calls that meet moved directories at once can still fail there.
+Such a call has changed nothing, and gives `ESTALE` and no wrong answer. It can be repeated.

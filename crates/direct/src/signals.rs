@@ -34,3 +34,28 @@ pub fn deferring_handlers<T: Copy>(work: impl FnOnce() -> T) -> T {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+    static HAS_RUN: AtomicBool = AtomicBool::new(false);
+
+    extern "C" fn handle(_: i32) {
+        HAS_RUN.store(true, SeqCst);
+    }
+
+    #[test]
+    #[should_panic(expected = "D3: a handler that is installed during a call runs inside it")]
+    fn known_bug_d3_a_handler_that_is_installed_during_a_call_is_held_back() {
+        let has_run = super::deferring_handlers(|| {
+            // SAFETY: the handler only sets a flag, and nothing else in these tests uses the signal.
+            unsafe {
+                libc::signal(libc::SIGUSR2, handle as *const () as libc::sighandler_t);
+                libc::raise(libc::SIGUSR2);
+            }
+            HAS_RUN.load(SeqCst)
+        });
+        assert!(!has_run, "D3: a handler that is installed during a call runs inside it");
+    }
+}

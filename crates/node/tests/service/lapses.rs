@@ -290,6 +290,16 @@ fn a_users_lock_guards_a_command_that_this_user_runs_as_somebody_else() {
     }
 }
 
+/// The next test demands the opposite of a stranger, who looks exactly the same.
+#[test]
+#[should_panic(expected = "C30: a command with no trace of the lock's holder outlives the lock")]
+fn known_bug_c30_a_users_lock_guards_a_command_that_has_shed_every_trace_of_that_user() {
+    scenario(async |site| {
+        let outlives = outlives_the_lock(site, 1000, 2000, Principals::default()).await;
+        assert!(!outlives, "C30: a command with no trace of the lock's holder outlives the lock");
+    });
+}
+
 #[test]
 fn a_lost_lock_stops_neither_other_users_nor_the_holder_of_a_shared_lock_or_an_appender() {
     scenario(async |site| {
