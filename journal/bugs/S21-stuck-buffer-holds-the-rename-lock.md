@@ -1,6 +1,6 @@
 # S21. One user's stuck buffer held up the node's renames and `syncfs`
 
-Status: partly fixed. Renames are; `syncfs` cannot be
+Status: partly fixed. Most renames are; `syncfs` cannot be
 
 ## How it showed
 
@@ -23,6 +23,18 @@ A stuck write that is not buffered holds its inode's lock, for which a rename wa
 bytes that were not saved: those that a colleague or a service had written to the caller's own file, the caller's own if `sudo -u` ran the `sync`, and those of any command on a mount that cannot see its callers.
 No rule can do better. The call names no file, so nothing shows whose bytes its caller relies on, and an attacker can give a file any mode. It can only wait, fail or say what is not so.
 On a local file system it waits for every user's writes too.
+
+## What is left of renames
+
+The fresh lane is given only if the renamer has already been refused. Otherwise the rename gets the inode that is being written, and waits for its lock under the mount's. That happens if a write meets its user's limit just
+after the lookup, if another user renames the file, or if the write waits for servers that are down. The last was staged at `32bb042`: with two of six servers stopped, one user wrote and then moved the file,
+and another user's rename took the 20 s until they were resumed. No answer was wrong.
+
+Neither of these has been built:
+
+- A fresh lane for every rename would close it. But every open file that is renamed would then show as `(deleted)` in `/proc/PID/fd`, which trades a wait for a wrong answer. Giving one only while a write is under way
+  would help against accidents. An attacker could begin the write between the lookup and the lock.
+- The mount could fail a write or an `fsync` whose user is at a limit, once a rename has looked that inode up and has not arrived. It must stop the write as its deadline does, and lose no buffer.
 
 ## Test
 
