@@ -31,5 +31,5 @@ The chance is then the number of files on both sides in 2^42.
 ## Cost
 
 A leader's first create, and one in every 524,288, waits for two more commits and for a sync on most servers. It waits for an operator if half of the servers with seats are gone, and `status` says so.
-After a power cut that leaves a bare majority of an odd number of servers (two of three, three of five, four of seven), opens and creates wait until another returns or is removed, even once the rest have been rebuilt elsewhere.
+After a power cut that leaves a bare majority of an odd number of servers (two of three, three of five, four of seven), or half of an even one, opens and creates wait until another returns or is removed, even once the rest have been rebuilt elsewhere.
 Each restart of a server costs one more commit. Two new tables and three new commands.

@@ -1,6 +1,6 @@
 # M60. A restore that nobody noticed forgot opens and closes
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -16,12 +16,18 @@ Each answer about names carries the leader's stamp, and the client shows the las
 a renewal under way, so that happens as soon as it finds the leader.
 
 A client that is paused or cut off shows nothing, and meanwhile it and another node could miss each other's buffered writes. To the service, such a copy is the same as a power cut at the moment
-when it was taken. So an open is now answered only once most of the servers have stored a stamp that reveals it.
+when it was taken. So an open is now answered only once half of the servers have stored a stamp that reveals it, and a permit once most have.
 
 That was once taken back, because a test of full disks then failed. That test also failed on two seeds of eight without the wait, and [E4](E4-full-cluster-wedges.md) has both causes.
 
-At first half were enough for an open with no permit, and a restored service could hear from a bare majority. If the only server in both sets had an old disk, it gave a permit while the forgotten opener was paused.
-Opens now wait for the rule of [M12](M12-file-ids-unique-by-chance.md), and have its limits.
+A restored service could still hear from a bare majority, in which the only server that knew had an old disk. Opens now also wait for the rule of [M12](M12-file-ids-unique-by-chance.md).
+
+## What is left
+
+With an even number of servers, exactly half may have stored an open that has no permit. After the restore all of those stay silent, except one whose disk has gone back too, and a permit may be given while the opener is paused (`known_bug_m60_…`).
+
+Storing every open on most servers was built, and closed that. But with half of the servers down a create then waited under its directory's lock, so that others could not be killed
+([D17](D17-unkillable-waits.md)), which `a_process_that_waits_for_servers_can_be_killed` forbids. It was undone. Not tried: a leader that has heard from fewer than two more than half since a restart could withhold permits, and make nobody wait.
 
 ## Test
 
@@ -29,6 +35,6 @@ Opens now wait for the rule of [M12](M12-file-ids-unique-by-chance.md), and have
 
 ## Cost
 
-A stamp in each request and answer. Each open waits for a heartbeat and a sync on most of the servers, which opens that arrive together share. On twelve servers of one busy machine, an open took 11.6 ms
-where it had taken 7.6, and a create 13.5 where it had taken 9.8. This was not measured on a large cluster, or on busy disks. Opens wait while half of the servers with seats are down
-or can store nothing, and after the power cuts that M12 lists. A server that is down to five eighths of its reserve stores one stamp a second, so that opens do not use up the log's ballast. If most servers are that full, an open takes a second.
+A stamp in each request and answer. Each open waits for a heartbeat and a sync on half of the servers, which opens that arrive together share. On twelve servers of one busy machine, an open took 11.6 ms
+where it had taken 7.6, and a create 13.5 where it had taken 9.8. This was not measured on a large cluster, or on busy disks. Buffered opens wait while half of the servers with seats are down.
+Other opens wait while more than half can store nothing. All wait after the power cuts that M12 lists. A server that is down to five eighths of its reserve stores one stamp a second, so that opens do not use up the log's ballast. If most servers are that full, an open takes a second.

@@ -1,24 +1,28 @@
 //! Keeps one old disk from hiding a restore that was made by hand.
 //!
-//! Most storage servers store a stamp that reveals each open and each block of file ids. So a service that has forgotten one
+//! Most storage servers store a stamp that reveals each permit and each block of file ids. So a service that has forgotten one
 //! finds that out from any half of the servers, unless the only one of them that knew has an old or an empty disk. That
 //! server must have restarted. So the tables note each restart, and a leader that finds such a note makes opens and creates
 //! wait until it has heard from one server more than half, rounded up. For example, five of nine stored the stamp, and four
-//! still have it. Six of nine include one of those.
+//! still have it. Six of nine include one of those. Other opens are stored on half, which is as many only if the number is odd.
 //!
 //! The note lists the servers that had seats then, because rebuilding a silent one elsewhere does not tell what it knew.
 //! A leader that has heard enough is *sure* of its history for the rest of its tenure, and deletes each note.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use protocol::{Group, ServerId};
+use tokio::time::sleep;
 use vault::{Error, Tables};
 
 use super::tables::RESTARTS;
 use super::witnesses::place;
 use super::{Command, Service};
 use crate::Deposed;
+
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 /// The servers that a leader must hear from to be sure, by address.
 struct Hearing {
@@ -40,13 +44,25 @@ pub(super) fn note(tables: &mut Tables, groups: &[Group]) -> Result<(), Error> {
 }
 
 impl Service {
-    /// Whether this leader has heard from enough servers to know that its tables lack no open and no block of ids.
+    /// Whether this leader has heard from enough servers to know that its tables lack no permit and no block of ids.
     pub(super) fn is_sure(&self) -> Result<bool, Deposed> {
         if !self.is_sure.load(SeqCst) {
             let Hearing { all, needed, silent, .. } = self.hearing()?;
             self.is_sure.fetch_or(all - silent.len() >= needed, SeqCst);
         }
         Ok(self.is_sure.load(SeqCst))
+    }
+
+    /// Waits until [`Self::is_sure`].
+    pub async fn until_sure(&self) -> Result<(), Deposed> {
+        while !self.is_sure()? {
+            // A job's opens come by the thousand, and only one of them looks again.
+            let _turn = self.doubting.lock().await;
+            while !self.is_sure()? {
+                sleep(LOOK_PERIOD).await;
+            }
+        }
+        Ok(())
     }
 
     /// Spares the next leader the extra server, if this one is sure.

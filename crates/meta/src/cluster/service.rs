@@ -58,6 +58,8 @@ pub struct Service {
     pub(super) testaments: Mutex<super::testaments::Testaments>,
     /// See [`super::restarts`].
     pub(super) is_sure: AtomicBool,
+    /// The turn to wait for that.
+    pub(super) doubting: tokio::sync::Mutex<()>,
     /// For each [`super::Quorum`], the turn to wait for one.
     pub(super) testifying: [tokio::sync::Mutex<()>; 2],
     /// Keeps each user's proposals of bars as few as that user's other requests.
@@ -90,6 +92,7 @@ impl Service {
             bars: Mutex::default(),
             testaments: Mutex::default(),
             is_sure: AtomicBool::new(false),
+            doubting: Default::default(),
             testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
             cramped_truncates: Default::default(),

@@ -8,7 +8,7 @@
 //! | A server joins at a new address. | half | a restored service counts it among those that may follow the old voters |
 //! | The voters that grew from a recovered one answer about names. | half | an old copy of that voter finds that it is one |
 //! | File ids are taken from a new block. | most | a service that lacks the block begins an era before it takes any |
-//! | An open is answered. | most | a service that has forgotten it begins an era, and so lets nobody buffer that file |
+//! | An open is answered. | half, or most if it may buffer | a service that has forgotten it begins an era, and so lets nobody buffer that file |
 //!
 //! Half is enough for the first two, because a restored service hears from more than the other half, and one more.
 //! The other two also wait until the leader is [sure](super::restarts) that it has forgotten no such step itself.
@@ -74,10 +74,9 @@ impl Service {
             }
             let needed = quorum.of(all);
             if all - silent.len() >= needed {
-                if matches!(quorum, Quorum::Half) || self.is_sure()? {
-                    return Ok(());
-                }
-            } else if began.elapsed() >= SHOWN_AFTER {
+                return Ok(());
+            }
+            if began.elapsed() >= SHOWN_AFTER {
                 let finding = format!(
                     "{waiters} wait until {needed} of the {all} storage servers answer, because the metadata might have \
                      been restored elsewhere; start {}, or `stripeline server remove --force` those that are gone for good",

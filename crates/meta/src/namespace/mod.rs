@@ -127,6 +127,18 @@ impl Change {
         }
     }
 
+    /// A way to tell from its outcome whether it gave a permit to buffer.
+    fn permit_test(&self) -> fn(&Bytes) -> bool {
+        use protocol::namespace::{Grant, Opened};
+        match self {
+            Self::Open(_) | Self::Create(_) => {
+                |it| matches!(wire::decode(it), Ok(Answer::Ok(Opened { grant: Grant::Permit(_), .. })))
+            }
+            Self::Exchange(_) => |it| matches!(wire::decode(it), Ok(Answer::Ok(Grant::Permit(_)))),
+            _ => |_| false,
+        }
+    }
+
     /// Whether it can take a file id. None takes more than one.
     fn can_take_an_id(&self) -> bool {
         matches!(self, Self::Make(_) | Self::Create(_) | Self::LinkOrphan(_))

@@ -238,12 +238,15 @@ impl Service {
             (true, false) => change.without_room(),
             (true, true) => change,
         };
-        let can_open = change.can_open();
+        let (can_open, permits) = (change.can_open(), change.permit_test());
         let command = Command { caller, may_grow, ..Command::new(&self.leader, change) };
         let outcome = self.leader.propose(Some(id), command).await?;
         drop(grant);
         if can_open {
-            self.cluster.testify(cluster::Quorum::Most, "opens").await?;
+            // Of a forgotten open and a later one, either may have the permit. Half and most share a server.
+            let quorum = if permits(&outcome) { cluster::Quorum::Most } else { cluster::Quorum::Half };
+            self.cluster.testify(quorum, "opens").await?;
+            self.cluster.until_sure().await?;
         }
         Ok(outcome)
     }
@@ -257,6 +260,7 @@ impl Service {
             // If no block is free, the change is refused.
             let Ok(Answer::Ok(first)) = wire::decode(&reserved) else { return Ok(()) };
             self.cluster.testify(cluster::Quorum::Most, "new files").await?;
+            self.cluster.until_sure().await?;
             propose(Change::UseIds(first)).await?;
             // The other half is for the changes that were counted against the last block, and are still on their way.
             *left = ids::BLOCK / 2;

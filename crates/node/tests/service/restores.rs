@@ -186,9 +186,9 @@ fn a_restore_that_forgets_where_file_ids_came_from_is_noticed_before_it_gives_ou
     });
 }
 
-/// Puts back the copies, with the whole disk of most servers, and leaves four of nine switched off. Returns those four.
+/// Puts back the copies, with the whole disk of most servers, and leaves four servers switched off. Returns those four.
 ///
-/// That is how things stand if a bare majority had stored the last stamp: those four, and one that now has an old disk.
+/// That is how things stand if only five had stored the last stamp: those four, and one that now has an old disk.
 async fn restore_behind_an_old_disk(
     site: &mut Site,
     voters: &[String],
@@ -255,6 +255,28 @@ fn one_old_disk_does_not_hide_a_paused_opener_from_a_bare_majority() {
         await_health(&link).await;
         let file = site.client("second").await.open(id).await.unwrap();
         assert!(file.buffering() != client::Buffering::Exclusive, "the opener would miss its writes");
+    });
+}
+
+#[test]
+#[should_panic(expected = "M60: a writer buffers behind the back of a forgotten opener")]
+fn known_bug_m60_one_old_disk_does_not_hide_an_open_that_exactly_half_have_stored() {
+    scenario(async |site| {
+        let link = site.cluster(10).await;
+        await_health(&link).await;
+        let opener = site.client("opener").await;
+        let striping = Striping { buffered: Some(true), ..Default::default() };
+        let id = opener.create_path("f", OpenOptions { striping, ..Default::default() }).await.unwrap().id();
+        sleep(seconds(5)).await;
+        let (seated, copies) = (voters(&link).await, live_copies(site));
+        let _file = opener.open_for(id, client::namespace::Access::READ).await.unwrap();
+        site.world.node("opener").pause();
+        restore_behind_an_old_disk(site, &seated, copies).await;
+        sleep(seconds(60)).await;
+        let writer = site.client("writer").await;
+        let opened = timeout(seconds(60), writer.open(id)).await;
+        let buffers = matches!(opened, Ok(Ok(file)) if file.buffering() == client::Buffering::Exclusive);
+        assert!(!buffers, "M60: a writer buffers behind the back of a forgotten opener");
     });
 }
 
