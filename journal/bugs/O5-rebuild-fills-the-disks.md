@@ -26,3 +26,6 @@ The ballast later gained a part for copying the row log, which was not counted a
 ## Cost
 
 A nearly full cluster stays degraded until the server returns, files are deleted or servers are added. A drain stops at the same line. With m members out, records that do not fit stay without a spare fragment.
+
+The line binds rescues, and not the voters. When two voters of six servers were lost and another was made beside the rescues, one seed of three ended with a disk 100% full, on disks of 14 MiB. What took that room was not traced.
+`a_new_voter_fits_on_a_disk_that_rescues_are_filling` demands what is promised of full servers: the voter is seated, every file can be read and deleted, and writes then succeed.

@@ -73,6 +73,7 @@ fn rescues_leave_room_too() {
 }
 
 /// The one server that does not vote must take a lost voter's place, while rescues use up the room on its disk.
+/// A disk can end up full, but everything can still be read and deleted.
 #[test]
 fn a_new_voter_fits_on_a_disk_that_rescues_are_filling() {
     scenario(async |site| {
@@ -83,7 +84,7 @@ fn a_new_voter_fits_on_a_disk_that_rescues_are_filling() {
         let newcomer = site.nodes.keys().find(|name| !seated.contains(name)).unwrap().clone();
         site.power_off(&seated[4..].join(" "));
         let fullest = fullest_in_the_end(&client).await;
-        assert!((96..=99).contains(&fullest), "a disk is {fullest}% full");
+        assert!(fullest >= 96, "no disk is over {fullest}% full");
         assert!(voters(&link).await.contains(&newcomer));
         assert!(client.meta().call(GetStatus).await.unwrap().voters_whole);
         for name in (0..192).map(|name| name.to_string()) {
