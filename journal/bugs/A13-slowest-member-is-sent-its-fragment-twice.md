@@ -14,12 +14,12 @@ The first round ends at its quorum. The second sent the bytes again to whoever h
 
 The first round's calls run on. Such a member is sent the record once it has answered, and the bytes again only if it has not kept them (`offer_after` in `client/src/write.rs`).
 
+At first that left out a deferred fragment that the first round had sent after all, as a hedge or in its turn. It was sent again, and its first copy stayed in memory outside the budget for trailing fragments. It is now treated like any other call that is under way, so the second round waits for it and counts it.
+
 ## Test
 
-That test, unchanged. It allows no server more than a tenth over an even share.
+That test, unchanged. It allows no server more than a tenth over an even share. For a deferred fragment, `a_deferred_fragment_that_has_gone_to_be_staged_is_not_sent_again` in the simulator. Without the fix a server receives three fragments of two writes.
 
 ## Cost
 
 The client copies that member's fragment, and keeps the copy until the member answers.
-
-A deferred fragment that the first round has sent after all is still sent again in the second. By reading, its first copy now stays in memory until that server answers, outside the budget for trailing fragments. That has not been staged.

@@ -432,6 +432,11 @@ impl Deferred {
         }
     }
 
+    /// Gives up all that have not been sent, and returns their seats.
+    fn give_up_unsent(self) -> Seats {
+        self.0.into_iter().filter(|(_, signal)| !signal.is_closed()).map(|(seat, _)| seat).collect()
+    }
+
     fn give_up(&mut self, seat: Seat) {
         self.0.retain(|&(other, _)| other != seat);
     }
@@ -497,9 +502,7 @@ impl Sending<'_> {
         let (peer, mut write) = (self.roster.peer(seat), self.request(seat));
         if write.mode == WriteMode::Stage {
             // An intent takes no marks, because nobody waits for a late one.
-            let call = peer.gauged(write, self.fragments[seat.index()].clone()).boxed().shared();
-            self.stagers.late.insert(seat, call.clone());
-            return self.round.expect(seat, call);
+            return self.expect(seat, peer.gauged(write, self.fragments[seat.index()].clone()));
         }
         if let Some(staging) = self.stagers.late.remove(&seat) {
             return self.offer_after(seat, staging);
@@ -510,6 +513,16 @@ impl Sending<'_> {
             // Its time says nothing of how fast the server takes bytes.
             false => self.round.expect(seat, peer.call(write, Bytes::new())),
         }
+    }
+
+    /// Waits for a call that carries a fragment. If that is to be staged, the second round may have to wait for it too.
+    fn expect(&mut self, seat: Seat, call: impl Future<Output = Reply<Write>> + Send + 'static) {
+        if self.mode != WriteMode::Stage {
+            return self.round.expect(seat, call);
+        }
+        let call = call.boxed().shared();
+        self.stagers.late.insert(seat, call.clone());
+        self.round.expect(seat, call);
     }
 
     /// Sends the record once the member has answered the first round, and the bytes again only if it has not kept them.
@@ -532,8 +545,10 @@ impl Sending<'_> {
     fn into_stagers(self) -> Stagers {
         let Self { servers, round, acks, mut stagers, deferred, .. } = self;
         stagers.answered = acks.into_keys().collect();
-        stagers.late.retain(|&seat, _| round.waiting().contains(seat) && !stagers.answered.contains(seat));
-        drop(deferred);
+        let (waiting, unsent) = (round.waiting(), deferred.give_up_unsent());
+        stagers.late.retain(|&seat, _| {
+            waiting.contains(seat) && !unsent.contains(seat) && !stagers.answered.contains(seat)
+        });
         servers.abandon(round.into_stragglers());
         stagers
     }
@@ -545,7 +560,7 @@ impl Sending<'_> {
         let (write, (signal, needed)) = (self.request(seat), oneshot::channel());
         tracing::debug!(rare = "deferred a fragment", %seat);
         self.deferred.0.push((seat, signal));
-        self.round.expect(seat, async move {
+        self.expect(seat, async move {
             let turn = tokio::select! {
                 biased;
                 needed = needed => needed.map(|()| None).map_err(|_| Miss::Skipped)?,

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Plan;
 use crate::cluster::{Cluster, Role};
+use crate::inspection::status;
 use crate::regressions::{SECOND, passes, servers};
 use crate::traps::members_then_spares;
 use crate::workload::{Deed, Workload};
@@ -124,6 +125,35 @@ fn a_write_does_not_wait_for_a_member_that_stops_between_its_rounds() {
             Ok(())
         });
     }
+}
+
+/// The second write of each pair defers the slow server's fragment. Another member is often late enough for that to be
+/// sent as a hedge, and yet answers first.
+#[test]
+fn a_deferred_fragment_that_has_gone_to_be_staged_is_not_sent_again() {
+    let plan = |dice: &Dice| Plan { trailing_budget: 4 << 20, ..Plan::quiet(dice, "2+2", 4) };
+    passes(2, plan, async |cluster, workload| {
+        let (servers, mut worker) = (servers(cluster), workload.worker(cluster).await);
+        worker.create("a", false).await.expect("all is well");
+        servers[0].set_link_latency(Some(Latency { usual: 1000, ..Latency::QUICK }));
+        servers[1].set_link_latency(Some(Latency { usual: 150, ..Latency::QUICK }));
+        let mut before = Vec::new();
+        for pair in 0..10 {
+            for offset in [2 * pair, 2 * pair + 1] {
+                worker.write(offset, 1).await.expect("one server can be spared");
+            }
+            sleep(SECOND * 10).await;
+            let received = Vec::from_iter(
+                status(cluster).await.expect("all is well").servers.iter().map(|it| it.traffic.writes),
+            );
+            let most = received.iter().zip(&before).map(|(now, before)| now - before).max();
+            assert!(most <= Some(2), "a server was sent {most:?} fragments of two writes");
+            before = received;
+        }
+        assert!(cluster.world.count_rare("deferred fragment needed") > 0);
+        servers[..2].iter().for_each(|server| server.set_link_latency(None));
+        Ok(())
+    });
 }
 
 /// The budget is small, so the stopped server's backlog is full after a few writes.
