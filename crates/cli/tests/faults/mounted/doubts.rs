@@ -88,7 +88,7 @@ fn pass_the_first_round(trial: &Trial, observer: &mut Observer, forgetful: Node,
     await_stalled(trial)
 }
 
-/// Kills every node under load, and starts all but one server, which it returns. Two servers are frozen first, so that the
+/// Kills every node under load, and starts all but one server, which it returns. Two servers are stopped first, so that the
 /// last writes reach only k members.
 ///
 /// With an old disk the spare server starts only after the crash. The service would otherwise seat it in place of a frozen one
@@ -117,10 +117,12 @@ fn interrupt(code: &str, has_old_disk: bool) -> Result<(Trial, Node)> {
     let await_pause = || (0..2).for_each(|_| _ = gate.wait());
     let (absent, forgetful) = (voters[0], voters[1]);
     let mut observer = Observer::new(&trial, [absent, forgetful, others[0]])?;
-    let frozen = if has_old_disk { vec![absent, others[0]] } else { others };
+    let frozen = if has_old_disk { vec![absent] } else { others.clone() };
     if has_old_disk {
         // Its truncates would move the header logs on. The peers would then see that a disk has gone back.
         trial.stop_load()?;
+        // So would a compaction. None begins once the members miss a peer, and only a dead one is missed at once.
+        trial.cluster.kill(others[0])?;
     }
     trial.excusing_errors(|trial| {
         thread::scope(|scope| {
