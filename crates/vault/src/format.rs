@@ -24,7 +24,7 @@ const VOID: &str = "void";
 const MAGIC: u64 = u64::from_be_bytes(*b"SLVAULT\n");
 /// The version of everything in a node's directory: these files, and all that is stored in their tables. A test
 /// fails if any of that changes and this does not.
-pub const DISK_VERSION: u32 = 8;
+pub const DISK_VERSION: u32 = 9;
 
 /// Checks the vault's format, beginning an empty vault first if there is none.
 pub(crate) fn establish(directory: &Directory, fresh: Identity) -> Result<Identity> {
