@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use harness::{Node, wait_until};
 
@@ -307,7 +308,7 @@ fn as_root_a_running_program_cannot_be_written_nor_one_run_that_is_open_for_writ
 }
 
 /// The splice's read is answered short, and the size rises before the kernel has taken that answer.
-fn a_first_splice_gives_zeros(paths: [PathBuf; 2], rounds: usize) -> bool {
+fn a_first_splice_gives_zeros(paths: [PathBuf; 2], mut rounds: impl Iterator<Item = u32>) -> bool {
     let (writer, done) = (open(&paths[0]), AtomicBool::new(false));
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -328,7 +329,7 @@ fn a_first_splice_gives_zeros(paths: [PathBuf; 2], rounds: usize) -> bool {
             let bytes = syscalls::read_by_sendfile(&File::open(&paths[1]).unwrap()).unwrap_or_default();
             bytes.contains(&0)
         };
-        let has_zeros = (0..rounds).any(has_zeros);
+        let has_zeros = rounds.any(has_zeros);
         done.store(true, Relaxed);
         has_zeros
     })
@@ -336,15 +337,17 @@ fn a_first_splice_gives_zeros(paths: [PathBuf; 2], rounds: usize) -> bool {
 
 #[test]
 fn as_root_a_first_splice_gives_no_zeros_beside_a_seek() {
-    assert!(!a_first_splice_gives_zeros(on_both(&HEALTHY, "no-zeros"), 1000));
+    assert!(!a_first_splice_gives_zeros(on_both(&HEALTHY, "no-zeros"), 0..1000));
 }
 
 #[test]
 #[should_panic(expected = "K1: a first splice gave zeros")]
 fn known_bug_k1_as_root_an_unseen_callers_splice_can_give_zeros_beside_a_seek() {
-    let blind = OddMount::blind(&HEALTHY);
+    // The race is met within seconds as a rule, but this test must never miss it.
+    let (blind, began) = (OddMount::blind(&HEALTHY), Instant::now());
+    let rounds = (0..).take_while(|_| began.elapsed() < Duration::from_secs(900));
     assert!(
-        !a_first_splice_gives_zeros(beside(&blind, "unseen-zeros"), 20_000),
+        !a_first_splice_gives_zeros(beside(&blind, "unseen-zeros"), rounds),
         "K1: a first splice gave zeros"
     );
 }
