@@ -25,8 +25,12 @@ const RESERVED_CORES_MIN: f64 = 0.5;
 const RUNNING_JOBS_MAX: usize = 16;
 /// A test that has no recorded cost may be a long one with a busy cluster.
 const UNKNOWN_COST: Cost = Cost { seconds: 30.0, cores: 1.5 };
-/// These tests compare rates that are set by the server only while the client has a core to itself. They run alone.
-const RUN_ALONE: [&str; 1] = ["a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_one"];
+/// These tests compare rates, which other tests would set by taking the client's core or by filling the disk's queue. They
+/// run alone.
+const RUN_ALONE: [&str; 2] = [
+    "a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_one",
+    "a_rebuild_gives_way_to_a_checkpoint_as_root",
+];
 /// After this long with no job ending, the running ones are named, so that a hung test can be found.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 

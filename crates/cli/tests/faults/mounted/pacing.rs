@@ -3,6 +3,7 @@
 //! Each test weighs the bytes of one kind of work against those of the other. Clients are held to a top speed,
 //! by their links or by rests, so the proportions do not depend on how fast the machine is.
 
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -18,14 +19,30 @@ fn total(trial: &Trial, counter: &str) -> Result<u64> {
     Ok(servers(&trial.cluster.status()?).filter_map(|server| server["traffic"][counter].as_u64()).sum())
 }
 
-/// Keeps the servers busy meanwhile. Their counters lag, so what an idle rebuild did would be counted later.
-fn await_rebuilding(trial: &Trial, load: &mut Job) -> Result<()> {
-    let mut written = Ok(());
-    wait_until("a rebuild to begin", || {
-        written = load.checkpoint("meanwhile");
-        Ok(written.is_err() || trial.cluster.status()?["rebuild"]["seats_filling"].as_u64() > Some(0))
-    })?;
-    written
+/// Wipes a server, and writes a checkpoint once its rebuild has begun. Returns the bytes that were healed before that.
+///
+/// A rebuild rightly runs at full speed in any lull, such as while ranks open a file or `status` is asked, and that would
+/// be counted against the checkpoint. So the ranks open first, and a small job goes on until they are writing.
+fn checkpoint_beside_rebuild(trial: &Trial, lost: Node, job: &mut Job, small_job: &mut Job) -> Result<u64> {
+    let (gate, has_begun) = (Barrier::new(job.ranks() + 1), AtomicBool::new(false));
+    let is_rebuilding = || Ok(trial.cluster.status()?["rebuild"]["seats_filling"].as_u64() > Some(0));
+    thread::scope(|scope| {
+        let checkpoint =
+            scope.spawn(|| job.checkpoint_at("next", 0, || (0..2).for_each(|_| _ = gate.wait())));
+        gate.wait();
+        let meanwhile = scope.spawn(|| {
+            while !has_begun.load(Ordering::Relaxed) {
+                small_job.checkpoint("meanwhile")?;
+            }
+            small_job.checkpoint("meanwhile")
+        });
+        let begun = trial.wipe(lost).and_then(|()| Ok(wait_until("a rebuild to begin", is_rebuilding)?));
+        gate.wait();
+        has_begun.store(true, Ordering::Relaxed);
+        let before = begun.and_then(|()| total(trial, "healed_bytes"));
+        meanwhile.join().expect("the small job panicked")?;
+        checkpoint.join().expect("the job panicked").and(before)
+    })
 }
 
 /// Reads here and there, at most 1.4 MiB/s from each of six servers: just more than counts as quiet.
@@ -76,11 +93,8 @@ fn a_rebuild_gives_way_to_a_checkpoint_as_root() -> Result<()> {
     let (mut job, mut small_job) = (Job::new(&mut trial, 384)?, Job::new(&mut trial, 8)?);
     job.checkpoint("previous")?;
     trial.cluster.wait_healthy()?;
-    trial.wipe(others[0])?;
-    await_rebuilding(&trial, &mut small_job)?;
 
-    let before = total(&trial, "healed_bytes")?;
-    job.checkpoint("next")?;
+    let before = checkpoint_beside_rebuild(&trial, others[0], &mut job, &mut small_job)?;
     let beside = total(&trial, "healed_bytes")? - before;
     throttle_all(&trial, 10_000)?;
     await_rebuilt(&trial, others[0])?;
