@@ -37,3 +37,25 @@ One run was stopped after eight minutes. It had 16 tests at a time on 12 cores t
 the 74 jobs that had ended, which were among the longest, had all passed, and the model and 300 seeds had passed beside them.
 The longest test took 481 s there, and 387 s in the first run: `files_held_through_a_lapsed_lease_outlive_a_mass_delete_and_then_give_their_space_back`.
 It sets the least time that any number of cores can reach.
+
+## Tests that failed by chance
+
+The tests of real processes were run again and again on a machine with a load average of 100 to 600. No limit or assertion was changed for what follows.
+
+| Test | What happened | What it does now |
+|---|---|---|
+| `bad_sectors` | A write returns before its slowest member has the record, and `status` is healthy meanwhile. So a sector was spoiled in a fragment that was only staged, or none was found. The reader and the healers met it in that state, in which damage is not counted, and nobody read it again. With that member's sync held for 2 s and its peers' news for 3 s, 6 runs of 8 failed so. | It waits until every member holds the record and has marked it. With such delays, 48 runs of the four tests pass. The sectors also go bad at one moment, so that the scrubber cannot heal one before the next is spoiled. |
+| `doubts`, with an old disk | The scene timed out with no write in doubt. By reading, it raced the service, which replaces a frozen member after 5 s. | The spare server starts after the crash. It passes with a pause of 15 s added. |
+| The same | In 2 runs of 20, a compaction laid a floor after the disk had been copied. That gave the old disk away, so its member was blank, and a forced removal could not decide the write. | The third server is killed and not frozen, which stops compactions at once. The disk went unnoticed in 30 runs of 30. |
+| `a_seek_finds_a_truncated_end_though_the_mount_is_paused_…` | It takes up to 600 pauses to catch the mount at the right step, and the test had time for 480. | It pauses in a tight loop. |
+| `a_rebuild_gives_way_to_a_checkpoint_…` | The rebuild ran free between the first count and the first write, and did up to 25 MiB there, where about 17 are allowed in all. On a saturated disk the checkpoint is itself so slow that it is no burst. | A small job covers the gap, and the test runs alone. It still fails on a disk that others have saturated. |
+| `known_bug_k1_…` | It never missed its race, but took up to 33 s to meet it. | It tries for 15 minutes, and not for a number of rounds. |
+
+A server that meets a bad block in a staged fragment serves the other blocks, but neither counts nor remembers the damage. The record may then take that fragment, which is as if
+the block had rotted a moment later: the next reader or the scrubber finds it.
+
+Two failures were seen once each, at a load average of 500, and their causes were not found.
+
+- In `as_root_a_stat_sees_another_mounts_write_while_an_unseen_thread_resizes_the_file`, one `stat` beside a `fallocate` missed a write that had returned. By reading, `fuse/src/resizes.rs`
+  lets a `stat` through if it has failed to refresh the kernel's size within 5 s and no resize is being served. That may be the cause.
+- In `a_short_storm_…`, the author of the stream did not finish a step within 120 s, while `status` was healthy and every other actor went on. A step is a hundred calls in sequence, and the round before it had taken 83 s.
