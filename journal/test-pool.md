@@ -49,6 +49,7 @@ The tests of real processes were run again and again on a machine with a load av
 | The same | In 2 runs of 20, a compaction laid a floor after the disk had been copied. That gave the old disk away, so its member was blank, and a forced removal could not decide the write. | The third server is killed and not frozen, which stops compactions at once. The disk went unnoticed in 30 runs of 30. |
 | `a_seek_finds_a_truncated_end_though_the_mount_is_paused_…` | It takes up to 600 pauses to catch the mount at the right step, and the test had time for 480. | It pauses in a tight loop. |
 | `a_rebuild_gives_way_to_a_checkpoint_…` | The rebuild ran free between the first count and the first write, and did up to 25 MiB there, where about 17 are allowed in all. On a saturated disk the checkpoint is itself so slow that it is no burst. | A small job covers the gap, and the test runs alone. It still fails on a disk that others have saturated. |
+| Any that puts an old disk back | It synced the whole file system, on which all the other tests keep writing. That was seen to last over 9 minutes, and a job is killed after 20. | It syncs the restored files and directories only. |
 | `known_bug_k1_…` | It never missed its race, but took up to 33 s to meet it. | It tries for 15 minutes, and not for a number of rounds. |
 
 A server that meets a bad block in a staged fragment serves the other blocks, but neither counts nor remembers the damage. The record may then take that fragment, which is as if

@@ -237,7 +237,12 @@ impl Trial {
     /// Kills a daemon, and puts back the copy that [`Trial::save_disk`] made.
     pub fn restore_disk(&self, node: Node) -> Result<()> {
         self.wipe(node)?;
-        shell::run(&format!("cp -a '{0}.old/.' '{0}/'; sync -f '{0}/'", self.cluster.home(node).display()))
+        // Each file by itself: to sync a file system that others keep writing to can take many minutes.
+        let home = self.cluster.home(node);
+        shell::run(&format!(
+            "cp -a '{0}.old/.' '{0}/'; find '{0}/' -exec sync '{0}/..' {{}} +",
+            home.display()
+        ))
     }
 
     /// Ends these daemons at one instant, and loses all that they had not synced.
