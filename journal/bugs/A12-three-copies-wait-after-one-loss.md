@@ -1,6 +1,6 @@
 # A12. With three copies, one loss beside restarts stops its groups until an operator acts
 
-Status: open, not tried
+Status: partly fixed. One loss beside restarts or a power cut needs no operator. Further faults can still bring the wait back.
 
 ## How it showed
 
@@ -11,25 +11,43 @@ Health did not return until `server remove --force` (P21). At `f579b4d` the empt
 
 A write returns on two copies. If one of those is on a disk that is merely unmounted, and the other disk has gone back in time, the two members that answer know nothing of it. They look exactly as
 they do after a power cut that has destroyed the third. So no rule of the readers can serve here and still keep O1 fixed. With two or more data fragments, somebody would know of the write.
+1+2 is the only code with one.
 
 ## Fix
 
-None yet, but it is not impossible. The two cases differ only on the silent disk and on the one that went back. So before a write returns without its third copy, some other machine must know of it.
+The two cases differ only on the silent disk and on the one that went back. So before a write returns without its third copy, some other machine must know of it.
 
 | who else knows | verdict |
 |---|---|
 | The third member: the write waits for it. | One slow or dead server stops its groups' writes (P17, P54). |
-| The metadata service, by an epoch that names the member that was left out. | Writes depend on the service (P30). |
+| The metadata service, by an epoch that names the member that was left out. | Each outage or slow spell holds writes up for an epoch, and for good if the service is down too, as with two of four voters dead. Writes, reads, sizes, facts and marks would all need a second meaning of *complete*. |
 | The writer. | It dies in the same power cut. |
-| A fourth storage server, which every cluster has. It has a seat that keeps headers only, and a write needs three of the four. | This breaks no promise. Any three that answer include two that knew of the write, and only one has gone back. |
+| A fourth seat that keeps headers only. | A seat that holds no bytes would be new to placement, healing and removal, and four servers would have no spare for it. |
+| Any two other servers, which know only how far the member's disk has got. | Chosen. It shows directly whether a disk is old, and changes neither the clients nor what is complete. |
 
-The last has the quorums of 2+2, which the model checks. It is not built or modelled: a seat that holds no bytes would be new to placement, healing and removal, and four servers would have no spare for it.
-2+2 gives the same safety today, in less room, and is the default from five failure domains.
+A member **pledges** its disk's position to two **keepers** before it acknowledges anything, and after a restart all of its keepers but one vouch for the disk.
+Two members that are vouched for catch up from each other. [ARCHITECTURE.md](../../ARCHITECTURE.md#three-copies) has the rules. The service hears only of changes of keepers.
+
+## What is left
+
+A member that restarts beside a loss still waits for the operator if it cannot be vouched for:
+
+- It had no keepers when it stopped. They had not answered for 2 s (three of four, or two of three, were down, full or cut off), the cluster has only three servers, or its first group was a moment old.
+- It stopped again before enough keepers had answered, or the service has been restored since it stopped.
+- Two of its keepers never return.
+
+So the simulator's operator may still use force in a storm with three copies. With force forbidden, 6 of 300 such seeds fail. The four that were traced had no keepers, or had stopped twice.
 
 ## Test
 
-`known_bug_a12_…` in `sim/src/removals.rs`. In `audit/runs`, `copies` meets it whenever it draws a loss beside restarts.
+`three_copies_…` and `an_old_disk_does_not_pass_for_intact_…` in `sim/src/removals.rs`, beside O1's tests. `known_bug_a12_…` there shows what is left.
+The model has `pledges-*` and `*intact-*`. In `audit/runs`, `copies` draws a loss beside restarts at seed 1.
 
 ## Cost
 
-None.
+All of it falls on groups with three copies.
+
+- A write, a fact or a fill waits for one more round trip and commit. Each batch of them costs a small commit on up to four other servers. An idle server sends each keeper a message every 2 s.
+- A member that reaches fewer than two keepers holds its answers for 2 s and a commit of the service. If it cannot reach the service either, it holds them until it can. With four storage servers, that takes two that are down.
+- Two old disks at once, beside a silent member, can now give old bytes where the group would have waited, if the second is the only keeper that was told. 2+2 has the same limit.
+- There are two new requests, new fields in `Registered`, `Heartbeat`, `Orders` and `Page`, three tables on a server and one in the service.

@@ -25,5 +25,5 @@ The model has `removal-*` and `without-removal-checks`. Drawn seeds have the fau
 
 ## Cost
 
-Now waiting for an operator's `server remove --force`: a server that comes back wiped while the others restart. At 1+2 its groups wait, and with other codes the writes in doubt do.
+Now waiting for an operator's `server remove --force`: a server that comes back wiped while the others restart. The writes in doubt wait. At 1+2 its groups did too, which was [A12](A12-three-copies-wait-after-one-loss.md).
 The old id stays in `status` until it is removed. Server rows and `ServerStatus` have new fields.

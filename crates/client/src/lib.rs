@@ -45,7 +45,7 @@ pub use peer::Miss;
 pub use per_user::PerUser;
 pub use principals::Principals;
 pub use protocol::namespace;
-pub use servers::{Options, Servers};
+pub use servers::{Contact, Options, Servers};
 pub use session::{AppendTurn, Buffering, Handle};
 pub use survey::Proxy;
 pub use wallet::Wallet;

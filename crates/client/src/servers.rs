@@ -101,6 +101,16 @@ struct Shared {
     unfinished: watch::Sender<()>,
 }
 
+/// Keeps the link to one server open.
+pub struct Contact(Arc<Peer>);
+
+impl Contact {
+    /// Asks something that has no bulk either way.
+    pub async fn ask<C: Call<Request = Request>>(&self, call: C) -> std::result::Result<C::Reply, Miss> {
+        Ok(self.0.call(call, Bytes::new()).await?.0)
+    }
+}
+
 /// A group in one epoch, with links to its servers.
 pub(crate) struct Roster {
     pub(crate) group: Group,
@@ -251,6 +261,11 @@ impl Servers {
             reply => return reply,
         };
         peer.call(call, bulk).await
+    }
+
+    /// A link to a server that need not be in any group.
+    pub fn contact(&self, server: ServerId, address: &str) -> Contact {
+        Contact(self.peer(server, address))
     }
 
     /// The members of a group that have lately been down, or far slower than the rest.

@@ -1,5 +1,6 @@
 //! What storage servers and administrators ask of the metadata service.
 
+use std::collections::BTreeSet;
 use std::ops::AddAssign;
 
 use layout::Code;
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::Stamp;
 use crate::meta::AddressError;
+use crate::pledge::{Account, Keepers, RaiseFloor};
 use crate::quorum::Standing;
 use crate::status::Status;
 use crate::users::UserLoad;
@@ -28,6 +30,7 @@ crate::calls! {
         SwitchCapabilities => (),
         AddCode => Result<(), CodeError>,
         SetCode => Result<(), CodeError>,
+        RaiseFloor => (),
     }
 }
 
@@ -67,6 +70,8 @@ pub struct Registered {
     pub stamp: Stamp,
     /// See [`SwitchCapabilities`].
     pub capabilities_off: bool,
+    /// The number of this run, and the floor of its disk.
+    pub account: Account,
 }
 
 /// Has every storage server refuse guests, or serve them again. Servers hear of it with their next heartbeat.
@@ -189,6 +194,8 @@ pub struct Heartbeat {
     pub peer_stamps: Vec<Stamp>,
     /// Truncated files that it wants to compact: see [`Orders::append_turns`].
     pub compacting: Vec<FileId>,
+    /// The keepers whose addresses it needs.
+    pub keepers: BTreeSet<ServerId>,
 }
 
 /// How one seat is doing.
@@ -329,6 +336,8 @@ pub struct Orders {
     pub testament: Option<crate::history::Testament>,
     /// Who is appending to each file of [`Heartbeat::compacting`], if anyone. A file is left out if that is not known.
     pub append_turns: Vec<(FileId, Option<crate::namespace::AppendTurnId>)>,
+    /// Whom it should pledge to.
+    pub keepers: Keepers,
 }
 
 /// The tombstones of a run of file ids.

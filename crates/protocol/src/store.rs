@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::GraveCursor;
 use crate::guest::Receipt;
 use crate::history::Stamp;
+use crate::pledge::{Pledge, Position};
 use crate::quorum::Standing;
 use crate::read_lease::HolderId;
 use crate::size::{Outline, Reach};
@@ -49,6 +50,7 @@ crate::calls! {
         FindFrontier => Vec<Answer<Frontier>>,
         WatchedLookup => Found,
         Renew => Vec<Notice>,
+        Pledge => Option<Position>,
     }
 }
 
@@ -459,6 +461,8 @@ pub enum News {
 pub struct Page {
     /// The member's standing. A former says `CaughtUp` only if it was so, and unfenced, when it left the seat in this run.
     pub standing: Standing,
+    /// Whether it is joining, with a disk that is shown to have kept every promise: see [`crate::pledge`].
+    pub is_intact: bool,
     /// Whether it is a replacement that may not acknowledge writes yet.
     pub fenced: bool,
     /// Whether it is a replacement that has lost nothing of its own, so that its formers know the rest.

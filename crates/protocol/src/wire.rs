@@ -18,6 +18,7 @@ macro_rules! calls {
     ($(#[$doc:meta])* pub enum $requests:ident { $($call:ident => $reply:ty),* $(,)? }) => {
         $(#[$doc])*
         #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+        #[allow(clippy::large_enum_variant, reason = "a request is only encoded or taken apart, and never kept")]
         pub enum $requests {
             $(#[doc = concat!("See [`", stringify!($call), "`].")] $call($call),)*
         }

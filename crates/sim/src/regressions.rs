@@ -304,6 +304,8 @@ fn a_truncate_that_two_losses_take_away_is_reported_until_the_file_is_truncated_
         // No peer that survives may see that the disk has gone back.
         traps::set_paths(cluster, false, &all[1..2], &all[3..]);
         worker.truncate(span).await.expect("one server may be silent");
+        // A bar that still stood anywhere would have the service send the cut again.
+        sleep(SECOND * 2).await;
         all[1].restore(image);
         all[2].wipe();
         cluster.has_operator.set(true);

@@ -67,15 +67,109 @@ async fn leave_a_write_on_one_disk(cluster: &Cluster, worker: &Worker, all: &[No
 }
 
 #[test]
-#[should_panic(expected = "A12: two sound copies wait for an operator")]
-fn known_bug_a12_three_copies_can_be_read_after_a_power_cut_that_destroys_one() {
+fn three_copies_can_be_read_after_a_power_cut_that_destroys_one() {
     passes(1, plan("1+2", 5), async |cluster, workload| {
         let (worker, all) = write_a_file(cluster, workload).await;
         all.iter().for_each(Node::power_off);
         cluster.scrap(&daemon(cluster, &all[0]));
         sleep(SECOND * 600).await;
         let read = worker.read(0, cluster.plan.span).await;
-        assert!(read.is_some(), "A12: two sound copies wait for an operator");
+        assert!(read.is_some(), "two sound copies wait for an operator");
+        Ok(())
+    });
+}
+
+/// One or both of the others restart, and the last write may have missed one of them.
+#[test]
+fn three_copies_go_on_within_the_deadline_when_one_is_destroyed_beside_restarts() {
+    for (restarted, missed) in [(1..2, 0..0), (1..2, 1..2), (1..2, 2..3), (1..3, 2..3)] {
+        passes(2, plan("1+2", 5), async |cluster, workload| {
+            let (worker, all) = write_a_file(cluster, workload).await;
+            let (writer, missed) = ([cluster.world.node("admin")], &all[missed.clone()]);
+            set_paths(cluster, false, missed, &writer);
+            worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+            writer[0].reset_connections(1.0);
+            cluster.scrap(&daemon(cluster, &all[0]));
+            all[restarted.clone()].iter().for_each(Node::power_off);
+            set_paths(cluster, true, missed, &writer);
+            worker.read(0, cluster.plan.span).await.expect("no disk is old");
+            worker.write(0, cluster.plan.span).await.expect("no disk is old");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "A12: a member that had lost its keepers waits for an operator")]
+fn known_bug_a12_three_copies_can_be_read_after_a_partition_a_restart_and_a_loss() {
+    passes(1, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        set_paths(cluster, false, &all[..1], &all[1..]);
+        worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+        sleep(SECOND * 20).await;
+        all[0].power_off();
+        cluster.scrap(&daemon(cluster, &all[1]));
+        set_paths(cluster, true, &all[..1], &all[1..]);
+        sleep(SECOND * 120).await;
+        let read = worker.read(0, cluster.plan.span).await;
+        assert!(read.is_some(), "A12: a member that had lost its keepers waits for an operator");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_old_disk_does_not_pass_for_intact_after_another_restart() {
+    passes(2, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        leave_a_write_on_one_disk(cluster, &worker, &all).await;
+        let restarts = async {
+            for _ in 0..2 {
+                assert!(worker.read(0, cluster.plan.span).await.is_none(), "only the silent disk has it");
+                all[0].power_off();
+            }
+        };
+        cluster.hold_down_while(&daemon(cluster, &all[2]), restarts).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("the disk is back");
+        Ok(())
+    });
+}
+
+/// The member reaches no other storage server, so only the service can know that it has acknowledged a write.
+#[test]
+fn an_old_disk_does_not_pass_for_intact_if_a_write_went_on_without_its_keepers() {
+    passes(2, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        set_paths(cluster, false, &all[..1], &all[1..]);
+        leave_a_write_on_one_disk(cluster, &worker, &all).await;
+        all.iter().for_each(|server| server.reset_connections(1.0));
+        set_paths(cluster, true, &all[..1], &all[1..]);
+        let reads = async {
+            sleep(SECOND * 60).await;
+            assert!(worker.read(0, cluster.plan.span).await.is_none(), "only the silent disk has it");
+        };
+        cluster.hold_down_while(&daemon(cluster, &all[2]), reads).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("the disk is back");
+        Ok(())
+    });
+}
+
+#[test]
+fn three_copies_take_writes_at_once_while_a_member_and_the_service_are_down() {
+    passes(2, plan("1+2", 4), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let writes = async {
+            all[0].power_off();
+            cluster.with_role(Role::Meta)[0].node.power_off();
+            for _ in 0..20 {
+                let written = timeout(SECOND, worker.write(0, cluster.plan.span)).await;
+                assert!(matches!(written, Ok(Some(_))), "a write waits");
+                sleep(SECOND).await;
+            }
+        };
+        let (member, service) = (daemon(cluster, &all[0]), &cluster.with_role(Role::Meta)[0]);
+        cluster.hold_down_while(service, cluster.hold_down_while(&member, writes)).await;
         Ok(())
     });
 }
@@ -360,7 +454,6 @@ fn known_bug_o21_servers_that_are_forced_out_serve_old_bytes_behind_a_partition(
         sleep(SECOND * 60).await;
         worker.write(0, cluster.plan.span).await.expect("the group has new members");
         reader.read(0, cluster.plan.span).await;
-        reader.write(0, cluster.plan.span).await.expect("the two acknowledge writes too");
         set_paths(cluster, true, &island, &mainland);
         Ok(())
     };

@@ -52,9 +52,10 @@ pub(crate) async fn roll_back(cluster: &Cluster, dice: &Dice, old_disks: usize, 
     .await;
 }
 
-/// Enough servers that a file can be made and written while two voters are away.
+/// Enough servers that a file can be made and written while two voters are away. With three copies, a member that reaches
+/// no other daemon would acknowledge nothing.
 pub(crate) fn plan(dice: &Dice) -> Plan {
-    Plan::quiet(dice, "1+2", 7)
+    Plan::quiet(dice, "2+2", 7)
 }
 
 /// A file is created and written before the disk goes back, and must still hold its bytes afterwards.

@@ -4,7 +4,7 @@
 //! knows. `serve` answers requests from those books, and `seats` says which epoch each is in. Requests
 //! from users' processes pass through `guests` first. `shares` divides the server's time among users, and
 //! `unfinished` bounds the records that each may leave unmarked. `read_leases` holds writes back while a client has read
-//! ahead. Everything else is one of the `chores`, by which the
+//! ahead, and `pledges` holds answers back until other servers know how far the disk has got. Everything else is one of the `chores`, by which the
 //! members of a group keep one another whole.
 //!
 //! A request checks the epoch and changes the book under one lock, and is answered only when all that it
@@ -19,6 +19,7 @@ mod guests;
 mod intents;
 mod meter;
 mod pace;
+mod pledges;
 mod read_leases;
 mod seats;
 mod serve;
@@ -123,7 +124,7 @@ impl Default for Tuning {
 /// A running storage server. Dropping it without [`Store::close`] is like a crash.
 pub struct Store {
     server: Arc<Server>,
-    _chores: [Task; 8],
+    _chores: [Task; 9],
 }
 
 impl Store {

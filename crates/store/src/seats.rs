@@ -52,6 +52,8 @@ pub(crate) struct Member {
     pub(crate) group: Arc<Group>,
     /// Never `Waiting`. Others are told [`Self::word`].
     pub(crate) standing: Standing,
+    /// Its keepers have shown that its disk is as it was when it had last caught up, or later: see [`Self::is_intact`].
+    pub(crate) has_kept_promises: bool,
     /// A replacement acknowledges no write while the server that it replaced could still serve a read.
     pub(crate) fenced: bool,
     /// When the read leases that its predecessor granted have ended: one term after its fence lifted.
@@ -294,6 +296,12 @@ impl Member {
         }
     }
 
+    /// Whether it has restarted and has lost nothing, like a member that was only paused. Toward catching up, its word is
+    /// then as good as that of one that has.
+    pub(crate) fn is_intact(&self) -> bool {
+        self.standing == Standing::Joining && self.has_kept_promises
+    }
+
     /// Whether a former may still have something that this member lacks. Only evidence ends the wait, never time: each
     /// former is lost, or has handed over what it has.
     pub(crate) fn awaits_formers(&self) -> bool {
@@ -488,6 +496,7 @@ fn join(
         tenure,
         group,
         standing,
+        has_kept_promises: false,
         fenced: trust.fenced,
         earlier_leases_end: None,
         peer_stamps: Vec::new(),

@@ -234,6 +234,7 @@ impl Server {
             Request::Settle(call) => async move { reply(self.settle(call).await) }.boxed(),
             Request::Fill(call) => async move { reply(self.fill(call, bulk).await) }.boxed(),
             Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
+            Request::Pledge(call) => async move { reply(self.keep_pledge(call).await) }.boxed(),
             Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
         }
     }
@@ -304,6 +305,7 @@ impl Server {
                 }
                 return book.stage(&write.header, fragment).map(|()| Ok(ack));
             }
+            book.effects.is_promise = true;
             let fragment = if is_at_hand { Supply::Staged } else { Supply::Sent(fragment) };
             let (highest, floor) = match book.write_if_room(&write.header, fragment)? {
                 Ok(versions) => versions,
@@ -379,6 +381,7 @@ impl Server {
                 {
                     return Ok(Err(refusal));
                 }
+                book.effects.is_promise = lookup.floor.is_some();
                 Ok(book.look_up(&lookup, member.word())?.map(|found| (member.tenure, found)))
             })
         };
@@ -486,7 +489,8 @@ impl Server {
             let left_out = self.arrivals.lock().unacknowledged(member.tenure, self.vault.on_disk());
             book.extent(file, member.word(), &left_out, room)
         })?;
-        Ok(seen.resting_on(self.arrivals.lock().supplied()))
+        let supplied = self.arrivals.lock().supplied();
+        Ok(self.resting_on(seen, supplied))
     }
 
     async fn find_frontier(&self, FindFrontier { file, groups }: FindFrontier) -> Vec<Answer<Frontier>> {
@@ -529,6 +533,7 @@ impl Server {
                 if matches!(fact, Fact::Unwritten(_)) && !book.tables.has_room(Growth::Last) {
                     return Ok(Err(Refusal::Full));
                 }
+                book.effects.is_promise = true;
                 book.hear(&protocol::store::News::Fact(file, fact), false)?;
                 if matches!(fact, Fact::Settled(_)) && member.word() == Standing::CaughtUp {
                     book.clear_settled(file)?;
@@ -561,6 +566,7 @@ impl Server {
     fn follow_leader(&self, book: &mut Book, stamp: Stamp) -> book::Result<bool> {
         let is_own_leader = book::stamp(book.tables)?.is_some_and(|own| own.has_leader_of(&stamp));
         if is_own_leader {
+            book.effects.is_promise = true;
             self.config.meta.set_stamp(Some(book::keep_stamp(book.tables, stamp)?));
         }
         Ok(is_own_leader)
@@ -573,6 +579,7 @@ impl Server {
         let check = |(at, file, epoch): (At, _, _)| {
             self.in_epoch(at, |member, book| {
                 let is_settled = at.epoch > epoch && !member.fenced && !book.has_unsettled(file, epoch)?;
+                book.effects.is_promise = is_settled;
                 if is_settled && frees_staged {
                     book.free_staged_up_to(file, epoch)?;
                     if member.word() == Standing::CaughtUp {

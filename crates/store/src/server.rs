@@ -1,14 +1,19 @@
 //! The state that requests and chores share, and the one way to reach a seat's book.
 
+use std::time::Duration;
+
 use client::{Proxy, Servers};
 use host::Host;
+use layout::Code;
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
+use protocol::pledge::Position;
+use protocol::quorum::Standing;
 use protocol::store::{Answer, Priority, Refusal};
 use protocol::{At, Boot, GroupId, Sabotage, sabotaged};
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::Instant;
-use vault::{Lsn, Vault};
+use tokio::time::{Instant, timeout};
+use vault::{Lsn, Tables, Vault};
 
 use crate::Config;
 use crate::appends::Appends;
@@ -16,6 +21,7 @@ use crate::arrivals::Arrivals;
 use crate::book::{Book, Result};
 use crate::meter::Clients;
 use crate::pace::Pace;
+use crate::pledges::Pledges;
 use crate::read_leases::ReadLeases;
 use crate::seats::{Member, Seats};
 use crate::shares::Shares;
@@ -26,6 +32,8 @@ const DISK_READS: usize = 32;
 /// The bytes of fragments that may be gathered at a time to decode for peers, and as much again for rescues.
 /// Those that are on their way when a checkpoint begins can no longer yield to it.
 pub(crate) const DECODING: usize = 4 << 20;
+/// An answer that has waited this long for its pledge becomes a refusal, so that requests do not pile up.
+const PLEDGE_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Server {
     pub(crate) host: Host,
@@ -40,6 +48,12 @@ pub(crate) struct Server {
     pub(crate) leases: Mutex<ReadLeases>,
     /// Locked after the vault.
     pub(crate) watches: Mutex<Watches>,
+    /// Locked after the vault.
+    pub(crate) pledges: Mutex<Pledges>,
+    /// Sent when there is a new promise, or a keeper has answered.
+    pub(crate) pledge_news: watch::Sender<()>,
+    /// Sent when the service has named the run, or the keepers and their addresses.
+    pub(crate) keeper_advice: watch::Sender<()>,
     /// The other servers, for background traffic.
     pub(crate) peers: Servers,
     pub(crate) proxy: Proxy,
@@ -71,6 +85,7 @@ impl Server {
     pub(crate) fn new(host: &Host, config: Config, vault: Vault) -> Result<Self> {
         let options = client::Options { priority: Priority::Background, ..Default::default() };
         let seats = Seats::load(&vault.lock())?;
+        let pledges = Mutex::new(Pledges::load(&vault.lock())?);
         config.meta.set_stamp(crate::book::stamp(&vault.lock())?);
         crate::book::descriptors(&vault.lock())?.iter().for_each(|group| config.meta.note_peers(group));
         Ok(Self {
@@ -81,6 +96,9 @@ impl Server {
             arrivals: Mutex::default(),
             leases: Mutex::new(ReadLeases::new(config.lease_horizon.clone())),
             watches: Mutex::new(Watches::new(config.lease_horizon.clone())),
+            pledges,
+            pledge_news: watch::Sender::new(()),
+            keeper_advice: watch::Sender::new(()),
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
@@ -122,12 +140,42 @@ impl Server {
         self.act(seats.confirmed_member(group)?, act)
     }
 
-    /// Waits until all that a step saw or did is on disk.
+    /// Waits until all that a step saw or did is on disk, and pledged where that is called for.
     pub(crate) async fn durable<T>(&self, seen: Seen<T>) -> Answer<T> {
         if !sabotaged(Sabotage::AckBeforeDisk) {
             self.vault.durable(seen.lsn).await.map_err(refusal)?;
         }
+        if let Some(owed) = seen.owed {
+            let mut pledged = self.pledges.lock().pledged.subscribe();
+            let is_pledged = timeout(PLEDGE_WAIT, pledged.wait_for(|&it| it >= owed)).await;
+            is_pledged.ok().and_then(|it| it.ok()).ok_or(Refusal::NotReady)?;
+        }
         Ok(seen.value)
+    }
+
+    /// Changes the pledges, and wakes their chore if that has given it a commit to wait for.
+    pub(crate) fn with_pledges<T>(&self, change: impl FnOnce(&mut Pledges, &mut Tables) -> T) -> T {
+        self.change_pledges(&mut self.vault.lock(), change)
+    }
+
+    fn change_pledges<T>(
+        &self,
+        tables: &mut Tables,
+        change: impl FnOnce(&mut Pledges, &mut Tables) -> T,
+    ) -> T {
+        let mut pledges = self.pledges.lock();
+        let before = pledges.next_commit();
+        let value = change(&mut pledges, tables);
+        if pledges.next_commit() != before {
+            self.pledge_news.send_replace(());
+        }
+        value
+    }
+
+    /// For a result that rests on no change after `lsn`, but may show whatever is on disk.
+    pub(crate) fn resting_on<T>(&self, seen: Seen<T>, lsn: Lsn) -> Seen<T> {
+        let shown = lsn.max(self.vault.on_disk());
+        Seen { lsn, owed: seen.owed.min(self.pledges.lock().owed_for(shown)), ..seen }
     }
 
     fn act<T>(
@@ -155,7 +203,18 @@ impl Server {
         if effects.untidy {
             self.untidy.notify_one();
         }
-        Ok(Seen { value: value.map_err(refusal)?, lsn: tables.lsn() })
+        let pledge = |pledges: &mut Pledges, tables: &mut Tables| {
+            if member.standing == Standing::CaughtUp {
+                pledges.note_caught_up(tables, member.tenure);
+            }
+            if effects.is_promise {
+                pledges.promise(tables);
+            }
+            pledges.owed_for(tables.lsn())
+        };
+        let owed =
+            if member.group.code == Code::COPIES { self.change_pledges(&mut tables, pledge) } else { None };
+        Ok(Seen { value: value.map_err(refusal)?, lsn: tables.lsn(), owed })
     }
 }
 
@@ -163,13 +222,8 @@ impl Server {
 pub(crate) struct Seen<T> {
     pub(crate) value: T,
     lsn: Lsn,
-}
-
-impl<T> Seen<T> {
-    /// For a result that rests on no change after `lsn`.
-    pub(crate) fn resting_on(self, lsn: Lsn) -> Self {
-        Self { lsn, ..self }
-    }
+    /// The last promise that it may rest on, if that is not pledged yet.
+    owed: Option<Position>,
 }
 
 /// Any failure but a full disk stops the vault, and with it the server, which will rejoin.

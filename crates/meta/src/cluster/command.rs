@@ -7,13 +7,14 @@
 use layout::{Code, GroupId, Seat};
 use protocol::cluster::{Objection, Register};
 use protocol::history::{Era, Lineage};
+use protocol::pledge::RaiseFloor;
 use protocol::{At, Epoch, FileId, Former, Generation, Group, Member, Seats, ServerId};
 use serde::{Deserialize, Serialize};
 use vault::{Error, Tables};
 
 use super::placement::most_in_one_domain;
 use super::tables::{self, CHARTER, Charter, Duty, SERVERS, STAND_INS_MAX, Server};
-use super::{cuts, restarts, restore};
+use super::{cuts, keepers, restarts, restore};
 use crate::history;
 
 /// The address of a server whose place another server has taken, until it registers again. It has no port, so
@@ -55,6 +56,8 @@ pub enum Command {
     Force(ServerId, Vec<GroupId>),
     /// The leader has ruled out that a server's restart hides a restore.
     ClearRestarts,
+    /// A server changes its keepers.
+    RaiseFloor(RaiseFloor),
 }
 
 /// A group's code, and its members by seat.
@@ -90,6 +93,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
             tables.delete(tables::RESTARTS, &());
             return Ok(None);
         }
+        Command::RaiseFloor(request) => return keepers::raise_floor(tables, request).map(|()| None),
         Command::Register { request, settlers } => register(tables, request, &settlers)?,
         Command::Found { code, first_code, unit, chunk, groups } => {
             let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
@@ -130,6 +134,7 @@ fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]
     }
     let is_new = last_boot.is_none();
     let mut server = admit(tables, request)?;
+    keepers::count_run(tables, server.id)?;
 
     // The server that had the address is silent from now on, and no more than that: an empty directory proves no loss.
     // Two known servers have only moved, unless one of them is the other's stand-in.

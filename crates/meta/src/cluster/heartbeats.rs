@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use layout::Code;
 use protocol::cluster::{Heartbeat, Orders, Register, Registered, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
+use protocol::pledge::Keepers;
 use protocol::quorum::Standing;
 use protocol::{At, Group, Seats, ServerId};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -17,7 +19,7 @@ use super::pulse::Pulse;
 use super::roster::Roster;
 use super::survey::Survey;
 use super::tables::Duty;
-use super::{Command, Service, Tuning, graves, restore};
+use super::{Command, Service, Tuning, graves, keepers, restore};
 use crate::addresses::check_registration;
 use crate::{Deposed, history};
 
@@ -139,7 +141,8 @@ impl Service {
         let groups =
             BTreeMap::from_iter(groups.map(|group| (group.id, group))).into_values().cloned().collect();
         let stamp = self.leader.peek(history::stamp)?;
-        Ok(Ok(Some(Registered { groups, stamp, capabilities_off: roster.capabilities_off })))
+        let account = self.leader.peek(|tables| keepers::account(tables, server))?;
+        Ok(Ok(Some(Registered { groups, stamp, capabilities_off: roster.capabilities_off, account })))
     }
 
     /// Checks that a server is the only one with its directory and its address, and notes a refusal for `status`.
@@ -194,6 +197,7 @@ impl Service {
                     free,
                     roll_call,
                     testament,
+                    keepers: self.advise_on_keepers(&report)?,
                     capabilities_off: self.roster()?.capabilities_off,
                     ..self.leader.peek(|tables| graves::after(tables, report.graves))?
                 }));
@@ -203,6 +207,14 @@ impl Service {
                 _ = summons.changed() => {}
             }
         }
+    }
+
+    /// Most clusters have no group with three copies, and their heartbeats are spared the survey.
+    fn advise_on_keepers(&self, report: &Heartbeat) -> Result<Keepers, Deposed> {
+        if !self.roster()?.by_code.contains_key(&Code::COPIES) {
+            return Ok(Keepers::default());
+        }
+        Ok(keepers::advise(&self.survey()?, report.server, &report.keepers))
     }
 
     /// A survey in which every server that is up has reported since this was called.

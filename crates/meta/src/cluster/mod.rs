@@ -26,6 +26,7 @@ mod findings;
 mod founding;
 mod graves;
 mod heartbeats;
+mod keepers;
 mod layouts;
 mod lost_bars;
 mod misconfiguration;

@@ -10,6 +10,7 @@ mod heal_turns;
 mod history;
 mod invariants;
 mod log;
+mod pledges;
 mod reclaim;
 mod records;
 mod room;
@@ -35,6 +36,7 @@ pub(crate) use history::{
     descriptors, keep_descriptor, keep_stamp, keep_testament, stamp, testament, tombstones,
 };
 pub(crate) use log::{count_unmarked, has_marked_before, inherited, inherited_blank};
+pub(crate) use pledges::{Terms, keep_pledge, keep_position, keep_terms, own_pledge};
 pub(crate) use reclaim::{Reclamation, next_unreclaimed};
 pub(crate) use records::Supply;
 pub(crate) use schema::{ChunkKey, Entry, RecordKey, Tenure, Trust, entry};
@@ -77,6 +79,8 @@ pub(crate) struct Effects {
     /// Those of them that may lack a record, and so have something to heal.
     pub(crate) records_for: Seats,
     pub(crate) arrival: Option<Arrival>,
+    /// Whether somebody will count on the member to have what it has now, even if the step changed nothing.
+    pub(crate) is_promise: bool,
 }
 
 /// How a step has made the member a holder of an unmarked record.

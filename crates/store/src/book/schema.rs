@@ -62,10 +62,15 @@ pub(super) const LIFTS: Table<(ObjectKey, u32), (Generation, Cursor)> = Table::n
 pub(super) const UNWRITTEN: Table<UnwrittenKey, (Unwritten, Cursor)> = Table::new(60);
 /// Fragments that have come ahead of their records.
 pub(super) const STAGED: Table<RecordKey, Staged> = Table::new(63);
+/// See [`super::pledges`].
+pub(super) const OWN_POSITION: Table<(), protocol::pledge::Position> = Table::new(43);
+pub(super) const OWN_TERMS: Table<(), super::Terms> = Table::new(44);
+/// By the id of the server that made them.
+pub(super) const KEPT_PLEDGES: Table<u64, super::pledges::KeptPledge> = Table::new(45);
 pub(super) type UnwrittenKey = (ObjectKey, (u64, u64, u64));
 
 /// One spell in one seat. A server that comes back to a group begins a new book.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Tenure {
     pub(crate) group: GroupId,
     pub(crate) since: Epoch,

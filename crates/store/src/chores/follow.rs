@@ -54,7 +54,7 @@ async fn follow(post: &Post, peer: Seat) {
 /// Inherits all that a peer knows, and counts it as a witness.
 async fn survey(post: &Post, peer: Seat, own_standing: Standing) -> Option<()> {
     let mut page = read_page(post, peer, Start::Unmarked(None)).await?;
-    let standing = page.standing;
+    let standing = if page.is_intact { Standing::CaughtUp } else { page.standing };
     while let Some(News::Unmarked(last, _)) = page.news.pop().filter(|_| !page.last) {
         page = read_page(post, peer, Start::Unmarked(Some(last))).await?;
     }
@@ -201,7 +201,8 @@ impl Member {
 
     /// Its own disk counts among the witnesses, for what it is worth.
     fn try_catch_up(&mut self, book: &mut Book) -> Result<()> {
-        let witnesses: Tally = self.term.witnesses.values().copied().chain([self.word()]).collect();
+        let own = if self.is_intact() { Standing::CaughtUp } else { self.word() };
+        let witnesses: Tally = self.term.witnesses.values().copied().chain([own]).collect();
         if self.standing == Standing::CaughtUp || !witnesses.lets_catch_up(&self.group) {
             return Ok(());
         }
@@ -237,7 +238,11 @@ impl Server {
                 }
                 _ => page_of(book, seat, &from, member.word(), member.trust()),
             };
-            Ok(Page { formers_left: member.term.unfenced.contains(member.tenure.seat), ..page? })
+            Ok(Page {
+                is_intact: member.is_intact(),
+                formers_left: member.term.unfenced.contains(member.tenure.seat),
+                ..page?
+            })
         });
         self.durable(page?).await
     }
@@ -269,7 +274,19 @@ pub(super) fn page_of(
     };
     let (followed, graves) = (book.cursor(seat)?, book::graves(book.tables)?.read);
     let stamp = book::stamp(book.tables)?;
-    Ok(Page { standing, fenced, heir, formers_left: false, news, next, last, followed, graves, stamp })
+    Ok(Page {
+        standing,
+        is_intact: false,
+        fenced,
+        heir,
+        formers_left: false,
+        news,
+        next,
+        last,
+        followed,
+        graves,
+        stamp,
+    })
 }
 
 impl Member {

@@ -65,6 +65,10 @@ async fn register(server: &Arc<Server>) -> Result<()> {
                     outlast_read_leases(server).await;
                 }
                 server.capabilities_off.store(registered.capabilities_off, Relaxed);
+                server.with_pledges(|pledges, tables| {
+                    pledges.begin(tables, registered.account, registered.stamp.era)
+                });
+                server.keeper_advice.send_replace(());
                 return server.vault.durable(server.take_seats(registered.groups)?).await;
             }
             Ok(Ok(None)) => {
@@ -181,6 +185,8 @@ async fn report(server: &Arc<Server>) -> Result<()> {
 
 async fn obey(server: &Arc<Server>, mut orders: Orders) -> Result<()> {
     server.capabilities_off.store(orders.capabilities_off, Relaxed);
+    server.pledges.lock().take_advice(std::mem::take(&mut orders.keepers));
+    server.keeper_advice.send_replace(());
     orders.groups.drain(..).for_each(|group| server.learn_or_log(group));
     orders.free.iter().for_each(|&at| server.free_shard(at));
     // Tombstones that are passed over now come again with the next reply.
@@ -236,6 +242,7 @@ fn heartbeat(server: &Server) -> Result<(Heartbeat, Lsn)> {
         stored: TestamentId::default(),
         peer_stamps: seats.members().flat_map(|member| member.peer_stamps.iter().copied()).collect(),
         compacting: Vec::new(),
+        keepers: server.pledges.lock().contacts(),
         bars: book::standing_bars(&tables, || server.host.random())?,
     };
     Ok((heartbeat, tables.lsn()))

@@ -8,6 +8,7 @@ mod heal;
 mod heartbeat;
 mod intents;
 mod isolation;
+mod pledge;
 mod reclaim;
 mod scrub;
 mod settle;
@@ -31,9 +32,10 @@ use crate::seats::{Bells, Member};
 use crate::server::Server;
 
 /// The chores that last as long as the server.
-pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 8] {
+pub(crate) fn start_for_server(server: &Arc<Server>) -> [Task; 9] {
     let (host, vault) = (&server.host, server.vault.clone());
     [
+        host.spawn(pledge::run(server.clone())),
         host.spawn(heartbeat::run(server.clone())),
         host.spawn(free::run(server.clone())),
         host.spawn(reclaim::run(server.clone())),

@@ -99,6 +99,7 @@ impl Server {
             {
                 return Ok(Err(refusal));
             }
+            book.effects.is_promise = true;
             book.fill(&header, fragment).map(Ok)
         });
         self.answer(filled).await?;
@@ -110,6 +111,7 @@ impl Server {
     /// The other side: drops records for the settler.
     pub(crate) async fn discard(&self, Discard { at, headers }: Discard) -> Answer<()> {
         let dropped = self.in_epoch(at, |member, book| {
+            book.effects.is_promise = true;
             headers
                 .iter()
                 .filter(|header| member.check(header).is_ok())

@@ -158,7 +158,7 @@ fn interrupt(code: &str, has_old_disk: bool) -> Result<(Trial, Node)> {
 
 /// The same, with what it takes to leave a write in doubt. It returns once `status` names the server as awaited.
 fn crash(code: &str) -> Result<(Trial, Node)> {
-    let (trial, absent) = interrupt(code, code != "1+2")?;
+    let (trial, absent) = interrupt(code, true)?;
     await_status(&trial, "the server to be awaited", |status| {
         server(&trial, status, absent)["awaited"] == true
             && has_finding(&trial, status, absent, "server remove")
@@ -275,16 +275,21 @@ fn writes_in_doubt_are_decided_when_the_server_returns() -> Result<()> {
     bring_back(trial, absent)
 }
 
+/// On a slow machine a server may be without keepers at the crash, and then the dead one is awaited. The simulator checks
+/// that no operator is needed otherwise.
 #[test]
-fn with_three_copies_a_group_waits_until_a_dead_server_is_removed() -> Result<()> {
-    let (trial, absent) = crash("1+2")?;
-    assert_eq!(trial.cluster.status()?["health"], "unavailable");
-    remove(trial, absent)
+fn with_three_copies_a_group_goes_on_without_a_dead_server() -> Result<()> {
+    let (mut trial, absent) = interrupt("1+2", false)?;
+    remove_if_awaited(&trial, absent)?;
+    await_rebuilt(&trial, absent)?;
+    redo_dropped_writes(&mut trial)?;
+    trial.start_load()?;
+    trial.conclude().map(drop)
 }
 
 #[test]
 fn with_three_copies_a_group_goes_on_when_the_server_returns() -> Result<()> {
-    let (trial, absent) = crash("1+2")?;
+    let (trial, absent) = interrupt("1+2", false)?;
     bring_back(trial, absent)
 }
 

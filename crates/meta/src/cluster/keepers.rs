@@ -1,0 +1,59 @@
+//! The service's part in [`protocol::pledge`]: it numbers each server's runs, stores its floor, and chooses its keepers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use layout::Code;
+use protocol::ServerId;
+use protocol::pledge::{Account, KEEPERS_MAX, KEEPERS_MIN, Keepers, RaiseFloor};
+use vault::{Error, Tables};
+
+use super::survey::Survey;
+use super::tables::{ACCOUNTS, Server};
+use crate::history;
+
+pub fn account(tables: &Tables, server: ServerId) -> Result<Account, Error> {
+    Ok(tables.get(ACCOUNTS, &server.0)?.unwrap_or_default())
+}
+
+pub fn count_run(tables: &mut Tables, server: ServerId) -> Result<(), Error> {
+    let known = account(tables, server)?;
+    let run = known.run.max(history::era(tables)?.base()).saturating_add(1);
+    tables.put(ACCOUNTS, &server.0, &Account { run, ..known });
+    Ok(())
+}
+
+pub fn raise_floor(tables: &mut Tables, RaiseFloor { server, floor }: RaiseFloor) -> Result<(), Error> {
+    if let Some(known) = tables.get(ACCOUNTS, &server.0)? {
+        tables.put(ACCOUNTS, &server.0, &Account { floor: floor.max(known.floor), ..known });
+    }
+    Ok(())
+}
+
+/// The keepers that a server should have, with their addresses and those of the `present` ones.
+pub fn advise(survey: &Survey, server: ServerId, present: &BTreeSet<ServerId>) -> Keepers {
+    let has_copies = survey.roster.groups_of(server).any(|group| group.code == Code::COPIES);
+    let chosen = if has_copies { choose(survey, server) } else { BTreeSet::new() };
+    let known = chosen.union(present).filter_map(|id| survey.roster.servers.get(id));
+    Keepers { addresses: known.map(|it| (it.id, it.address.clone())).collect(), chosen }
+}
+
+/// The servers that follow it in the order of their ids, each in a failure domain of its own. Those that share one, and
+/// then those that are down, only make up the least number.
+fn choose(survey: &Survey, server: ServerId) -> BTreeSet<ServerId> {
+    let servers = &survey.roster.servers;
+    let mut taken = BTreeMap::new();
+    let ring = servers.range(server..).chain(servers.range(..server)).map(|(_, it)| it);
+    let rank = |(nth, it): (usize, &Server)| {
+        let is_down = it.is_displaced() || survey.is_overdue(it.id, Duration::ZERO);
+        let neighbours: &mut usize = taken.entry((is_down, it.domain.clone())).or_default();
+        *neighbours += 1;
+        (is_down, *neighbours, nth, it.id)
+    };
+    let ranked = ring.filter(|it| !survey.is_gone(it.id)).enumerate().map(rank);
+    let mut others = Vec::from_iter(ranked.filter(|&(.., id)| id != server));
+    others.sort_unstable();
+    let apart = others.iter().filter(|&&(is_down, neighbours, ..)| !is_down && neighbours == 1).count();
+    let chosen = others.get(..apart.clamp(KEEPERS_MIN, KEEPERS_MAX)).unwrap_or_default();
+    chosen.iter().map(|&(.., id)| id).collect()
+}
