@@ -28,8 +28,7 @@ fn writes_that_met_full_disks_do_not_keep_their_user_at_the_limit_while_a_member
         }
         for _ in 0..=PILE_LIMIT {
             fill();
-            // If one has just found room for its fragment, the write waits for the member that is down instead.
-            assert!(matches!(file.write(0, &[2; 5000]).await, Err(Error::Full | Error::Unavailable)));
+            assert!(matches!(file.write(0, &[2; 5000]).await, Err(Error::Full)));
         }
         full.iter().for_each(|node| node.set_capacity(1 << 30));
         sleep(seconds(120)).await;
