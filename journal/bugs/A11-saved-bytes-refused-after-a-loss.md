@@ -36,9 +36,12 @@ What is left is refused as before:
 - An overwrite in an epoch that began within a tenth of the time for which the mount was away.
 - An overwrite during a freeze that stopped the mount's clocks. Nothing can tell a write just before that freeze from one just after it.
 
+An `O_TRUNC` or `ftruncate` by a caller that the mount cannot see is refused too, if it names the size that the file has without the lost bytes. It may be the kernel's own ([D1](D1-failed-async-write-truncates.md)),
+and to forget the loss for that would let a later `fsync` succeed. A truncate by name ends the loss, and so does deleting the file.
+
 ## Test
 
-In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read` and the five tests after it. `known_bug_a11_…` has the compaction. `lapses` in `audit/runs` showed the bug.
+In `node/tests/service/losses.rs`, `a_second_attempt_on_another_node_that_overwrites_the_file_can_be_read` and the five tests after it. The two `known_bug_a11_…` have the compaction and the truncate. `lapses` in `audit/runs` showed the bug.
 
 ## Cost
 

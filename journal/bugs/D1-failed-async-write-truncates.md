@@ -30,8 +30,8 @@ by a `stat` through a hidden path of its own (`fuse/src/aliases.rs`). It then no
 
 - A truncate to any other size is a program's.
 - A truncate to one of those sizes changes no size, so a spare announcement does no harm. That is right for a program's too: the file had that size during its call, and the truncate counts as made then.
-- Such a truncate makes no cut at all. It once did, at the file's own size, to end writes that had failed. But a rollback then cut off another node's append that was under way, which still succeeded.
-  [D42](D42-killed-write-outlives-a-truncate.md) says how those writes are ended now.
+- Such a truncate makes no cut at all. Even one at the file's own size would take an append that is under way ([D43](D43-rollback-cuts-an-append.md)).
+  [D42](D42-killed-write-outlives-a-truncate.md) says how it ends writes that have failed.
 
 Such a mount does without `FUSE_ATOMIC_O_TRUNC`, with which the kernel would set its size to zero unasked.
 
@@ -39,7 +39,6 @@ Such a mount does without `FUSE_ATOMIC_O_TRUNC`, with which the kernel would set
 
 `cli/tests/cluster/mounted/rollbacks.rs`: five calls before the failed write, on a mount that sees its callers and on one that does not; writes through `io_uring`; spare announcements, with the file grown and cut
 before and after. They fail without the fix. Three more show that a program's truncate still works: to the kept size, over another node's buffer, and beside `O_TRUNC` opens. `own_mount.rs` has a user's own mount.
-`the_call_cuts_off_no_append_…` in `node/tests/service/same_size.rs` has the append.
 
 ## Cost
 

@@ -191,17 +191,15 @@ impl Question for PastBars {
     }
 }
 
-/// How far a file can still grow with no help from a caller that lives.
+/// How far a file can still grow by the writes of each group's present epoch, with no help from a caller that lives.
 ///
-/// A record is sent only once k + 1 members have staged it, and takes effect only while k seats keep a fragment. So none
-/// can if a read quorum with no formers has no trace of it, or every member: compare [`are_settled`].
+/// A record is sent only once k + 1 members have staged it, so any read quorum has one of those. Within an epoch no member
+/// restarts, no record is dropped, and no staged fragment is freed unless it is covered.
 struct HowFar {
     file: FileId,
     /// `None` once a group has left that unknown.
     reach: Mutex<Option<Reach>>,
     spilled: AtomicBool,
-    /// Whether to wait for members that may be silent, rather than leave it unknown.
-    is_patient: AtomicBool,
 }
 
 impl Question for HowFar {
@@ -213,18 +211,14 @@ impl Question for HowFar {
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Frontier)]) -> Result<(), Doubt> {
-        let heard = Vec::from_iter(answers.iter().map(|(seat, answer)| (*seat, answer.standing)));
-        let without_formers = heard.iter().filter(|(seat, _)| group.member(*seat).formers.is_empty());
-        let is_sure = without_formers.count() >= read_quorum(group.code) || are_settled(group, &heard);
-        let tally: Tally = heard.iter().map(|(_, standing)| *standing).collect();
-        if !tally.serves_read(group.code) || !is_sure && self.is_patient.load(SeqCst) {
+        let tally: Tally = answers.iter().map(|(_, answer)| answer.standing).collect();
+        if !tally.serves_read(group.code) {
             return Err(Doubt::TooFew);
         }
         self.spilled.fetch_or(answers.iter().any(|(_, answer)| answer.spilled), SeqCst);
         let mut reach = self.reach.lock();
-        *reach = reach
-            .filter(|_| is_sure)
-            .and_then(|reach| answers.iter().try_fold(reach, |most, (_, it)| Some(most.max(it.reach?))));
+        *reach =
+            reach.and_then(|reach| answers.iter().try_fold(reach, |most, (_, it)| Some(most.max(it.reach?))));
         Ok(())
     }
 }
@@ -329,22 +323,23 @@ impl Servers {
         Ok(question.1.into_inner())
     }
 
-    /// No write whose caller had gone before this call takes the file beyond the result. `None` if that cannot be told.
-    pub(crate) async fn frontier(&self, file: FileId, layout: &Layout) -> Result<Option<Reach>, Error> {
-        let (reach, (spilled, is_patient)) = (Mutex::new(Some(Reach::default())), Default::default());
-        let question = HowFar { file, reach, spilled, is_patient };
-        for groups in [&[layout.first_group()][..], &layout.groups] {
-            let rosters = groups.iter().map(|&group| self.roster(group)).collect::<Result<Vec<_>, _>>()?;
-            question.is_patient.store(true, SeqCst);
-            let open =
-                Vec::from_iter(self.sweep(&question, &rosters).await.into_iter().map(|item| groups[item]));
-            question.is_patient.store(false, SeqCst);
-            self.canvass(&question, &open).await?;
-            if !question.spilled.load(SeqCst) {
-                break;
-            }
+    /// No write whose caller had gone before this call takes the file beyond the result, unless it is from an earlier epoch
+    /// than the one that comes with each group that may have records of the file. `None` if that cannot be told.
+    pub(crate) async fn frontier(
+        &self,
+        file: FileId,
+        layout: &Layout,
+    ) -> Result<(Option<Reach>, Vec<At>), Error> {
+        let question = HowFar { file, reach: Mutex::new(Some(Reach::default())), spilled: false.into() };
+        let mut groups = &[layout.first_group()][..];
+        self.canvass(&question, groups).await?;
+        if question.spilled.load(SeqCst) {
+            groups = &layout.groups;
+            self.canvass(&question, groups).await?;
         }
-        Ok(question.reach.into_inner())
+        // These are no earlier than the epochs in which the groups answered.
+        let epochs = groups.iter().map(|&group| Ok(self.roster(group)?.group.at()));
+        Ok((question.reach.into_inner(), epochs.collect::<Result<_, Error>>()?))
     }
 
     /// What these groups together know of a file's size.

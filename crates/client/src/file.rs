@@ -1,5 +1,6 @@
 //! An open file: cuts calls into records, and knows where the file ends. Only its read-ahead holds data.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -15,9 +16,11 @@ use protocol::history::Era;
 use protocol::read_lease::HolderId;
 use protocol::size::{Outline, Reach};
 use protocol::users::ROOT;
-use protocol::{Fact, FileId, Generation, Sabotage, Timestamp, Version, WriterId, sabotaged};
+use protocol::{
+    At, Epoch, Fact, FileId, Generation, GroupId, Sabotage, Timestamp, Version, WriterId, sabotaged,
+};
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::peer::READER;
 use crate::read::{self, Coverage, ReadOptions};
@@ -31,8 +34,9 @@ use crate::{Error, LayoutCheck, Result, Servers, Turn, Watch, WriteOrder};
 /// How many chunks of one large call are under way at a time.
 const PIPELINE: usize = 8;
 
-/// How long [`File::outlast_changes`] waits for a write that may never land.
-const LANDING_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long [`File::outlast_changes`] waits for a write that may never land, or never be settled. A seat that changes
+/// hands holds up a live write for about half as long.
+const LANDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Gives an empty buffer with room for so many bytes.
 type Allocate<'a> = &'a dyn Fn(usize) -> BytesMut;
@@ -90,6 +94,10 @@ struct Shared {
     reach: Mutex<Reach>,
     /// The reach of the last write that was waited for in vain. Its staged fragments can stay for long.
     unreached: Mutex<Option<Reach>>,
+    /// The file's records from before these epochs are decided for good.
+    settled_before: Mutex<BTreeMap<GroupId, Epoch>>,
+    /// The epochs for which that was last waited for in vain.
+    unsettled: Mutex<Vec<At>>,
     /// For each route, so that a read never waits for a proxy.
     surveys: [Surveys; 2],
     read_ahead: Arc<ReadAhead>,
@@ -123,6 +131,8 @@ impl File {
             has_small_records: AtomicBool::new(false),
             reach: Mutex::default(),
             unreached: Mutex::default(),
+            settled_before: Mutex::default(),
+            unsettled: Mutex::default(),
             surveys: Default::default(),
             read_ahead: Arc::default(),
         };
@@ -324,8 +334,8 @@ impl File {
     /// Waits for the changes that are under way, and could alter the size. If it returns true, the file has no bytes to
     /// gain or lose beyond its end from any change that had failed, or whose caller had died, before this call.
     pub(crate) async fn outlast_changes(&self) -> Result<bool> {
-        let Shared { servers, id, layout, unreached, .. } = &*self.shared;
-        let finding = servers.in_time(READER.scope(self.user, servers.frontier(*id, layout)).boxed());
+        let Shared { servers, unreached, .. } = &*self.shared;
+        let finding = servers.in_time(READER.scope(self.user, self.settled_frontier()).boxed());
         let (frontier, mut reach) = futures::try_join!(finding, self.reach_past_bars().boxed())?;
         let Some(frontier) = frontier else { return Ok(false) };
         let (began, mut attempts) = (Instant::now(), Attempts::default());
@@ -338,6 +348,32 @@ impl File {
             reach = self.survey(Route::Direct).await?.reach;
         }
         Ok(true)
+    }
+
+    /// No write whose caller had gone before this call takes the file beyond the result. `None` if that cannot be told.
+    ///
+    /// A record of an earlier epoch may have left no trace on the members that answer, and yet be filled in later. So those
+    /// epochs are settled first, as in a fence. That ends no epoch, and holds up no writer.
+    async fn settled_frontier(&self) -> Result<Option<Reach>> {
+        let Shared { servers, id, layout, settled_before, unsettled, .. } = &*self.shared;
+        let mut limit = None;
+        loop {
+            let settled = settled_before.lock().clone();
+            let (frontier, mut epochs) = servers.frontier(*id, layout).await?;
+            epochs.retain(|at| at.epoch > settled.get(&at.group).copied().unwrap_or(Epoch::FIRST));
+            if epochs.is_empty() {
+                return Ok(frontier);
+            }
+            let earlier = Vec::from_iter(epochs.iter().map(|at| (at.group, *id, Epoch(at.epoch.0 - 1))));
+            let limit = *limit.get_or_insert_with(|| Instant::now() + LANDING_TIMEOUT);
+            if *unsettled.lock() == epochs
+                || !matches!(timeout_at(limit, servers.await_settled(&earlier).boxed()).await, Ok(Ok(())))
+            {
+                *unsettled.lock() = epochs;
+                return Ok(None);
+            }
+            settled_before.lock().extend(epochs.iter().map(|at| (at.group, at.epoch)));
+        }
     }
 
     /// There is nothing to flush: every write that has returned is on disk.

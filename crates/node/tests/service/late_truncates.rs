@@ -27,8 +27,13 @@ pub struct Scene {
 
 impl Scene {
     pub async fn set(site: &mut Site) -> Self {
+        Self::with_code(site, 3, 2).await
+    }
+
+    /// A narrower code leaves spares.
+    pub async fn with_code(site: &mut Site, k: usize, m: usize) -> Self {
         site.start("m0 s0 s1 s2 s3 s4").await;
-        site.link("m0").format(5, Code::new(3, 2).ok(), |_| {}).await.expect("it formats");
+        site.link("m0").format(5, Code::new(k, m).ok(), |_| {}).await.expect("it formats");
         await_leader(&site.link("m0"), "m0").await;
         let client = site.client("a").await;
         let dying = client.create_path("f", OpenOptions::default()).await.unwrap();

@@ -423,6 +423,22 @@ fn known_bug_a11_an_overwrite_of_lost_bytes_cannot_be_read_once_it_is_compacted(
     });
 }
 
+/// It may be the kernel's own truncate, which must not make the mount forget the loss.
+#[test]
+#[should_panic(expected = "A11: an unseen caller cannot empty a file that has lost all its bytes")]
+fn known_bug_a11_an_unseen_callers_truncate_to_the_same_size_ends_no_loss() {
+    scenario(async |site| {
+        let (client, file) = writer(site).await;
+        client.truncate(file.id(), 0).await.unwrap();
+        lose_a_write(site, &file).await;
+        let (file, user) = (reopen(&client).await, client.credentials().clone());
+        let movers = client.outlast_changes(file.id()).await.unwrap();
+        let changes = client::namespace::Changes { size: Some(0), ..Default::default() };
+        let emptied = file.set_attributes_at_same_size(user, changes, movers).await;
+        emptied.expect("A11: an unseen caller cannot empty a file that has lost all its bytes");
+    });
+}
+
 #[test]
 fn a_truncate_from_before_the_loss_is_not_taken_for_a_second_attempt() {
     scenario(async |site| {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use client::namespace::{Changes, Credentials};
 use client::{Client, Error, Handle, Movers};
-use futures::future::join;
-use simhost::Latency;
+use futures::future::{join, join_all};
+use protocol::cluster::{Retire, Retirement};
+use simhost::{Latency, Node};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::late_truncates::{OLD, Scene};
@@ -224,4 +225,136 @@ fn the_call_sets_the_time_for_any_user_who_has_the_file_open_for_writing() {
             .unwrap();
         assert!(after.mtime > before.mtime && (after.atime, after.size) == (before.atime, END));
     });
+}
+
+/// The servers of the file's first group.
+fn members(site: &Site, scene: &Scene) -> Vec<Node> {
+    let group = scene.client.servers().group(scene.dying.layout().first_group()).unwrap();
+    group.members.iter().map(|member| site.world.node(member.address.trim_end_matches(":1"))).collect()
+}
+
+fn set_paths(site: &Site, is_open: bool, one: &Node, others: &[Node]) {
+    for (from, to) in others.iter().flat_map(|other| [(one, other), (other, one)]) {
+        if is_open { site.world.mend(from, to) } else { site.world.cut(from, to) }
+    }
+}
+
+/// The record reaches one member of three, which the others cannot hear. They free what they have staged, so the frontier
+/// shows nothing. After the call the holder is back, and one of the others falls silent.
+#[test]
+fn a_dead_write_that_only_an_unheard_member_knows_does_not_land_after_the_call() {
+    scenario(async |site| {
+        // One leftover is then a pile.
+        site.pile_limit = 4;
+        let scene = Scene::with_code(site, 1, 2).await;
+        let blind = Blind::open(site, &scene).await;
+        let all = members(site, &scene);
+        let (holder, strangers) = (&all[0], [all[1].clone(), all[2].clone(), site.world.node("blind")]);
+        let _never_lands = kill_writer(site, &scene, END, Duration::ZERO).await;
+        set_paths(site, false, holder, &strangers);
+        site.world.mend(&scene.machine, holder);
+        sleep(seconds(1)).await;
+        scene.machine.reset_connections(1.0);
+        SERVERS.iter().for_each(|server| site.world.mend(&scene.machine, &site.world.node(server)));
+        while site.world.count_rare("freed an abandoned staged fragment") < 2 {
+            sleep(seconds(1)).await;
+        }
+
+        let outcome = blind.truncate(END, blind.announce().await).await;
+        all[2].pause();
+        set_paths(site, true, holder, &strangers);
+        sleep(seconds(60)).await;
+        all[2].resume();
+        if outcome.is_err() {
+            blind.truncate(END, blind.announce().await).await.unwrap();
+        }
+        sleep(seconds(60)).await;
+        assert_eq!(scene.contents().await, OLD);
+    });
+}
+
+/// The writer is buffered in half of the runs, and the file goes beyond its first group.
+#[test]
+fn the_call_succeeds_beside_a_live_writer_during_a_drain_and_a_restart_at_any_code() {
+    for (code, buffered) in [(1, 2), (2, 2), (2, 1)].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        scenario(async |site| {
+            let scene = Scene::with_code(site, code.0, code.1).await;
+            let (blind, done) = (Blind::open(site, &scene).await, AtomicBool::new(false));
+            let writer = site.client_with("c", client::Options { buffered, ..Default::default() }).await;
+            let (file, start) = (writer.open(scene.dying.id()).await.unwrap(), 5 << 20);
+            let group = scene.client.servers().group(file.layout().first_group()).unwrap();
+            let (link, restarted) = (site.link("m0"), members(site, &scene)[1].clone());
+            let write = async {
+                let mut end = start;
+                while !done.load(SeqCst) {
+                    file.write(end, b"x").await.unwrap();
+                    end += 1;
+                    sleep(seconds(1) / 20).await;
+                }
+                file.sync().await.unwrap();
+                end
+            };
+            let truncate = async {
+                for round in 0..60 {
+                    if round == 10 {
+                        let drain = Retire { server: group.members[0].server, how: Retirement::Drain };
+                        link.call(drain).await.unwrap().unwrap();
+                    } else if round == 40 {
+                        restarted.kill();
+                        site.start(restarted.name()).await;
+                    }
+                    let announced = blind.announce().await;
+                    sleep(seconds(1) / 5).await;
+                    blind.truncate(announced.1, announced).await.unwrap();
+                }
+                done.store(true, SeqCst);
+            };
+            let (end, ()) = join(write, truncate).await;
+            assert_eq!(scene.next.read(start, 1 << 20).await.unwrap(), vec![b'x'; (end - start) as usize]);
+        });
+    }
+}
+
+#[test]
+fn with_a_server_down_the_call_ends_a_dead_write_at_any_code() {
+    for (k, m) in [(1, 2), (2, 2), (3, 2), (2, 1)] {
+        scenario(async |site| {
+            let scene = Scene::with_code(site, k, m).await;
+            let blind = Blind::open(site, &scene).await;
+            let landing = kill_writer(site, &scene, END, Duration::ZERO).await;
+            members(site, &scene)[0].kill();
+            blind.truncate(END, blind.announce().await).await.unwrap();
+            landing.await;
+            sleep(seconds(60)).await;
+            assert_eq!(scene.contents().await, OLD);
+        });
+    }
+}
+
+/// Each rank sets the size that the file has, while the others do so or write their slabs.
+#[test]
+fn many_calls_at_once_succeed_and_take_no_fence_without_a_dead_write() {
+    for has_dead_write in [false, true] {
+        scenario(async |site| {
+            let scene = Scene::set(site).await;
+            let (mut mounts, size) = (Vec::new(), 9 << 20);
+            for nth in 0..16 {
+                let client = site.client(&format!("mount{nth}")).await;
+                mounts.push(Blind { file: client.open(scene.dying.id()).await.unwrap(), client });
+            }
+            scene.next.extend(size).await.unwrap();
+            let _never_lands = match has_dead_write {
+                true => Some(kill_writer(site, &scene, size, Duration::ZERO).await),
+                false => None,
+            };
+            let rank = async |nth: usize| {
+                let blind = &mounts[nth % mounts.len()];
+                blind.truncate(size, blind.announce().await).await.unwrap();
+                blind.file.write(nth as u64 * 17_000, b"slab").await.unwrap();
+            };
+            join_all((0..512).map(rank)).await;
+            assert_eq!(site.world.count_rare("groups fenced for a lock") > 0, has_dead_write);
+            assert_eq!(mounts[0].size().await, size);
+        });
+    }
 }

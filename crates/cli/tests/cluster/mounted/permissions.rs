@@ -17,6 +17,7 @@ use harness::Cluster;
 use host::Host;
 use rustix::fs::FallocateFlags;
 
+use super::odd_mounts::OddMount;
 use super::syscalls::as_user_in;
 use super::{errno, launch_for_users, on_both, open, succeed};
 use crate::fixture::connect;
@@ -183,6 +184,28 @@ fn each_way_to_change_a_files_bytes_clears_its_set_id_bits() {
             as_user_in(ANN, groups, || way(&mut open(&here)));
             assert_eq!(owner_and_mode(&there), (BOB, left), "way {index}");
         }
+    }
+}
+
+/// Such a truncate makes no cut, and reaches the service as a change of the mtime alone.
+#[test]
+fn as_root_an_unseen_truncate_to_the_same_size_clears_set_id_bits_and_gives_no_right_to_set_times() {
+    let (mount, [_, there]) = (OddMount::blind(&CLUSTER), new_file("same size", (BOB, BOB), 0o666));
+    let (file, before) = (open(&mount.join("same size")), fs::metadata(&there).unwrap());
+    for (user, left) in [(ANN, 0o777), (0, 0o6777)] {
+        give(&there, (BOB, BOB), 0o6777);
+        as_user(user, || file.set_len(before.len()).unwrap());
+        assert_eq!(owner_and_mode(&there), (BOB, left));
+    }
+    assert!(fs::metadata(&there).unwrap().modified().unwrap() > before.modified().unwrap());
+
+    let time = |tv_nsec| rustix::fs::Timespec { tv_sec: 0, tv_nsec };
+    for mtime in [0, rustix::fs::UTIME_NOW] {
+        let times = rustix::fs::Timestamps {
+            last_access: time(rustix::fs::UTIME_OMIT),
+            last_modification: time(mtime),
+        };
+        assert_eq!(as_user(ANN, || rustix::fs::futimens(&file, &times)), Err(rustix::io::Errno::PERM));
     }
 }
 
