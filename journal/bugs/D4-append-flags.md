@@ -51,4 +51,5 @@ offset, before the answer and after it. It must write both at the offset, or ref
 Each write through the kernel waits for one read of `/proc` on another thread. On a busy machine, with a debug build, the median buffered write of 8 KiB went from 13 to 16 µs to 44 to 75 µs.
 For an unbuffered write of 1 MiB, of about 5 ms, the difference was within the noise. The published figures for small buffered calls are from before this.
 A write through `io_uring` takes two more round trips. With `O_NONBLOCK` and `O_DIRECT` it takes two more looks at `/proc`, and those round trips if it is at the kernel's size.
+Each repeated write leaves a warning in the log, because the kernel first tries to roll it back ([D1](D1-failed-async-write-truncates.md)).
 An old kernel that repeats nothing on a descriptor with `O_NONBLOCK` passes the `EAGAIN` on to the program.

@@ -37,7 +37,8 @@ The holder came back while another member was paused, and the write was filled i
 
 ## Test
 
-`node/tests/service/same_size.rs` stages each order on simulated machines, and has that gap, a drain, a restart, a server that is down and 512 calls at once. `as_root_an_untraced_users_truncate_…` and `as_root_an_unseen_callers_truncate_to_the_same_size_…` in `cli/tests/cluster/mounted/rollbacks.rs` race real ones.
+`node/tests/service/same_size.rs` stages each order on simulated machines, and has that gap, a drain, a restart, a server that is down and 512 calls at once. `as_root_an_untraced_users_truncate_…` and `as_root_an_unseen_callers_truncate_to_the_same_size_…` in `cli/tests/cluster/mounted/rollbacks.rs` race real ones,
+and seldom hit the moment. `as_root_a_staged_record_cannot_land_…` in `mounted/applications/guests.rs` sends the two rounds by hand, and fails every time if the mount does not wait.
 
 ## Cost
 

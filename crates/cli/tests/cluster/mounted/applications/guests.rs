@@ -15,6 +15,7 @@ use protocol::wire::{self, Call};
 use protocol::{Cut, Epoch, Fact, FileId, Generation, Group, Header, Mark, Seat, Timestamp, Version};
 use transport::{Credential, Link, Message, Service};
 
+use super::super::odd_mounts::OddMount;
 use super::super::{noise, open, succeed};
 use super::Site;
 use crate::fixture::{connect, key};
@@ -123,12 +124,16 @@ impl Guest {
 
     /// Sends a member its fragment of a record of zeros.
     async fn write(&self, seat: Seat, header: &Header) -> Answer<Ack> {
+        self.send(seat, header, WriteMode::Unconditional).await
+    }
+
+    async fn send(&self, seat: Seat, header: &Header, mode: WriteMode) -> Answer<Ack> {
         let write = Write {
             group: self.group.id,
             header: header.clone(),
             priority: Priority::Client,
             marks: vec![],
-            mode: WriteMode::Unconditional,
+            mode,
         };
         self.call(seat, write, header.stripe.encode(&[0; 100]).swap_remove(seat.index())).await
     }
@@ -140,6 +145,22 @@ impl Guest {
             assert!(fs::read(self.site.mount(1).join(name)).unwrap() == self.bytes);
         }
     }
+}
+
+/// The guest stands for a writer that dies between its two rounds, with its record on the way.
+#[tokio::test]
+async fn as_root_a_staged_record_cannot_land_after_an_unseen_callers_truncate_to_the_same_size() {
+    let guest = Guest::new(Right::Write);
+    let mount = OddMount::blind(&guest.site.cluster);
+    let header = guest.header(|header| header.stripe.range = 100_000..100_100);
+    for seat in guest.group.code.seats() {
+        guest.send(seat, &header, WriteMode::Stage).await.unwrap();
+    }
+    open(&mount.join("own")).set_len(100_000).unwrap();
+    for seat in guest.group.code.seats() {
+        let _may_be_refused = guest.write(seat, &header).await;
+    }
+    guest.assert_harmless();
 }
 
 #[test]
