@@ -93,10 +93,14 @@ impl<'a> Shortcut<'a> {
             return unsafe { descriptor.write_through_kernel(extents) }.map(|()| None);
         }
         // The annex returns only when the last task that has these addresses is gone.
-        let end = match visit
-            .annex
-            .run(|errand| plan.carry_out(errand), || visit.tend(descriptor, *right, tether))?
-        {
+        let carried_out = signals::deferring_all(|let_through| {
+            let chores = || {
+                let_through();
+                visit.tend(descriptor, *right, tether);
+            };
+            visit.annex.run(|errand| plan.carry_out(errand), chores)
+        });
+        let end = match carried_out? {
             // Servers take no version or time from a guest that is far ahead of their clocks, though the file may need one.
             Err(error) if *right == Right::Write && error.raw_os_error() == Some(libc::EACCES) => {
                 // SAFETY: the caller's promise.

@@ -88,6 +88,12 @@ fn a_signal_handler_that_never_returns_runs_only_after_the_write() {
     succeed(&mut scene(&Site::new(), "jump"));
 }
 
+/// D3.
+#[test]
+fn so_does_a_handler_that_another_thread_installs_during_the_write() {
+    succeed(&mut scene(&Site::new(), "late-jump"));
+}
+
 #[test]
 fn a_signal_with_no_handler_still_ends_a_stalled_write() {
     let site = Site::new();

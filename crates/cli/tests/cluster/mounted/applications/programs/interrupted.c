@@ -24,16 +24,17 @@ static void leave(int signal) {
 
 static void *signal_once_it_has_begun(void *unused) {
     for (struct stat now = {0}; now.st_size <= FIRST;) EXPECT(fstat(other, &now) == 0);
+    signal(SIGUSR1, leave);
     pthread_kill(writer, SIGUSR1);
     return unused;
 }
 
 /* By the time that the handler runs, the write must be over. */
-static void jump(void) {
+static void jump(int is_handled_from_the_start) {
     unsigned char *volatile bytes = pattern(0, LARGE);
     pthread_t signaller;
     writer = pthread_self();
-    signal(SIGUSR1, leave);
+    if (is_handled_from_the_start) signal(SIGUSR1, leave);
     if (!sigsetjmp(escape, 1)) {
         pthread_create(&signaller, NULL, signal_once_it_has_begun, NULL);
         EXPECT(pwrite(file, bytes, LARGE, 0) == LARGE);
@@ -61,7 +62,8 @@ int main(int count, char **given) {
     other = open(given[2], O_RDONLY);
     /* This connects to the servers. */
     EXPECT(other >= 0 && pwrite(file, pattern(0, FIRST), FIRST, 0) == FIRST);
-    if (strcmp(given[1], "jump") == 0) jump();
+    if (strcmp(given[1], "jump") == 0) jump(1);
+    else if (strcmp(given[1], "late-jump") == 0) jump(0);
     else if (strcmp(given[1], "small") == 0) expect_success(FIRST, MIB);
     else if (strcmp(given[1], "far") == 0) expect_success(64 * MIB, MIB);
     else EXPECT_ERROR(write_on_cue(FIRST, MIB), ENOTCONN);
