@@ -49,6 +49,7 @@ mod fanotify;
 mod files;
 mod gate;
 mod guests;
+mod inode_locks;
 mod intake;
 mod isolation;
 mod kept_sizes;

@@ -11,6 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use harness::{Cluster, Node, Plan, wait_until};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -306,4 +307,64 @@ fn rename_beside_stuck_writes(mount_script: &str, bystander: u32) -> Vec<i32> {
     });
     assert!(!has_waited, "an unrelated rename waited");
     errors
+}
+
+/// Six servers at 4+2. With two of them stopped, files can be measured and renamed, and none can be written.
+fn launch_six(mount_flags: &[&str]) -> (Cluster, [Node; 2]) {
+    let mount_flags = mount_flags.iter().chain(&["--deadline=1h"]).map(|&flag| flag.into()).collect();
+    let plan = Plan { code: Some("4+2".into()), mount_flags, ..Plan::servers(6).mounts(2) };
+    (crate::fixture::launch(plan), [Node::Store(0), Node::Store(1)])
+}
+
+/// S21. The kernel holds a file's lock through a write that grows it, and through an `fsync`.
+#[test]
+fn the_rename_of_a_file_whose_write_or_fsync_is_stuck_holds_up_no_other_rename() {
+    let (cluster, stopped) = launch_six(&[]);
+    let place = |name: &str| cluster.mount_points()[0].join(name);
+    for name in ["buffered", "plain", "to", "here", "here/own", "there"] {
+        fs::create_dir(place(name)).unwrap();
+    }
+    succeed(Command::new(crate::fixture::BINARY).args(["setstripe", "--buffered"]).arg(place("buffered")));
+    let [buffered, plain] = ["buffered/file", "plain/file"].map(|name| open(&place(name)));
+    let rename = |from, to| Ok(renameat_with(CWD, place(from), CWD, place(to), RenameFlags::NOREPLACE)?);
+    let sync = || buffered.write_all_at(b"stuck", 0).and_then(|()| buffered.sync_all());
+    let write = || plain.write_all_at(b"stuck", 0);
+    let (publish, move_plain) =
+        (|| rename("buffered/file", "to/buffered"), || rename("plain/file", "to/plain"));
+    stopped.iter().for_each(|&server| cluster.pause(server).unwrap());
+    let (outcome, was_published) = thread::scope(|scope| {
+        let start = |call: i64, work| {
+            let work: &(dyn Fn() -> std::io::Result<()> + Sync) = work;
+            let (started, thread) = mpsc::channel();
+            let running = scope.spawn(move || {
+                started.send(this_thread()).unwrap();
+                work().unwrap()
+            });
+            let doing = format!("/proc/{}/syscall", thread.recv().unwrap());
+            let is_in_call =
+                || fs::read_to_string(&doing).is_ok_and(|it| it.starts_with(&format!("{call} ")));
+            _ = wait_until("a call to begin", || Ok(running.is_finished() || is_in_call()));
+            running
+        };
+        start(libc::SYS_fsync, &sync);
+        start(libc::SYS_pwrite64, &write);
+        // Nothing shows when the mount has read a request. The renames also make several round trips before it matters.
+        thread::sleep(STALL);
+        start(libc::SYS_renameat2, &publish);
+        start(libc::SYS_renameat2, &move_plain);
+        let bystander = scope.spawn(|| {
+            for (from, to) in [("here/own", "there/own"), ("there/own", "here/own")].repeat(5) {
+                rename(from, to).unwrap();
+            }
+        });
+        let outcome = wait_until("unrelated renames to end", || Ok(bystander.is_finished()));
+        let was_published = cluster.mount_points()[1].join("to/buffered").exists();
+        stopped.iter().for_each(|&server| cluster.resume(server));
+        (outcome, was_published)
+    });
+    outcome.unwrap();
+    assert!(!was_published, "a file was renamed before its buffered writes were saved");
+    for name in ["to/buffered", "to/plain"] {
+        assert_eq!(fs::read(cluster.mount_points()[1].join(name)).unwrap(), b"stuck");
+    }
 }
