@@ -1,6 +1,6 @@
 # C12. A flock outlived the last close
 
-Status: fixed
+Status: partly fixed. It remains on a mount that has been detached or covered
 
 ## How it showed
 
@@ -17,12 +17,15 @@ may keep the file open, and `munmap` sends no FLUSH. The leader refuses a try th
 
 Before it answers, the mount must have seen every RELEASE that the kernel has queued. It opens and closes its own root directory, whose RELEASEDIR goes through the same background queue in order. It then
 probes until each of its reader threads has come back for another request (`fuse/src/backlog.rs`). A mount that has been detached or covered cannot reach its root, and answers by what it has read so far.
+There a try can still be refused just after the last close. No lock is ever granted twice. To keep a descriptor of the root would make every `umount` fail as busy, and to wait until the lock goes would make a try block while a copy of the descriptor is open.
+A notification that the kernel answers, such as `FUSE_NOTIFY_RETRIEVE`, needs no path, but would overtake releases that wait for a free background request. That has not been tried.
 
 A first fix withdrew the mark after half a second, which missed `munmap` and slow nodes. That timer is gone. The mark could go too, but then every try against a dead node's lock would wait for its lease.
 
 ## Test
 
 In `crates/cli/tests/cluster`, `locks::a_flock_is_free_on_another_node_once_its_last_close_has_returned_and_not_before` and the two tests after it. In `meta/src/namespace/locks.rs`, the two tests of `try_closing_lock`.
+`known_bug_c12_…` in `mounted/stalls.rs` shows what is left.
 
 ## Cost
 

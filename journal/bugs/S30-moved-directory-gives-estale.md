@@ -1,6 +1,6 @@
 # S30. A directory that another node had moved gave `ESTALE`
 
-Status: fixed
+Status: partly fixed. It remains for simultaneous calls of one user on a mount that cannot see its callers
 
 ## How it showed
 
@@ -23,5 +23,11 @@ kernel has moved it (`fuse/src/moves.rs`). A rename that may have used its retry
 
 ## Cost
 
-One more walk after such a lookup. A mount that cannot see its callers remembers one directory for each user, so two of a user's calls that meet moved directories at once can still fail there.
+One more walk after such a lookup.
+
+## What is left
+
+A mount that cannot see its callers remembers one directory for each user, and the user's next request for attributes uses that up. So of two calls that a user makes at once, one can still fail there.
+`known_bug_s30_…` in `fuse/src/moves.rs` shows the forgetting; the race itself has not been staged. The mount could make all of that user's requests wait for every such walk. But it cannot tell which of them hold the lock that the walk needs,
+so they would stall everybody's renames until it timed out. That has not been built.
 Such a call has changed nothing, and gives `ESTALE` and no wrong answer. It can be repeated.

@@ -1,6 +1,6 @@
 # S8. A user's own stuck calls blocked the node's other users
 
-Status: fixed
+Status: partly fixed. Stuck mapped pages still delay last closes
 
 ## How it showed
 
@@ -17,12 +17,13 @@ And her rename between directories waited 5 s for its file's size, while the ker
 - Asynchronous calls no longer use background requests: see [D2](D2-async-append-scrambled.md).
 - A rename's lookup waits 250 ms for a size. If that runs out, that user's renames do not wait at all for 5 s (`fuse/src/patience.rs`).
 
-With `--shared-maps`, stuck writes of mapped pages can still take the background requests, which delays other users' last closes. Stuck buffered writes are
+With `--shared-maps`, stuck writes of mapped pages can still take the background requests, which delays other users' last closes, and so the release of their `flock`s.
+The kernel has one limit for both kinds of request. Raising it has not been tried: the mount may not refuse mapped pages, so that limit is all that bounds the memory that they take there. Stuck buffered writes are
 [S20](S20-directory-rename-waits-for-others.md) and [S21](S21-stuck-buffer-holds-the-rename-lock.md).
 
 ## Test
 
-`cli/tests/cluster/mounted/stalls.rs` has the full directory and the rename. D2's test fails if background requests return.
+`cli/tests/cluster/mounted/stalls.rs` has the full directory and the rename. D2's test fails if background requests return. `known_bug_s8_…` shows what is left.
 
 ## Cost
 

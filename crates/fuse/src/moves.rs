@@ -189,3 +189,22 @@ impl Volume {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::aliases::hidden_attributes;
+
+    /// The mount walks only to what it remembers. The second attempt of the other call then fails as its first did.
+    #[test]
+    #[should_panic(expected = "S30: a moved directory was forgotten")]
+    fn known_bug_s30_two_unseen_calls_of_one_user_are_each_led_to_their_moved_directory() {
+        let (sightings, unseen) =
+            (Sightings::default(), Caller { thread: None, uid: 1000, gid: 1000, previous: None });
+        for id in [FileId(7), FileId(8)] {
+            sightings.note(&unseen, Attributes { id, ..hidden_attributes() });
+        }
+        let is_remembered = sightings.0.lock().values().any(|it| it.directory.id == FileId(7));
+        assert!(is_remembered, "S30: a moved directory was forgotten");
+    }
+}

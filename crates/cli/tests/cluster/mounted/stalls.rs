@@ -1,8 +1,8 @@
 //! Callers that are signalled, and mounts that are paused or short of room, while the cluster is stuck.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::io::{BufRead, BufReader, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -367,4 +367,96 @@ fn the_rename_of_a_file_whose_write_or_fsync_is_stuck_holds_up_no_other_rename()
     for name in ["to/buffered", "to/plain"] {
         assert_eq!(fs::read(cluster.mount_points()[1].join(name)).unwrap(), b"stuck");
     }
+}
+
+/// Sets how many background requests the kernel gives the first mount at once. That takes root.
+fn limit_background(cluster: &Cluster, device: u64, most: u32) {
+    let control = cluster.dir().join("fusectl");
+    fs::create_dir_all(&control).unwrap();
+    let script = format!(
+        r#"unshare --mount sh -ec 'mount -t fusectl none "$0"; echo {most} > "$0/{}/max_background"' "$1""#,
+        rustix::fs::minor(device)
+    );
+    succeed(&mut shell(&script, &[&control]));
+}
+
+/// A Perl program that says when it has done each step, and waits for a line before the next.
+struct Steps(Child);
+
+impl Steps {
+    fn start(script: &str, paths: &[&Path]) -> Self {
+        let script = format!(r#"sub step {{ syswrite(STDOUT, "\n"); <STDIN> }} {script}"#);
+        let mut perl = Command::new("perl");
+        perl.args(["-e", &script]).args(paths).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut steps = Self(perl.spawn().unwrap());
+        steps.await_step();
+        steps
+    }
+
+    fn await_step(&mut self) {
+        self.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    }
+
+    fn take_step(&mut self) {
+        writeln!(self.0.stdin.as_mut().unwrap()).unwrap();
+        self.await_step();
+    }
+
+    fn finish(mut self) {
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+const LOCK_THEN_CLOSE: &str =
+    r#"open(LOCK, "+<", $ARGV[0]) && flock(LOCK, 2) or die; step; close(LOCK); step"#;
+
+/// The kernel is made to keep the `RELEASE`, which otherwise loses this race only now and then.
+#[test]
+#[should_panic(expected = "C12: a flock outlived its last close")]
+fn known_bug_c12_as_root_a_flock_on_a_detached_mount_is_free_once_its_last_close_has_returned() {
+    let cluster = launch(&["--no-block-device"]);
+    let ([here, there], top) = (on_both(&cluster, "file"), &cluster.mount_points()[0]);
+    let (other, device) = (open(&there), fs::metadata(top).unwrap().dev());
+    let mut holder = Steps::start(LOCK_THEN_CLOSE, &[&here]);
+    // This keeps the mount running, as any other open file would.
+    let _kept = open(&top.join("kept"));
+    fuse::unmount(top).unwrap();
+    limit_background(&cluster, device, 0);
+    holder.take_step();
+    let is_free = other.try_lock().is_ok();
+    limit_background(&cluster, device, 64);
+    holder.finish();
+    assert!(is_free, "C12: a flock outlived its last close");
+}
+
+/// The kernel's limit is lowered to one request, so that one page does what 64 scattered ones do.
+#[test]
+#[should_panic(expected = "S8: a last close waited for another file's mapped pages")]
+fn known_bug_s8_as_root_stuck_mapped_pages_do_not_keep_another_files_flock() {
+    let (cluster, stopped) = launch_six(&["--no-block-device", "--shared-maps"]);
+    let ([here, there], [mapped, _]) = (on_both(&cluster, "lock"), on_both(&cluster, "mapped"));
+    let (other, device) = (open(&there), fs::metadata(&cluster.mount_points()[0]).unwrap().dev());
+    let script = format!(
+        r#"open(FILE, "+>", $ARGV[0]) && truncate(FILE, 4096) or die;
+        ($page = syscall({}, 0, 4096, 3, 1, fileno(FILE), 0)) != -1 or die; step;
+        syscall({}, $page, 1, 0) == 1 && syscall({}, fileno(FILE), 0, 0, 2) == 0 or die; step"#,
+        libc::SYS_mmap,
+        libc::SYS_getrandom,
+        libc::SYS_sync_file_range,
+    );
+    let (mut mapper, mut holder) =
+        (Steps::start(&script, &[&mapped]), Steps::start(LOCK_THEN_CLOSE, &[&here]));
+    limit_background(&cluster, device, 1);
+    stopped.iter().for_each(|&server| cluster.pause(server).unwrap());
+    mapper.take_step();
+    holder.take_step();
+    let was_free = thread::scope(|scope| {
+        let waiter = scope.spawn(|| other.lock().unwrap());
+        thread::sleep(STALL);
+        let was_free = waiter.is_finished();
+        stopped.iter().for_each(|&server| cluster.resume(server));
+        was_free
+    });
+    [mapper, holder].into_iter().for_each(Steps::finish);
+    assert!(was_free, "S8: a last close waited for another file's mapped pages");
 }
