@@ -1,7 +1,10 @@
 //! The staged fragments of writes that have failed do not pile up while their group is degraded.
 
+use std::pin::pin;
+
 use client::Error;
 use client::namespace::OpenOptions;
+use futures::future::select;
 use tokio::time::sleep;
 
 use crate::site::{scenario, seconds};
@@ -20,16 +23,23 @@ fn writes_that_met_full_disks_do_not_keep_their_user_at_the_limit_while_a_member
         sleep(seconds(30)).await;
         site.power_off("s6");
         let full = ["s4", "s5"].map(|name| site.world.node(name));
-        let fill = || full.iter().for_each(|node| node.set_capacity(node.used()));
-        // A full node frees some room of its own, as when it loses its vote. That is taken too.
-        for _ in 0..30 {
-            fill();
-            sleep(seconds(1)).await;
-        }
-        for _ in 0..=PILE_LIMIT {
-            fill();
-            assert!(matches!(file.write(0, &[2; 5000]).await, Err(Error::Full)));
-        }
+        // Three quarters of the reserve stay free, which no fragment may have. With nothing free a store can stop (E4),
+        // and then finds room for a fragment as it opens again.
+        let left = |used: u64| site.vault.reserve_bytes.min(used / 8) / 4 * 3;
+        // A full node frees some room of its own, as when it loses its vote or rewrites its log. That is taken at once.
+        let keep_full = async {
+            loop {
+                full.iter().for_each(|node| node.set_capacity(node.used() + left(node.used())));
+                sleep(seconds(1) / 1000).await;
+            }
+        };
+        let keep_writing = async {
+            sleep(seconds(30)).await;
+            for _ in 0..=PILE_LIMIT {
+                assert!(matches!(file.write(0, &[2; 5000]).await, Err(Error::Full)));
+            }
+        };
+        select(pin!(keep_full), pin!(keep_writing)).await;
         full.iter().for_each(|node| node.set_capacity(1 << 30));
         sleep(seconds(120)).await;
         file.write(0, &[3; 5000]).await.unwrap();
