@@ -1,6 +1,6 @@
 # A20. A restart reads more, the more that a server holds
 
-Status: open
+Status: partly fixed
 
 ## How it showed
 
@@ -12,17 +12,20 @@ with 10 TiB would read some 80 GiB, and is replaced if that outlasts the grace. 
 
 ## Cause
 
-It is the cost of E3. Opening has redb verify the index, which walks the tree three times, and the cache holds only 16 MiB. A trace of a smaller server's start
+It is the cost of E3. Opening had redb verify and repair the index, which walks the tree three times, and the cache holds only 16 MiB. A trace of a smaller server's start
 showed 170 MiB read from an `index` of 57 MiB, all 36 MiB of `rows`, and under 1 MiB of everything else.
 
 ## Fix
 
-None has been built. Without the check, an index that a backup copied in parts gives a wrong tree, which is worse. A page does not say which commit it belongs to, so
-it cannot be checked when it is first used, and redb's writable open has no way to check the sums without also counting the pages. One pass would still grow with the data.
+Only the first walk checks the sums. The others find the free pages, and each commit has a list of those, which the first walk checks too. So redb's repair is now abandoned
+once the sums have passed, and the index is then opened plainly (`verify` in `vault/src/index.rs`). E3's tests are unchanged.
+
+That one pass remains, and still grows with the data. Without it, an index that a backup copied in parts gives a wrong tree, which is worse. A page does not say which commit it belongs to,
+and redb does not compare it with its parent's sum when it is first used. No attempt was made to change that.
 
 ## Test
 
-`known_bug_a20_…` in `cli/tests/faults/mounted/endurance.rs`, with the same scene and limit as before. It is marked `#[ignore]`, because it takes minutes and needs a release build.
+`opening_checks_the_index_in_one_pass` in `vault/tests/vault/opening.rs`, and the million-record test as it was. `known_bug_a20_…`, beside the first, shows what is left.
 
 ## Cost
 

@@ -24,4 +24,4 @@ A fragment that the copy lacks reads as zeros, fails its own checksums, and is h
 
 ## Cost
 
-Each opening reads the whole index, two or three times ([A20](A20-restart-reads-the-index.md)). The format of `rows` has changed. A server whose copy has a gap in its log refuses it, and must be given an empty directory.
+Each opening reads the whole index ([A20](A20-restart-reads-the-index.md)). The format of `rows` has changed. A server whose copy has a gap in its log refuses it, and must be given an empty directory.

@@ -71,6 +71,7 @@ pub(crate) struct Drive {
     pub(crate) failing: f64,
     /// The error with which opening any file fails.
     pub(crate) open_error: Option<i32>,
+    pub(crate) bytes_read: u64,
 }
 
 impl Drive {
@@ -85,6 +86,7 @@ impl Drive {
             foreign_bytes: 0,
             failing: 0.0,
             open_error: None,
+            bytes_read: 0,
         }
     }
 
@@ -134,7 +136,9 @@ impl Drive {
         if !file.is_readable(offset..offset.saturating_add(buffer.len() as u64).min(file.length())) {
             return Err(io::Error::from_raw_os_error(EIO));
         }
-        Ok(file.read(offset, buffer))
+        let length = file.read(offset, buffer);
+        self.bytes_read += length as u64;
+        Ok(length)
     }
 
     /// A write that fails may have been made in part.

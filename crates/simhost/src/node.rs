@@ -243,6 +243,11 @@ impl Node {
         self.drive().used()
     }
 
+    /// How much has been read from its disk so far.
+    pub fn bytes_read(&self) -> u64 {
+        self.drive().bytes_read
+    }
+
     /// The path of every file on its disk, and the space that it takes.
     pub fn files(&self) -> Vec<(String, u64)> {
         self.drive().files()

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use host::Access;
-use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, DatabaseError, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Boundary, Identity};
@@ -65,7 +65,7 @@ impl Index {
     ) -> Result<Snapshot> {
         directory.remove(DRAFT)?;
         let pages = Pages::new(directory.clone(), directory.file(DRAFT, Access::Cached)?, identity);
-        Self::over(pages, directory, cache_bytes, false)?.commit(Summary::default(), |_, _| Ok(()))
+        Self::over(pages, directory, cache_bytes)?.commit(Summary::default(), |_, _| Ok(()))
     }
 
     pub(crate) fn open(directory: &Arc<Directory>, identity: Identity, cache_bytes: u64) -> Result<Snapshot> {
@@ -80,18 +80,17 @@ impl Index {
             file.sync().map_err(Error::failed_sync)?;
             let pages = Pages::new(directory.clone(), file, identity);
             pages.check_length()?;
-            let index = Self::over(pages, directory, cache_bytes, true)?;
+            verify(&pages)?;
+            let index = Self::over(pages, directory, cache_bytes)?;
             index.pages.mirror()?;
             index.snapshot()
         };
         open().map_err(|error| directory.blame_index(error))
     }
 
-    fn over(pages: Pages, directory: &Arc<Directory>, cache_bytes: u64, verify: bool) -> Result<Arc<Self>> {
-        let database = Database::builder()
-            .set_cache_size(cache_bytes as usize)
-            .set_check_integrity_on_open(verify)
-            .create_with_backend(pages.clone());
+    fn over(pages: Pages, directory: &Arc<Directory>, cache_bytes: u64) -> Result<Arc<Self>> {
+        let database =
+            Database::builder().set_cache_size(cache_bytes as usize).create_with_backend(pages.clone());
         Ok(Arc::new(Self { database: database.map_err(translate)?, pages, directory: directory.clone() }))
     }
 
@@ -125,6 +124,28 @@ impl Index {
         write().map_err(translate)?;
         self.pages.mirror()?;
         self.snapshot()
+    }
+}
+
+/// Checks every page of the last commit against the checksum that its parent has for it, in one pass.
+///
+/// redb does that only as the first step of a repair. The other steps read the tree twice more to find the free pages. The
+/// commit has a list of those, which has then been checked too, so the repair is abandoned.
+fn verify(pages: &Pages) -> Result<()> {
+    /// The progress that redb reports once the checksums have passed. If they fail, it reports less or gives an error.
+    const VERIFIED: f64 = 0.6;
+    let repair = Database::builder()
+        .set_cache_size(0)
+        .set_check_integrity_on_open(true)
+        .set_repair_callback(|repair| {
+            if repair.progress() >= VERIFIED {
+                repair.abort();
+            }
+        })
+        .create_with_backend(pages.clone());
+    match repair {
+        Ok(_) | Err(DatabaseError::RepairAborted) => Ok(()),
+        Err(error) => Err(translate(error)),
     }
 }
 
@@ -260,6 +281,6 @@ impl Snapshot {
 
     /// The same rows, read past redb's cache. This must be the latest snapshot, and outlive the result.
     pub(crate) fn uncached(&self) -> Result<Self> {
-        Index::over(self.index.pages.read_only(), &self.index.directory, 0, false)?.snapshot()
+        Index::over(self.index.pages.read_only(), &self.index.directory, 0)?.snapshot()
     }
 }

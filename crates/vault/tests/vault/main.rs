@@ -8,6 +8,7 @@ mod damage;
 mod last_batch;
 mod machine;
 mod model;
+mod opening;
 mod real_disk;
 mod runway;
 mod space;

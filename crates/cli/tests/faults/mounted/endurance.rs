@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -106,13 +106,10 @@ fn memory_stays_bounded_while_a_peer_is_stuck_and_a_restart_reads_little() -> Re
     trial.conclude()?;
     memory_stayed_in_bounds(&trial)?;
 
-    let (read, held) = restart(&trial, others[0])?;
-    ensure!(read < held / 4, "a restart read {read} of {held} bytes");
-    Ok(())
+    a_restart_reads_little(&trial, others[0])
 }
 
-/// Returns how much the server read until it had caught up, and how much it holds.
-fn restart(trial: &Trial, node: Node) -> Result<(u64, u64)> {
+fn a_restart_reads_little(trial: &Trial, node: Node) -> Result<()> {
     let start = Instant::now();
     trial.cluster.restart(node)?;
     await_status(trial, "the restarted server to catch up", |status| {
@@ -121,7 +118,8 @@ fn restart(trial: &Trial, node: Node) -> Result<(u64, u64)> {
     let [by_calls, from_disk] = bytes_read(trial, node)?;
     let (read, held) = (by_calls + from_disk, disk_use(&trial.cluster.home(node)));
     println!("caught up in {:.1?}, having read {} of its {} MiB", start.elapsed(), read / MIB, held / MIB);
-    Ok((read, held))
+    ensure!(read < held / 4, "a restart read {read} of {held} bytes");
+    Ok(())
 }
 
 /// Records of 64 bytes, too far apart to be worth compacting. They go unrecorded, being too many to judge.
@@ -131,11 +129,13 @@ fn scatter(path: &Path, records: u64) -> io::Result<()> {
 }
 
 /// Each server has as many records as 128 GiB of checkpoints would give it: three in four of those written.
-fn a_million_records() -> Result<(Trial, Vec<PathBuf>)> {
+#[test]
+#[ignore = "takes minutes, 8 GB of disk, and --release: a debug build of redb reads all of the index as it opens"]
+fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Result<()> {
     const FILES: u64 = 64;
     let three_copies =
         Plan { servers: 4, code: None, store_flags: vec!["--scrub-rest=5s".into()], ..plan(&[]) };
-    let trial = Trial::idle(binary(), three_copies, PLAIN)?;
+    let mut trial = Trial::idle(binary(), three_copies, PLAIN)?;
     let mount = trial.cluster.home(Node::Mount(0));
     let paths: Vec<_> = (0..FILES).map(|file| mount.join(format!("scattered-{file}"))).collect();
     thread::scope(|scope| {
@@ -143,24 +143,8 @@ fn a_million_records() -> Result<(Trial, Vec<PathBuf>)> {
             paths.iter().map(|path| scope.spawn(|| scatter(path, (1 << 20) * 4 / 3 / FILES))).collect();
         writers.into_iter().try_for_each(|writer| writer.join().expect("a writer panicked"))
     })?;
-    Ok((trial, paths))
-}
-
-#[test]
-#[ignore = "takes minutes, 8 GB of disk, and --release: a debug build of redb reads all of the index as it opens"]
-#[should_panic(expected = "A20: a restart read")]
-fn known_bug_a20_a_restart_reads_little_of_a_million_records() {
-    let (trial, _) = a_million_records().unwrap();
-    let (read, held) = restart(&trial, Node::Store(0)).unwrap();
-    assert!(read < held / 4, "A20: a restart read {read} of {held} bytes");
-}
-
-#[test]
-#[ignore = "takes minutes, 8 GB of disk, and --release"]
-fn memory_stays_bounded_while_a_million_records_are_written_and_deleted() -> Result<()> {
-    let (mut trial, paths) = a_million_records()?;
     memory_stayed_in_bounds(&trial)?;
-    restart(&trial, Node::Store(0))?;
+    a_restart_reads_little(&trial, Node::Store(0))?;
 
     let full = stored(&trial);
     paths.iter().try_for_each(fs::remove_file)?;
