@@ -35,7 +35,9 @@ We did not use read leases, which refuse the write. A fault cannot do without on
 | Evicting a dirty page writes it back, and that write would wait for the eviction. | Servers do not tell a mount of its own writes. It evicts for those by itself, which also covers buffered ones and other lanes. |
 | Dirty pages would be written back behind the mount's own truncate. | With `--shared-maps` it leaves those cuts to the kernel. |
 | A program that is run from a mount which is cut off loses its pages, and would die of `SIGBUS` at the deadline. | A page that was evicted for that reason is waited for without limit. |
-| An eviction makes the kernel drop the short read that tells it of a truncate. Our first build so gave zeros in 8 of 224 first splices beside a truncate, where there had been none. | A splice takes no watch unless the file is mapped (0 of 511). For an unseen caller the gate ends all evictions first, and none comes for 0.3 s after such a read (0 of 2,488). |
+| An eviction makes the kernel drop the short read that tells it of a truncate. Our first build so gave zeros in 8 of 224 first splices beside a truncate, where there had been none. | A splice takes no watch unless the file is mapped (0 of 511). Before it answers a short read under a watch, the mount lowers the kernel's size by a `stat` of its own, or reads again if the file has grown. A pause of 0.3 s in its place had left unseen callers with zeros in 4 splices of 699. |
+| An eviction makes the kernel drop the reply to a `stat`. Beside another node's overwrites, 148 touches of 225 below the size that `fstat` had just given got `SIGBUS`, and 6 checks of 134 went by the old mode. | When the size, mode or owners of a mapped file have changed, the mount first has the kernel take them by a `stat` of its own, and holds evictions back for up to 0.8 s meanwhile. |
+| An open waits in the kernel, unkillably, for the pages that are being read, and some reads now have no deadline. | The open waits for those in the mount, until the deadline. |
 
 ## What is left
 
@@ -43,6 +45,8 @@ We did not use read leases, which refuse the write. A fault cannot do without on
   and `fuse_abort_conn` evicts none. So either the writer waits for that mount without limit, or its mappings go stale. We wait 2.2 s.
 - **A mapping beyond the kept size.** `filemap_fault` returns `SIGBUS` there before it asks for anything. `fsnotify_mmap_perm` sends only pre-content events, which FUSE does not allow, so the mount cannot even know of that mapping.
 - **A dirty page on a mount that is cut off.** `invalidate_inode_pages2_range` waits for its write-back, and the pages behind it stay.
+- **A mount that is detached or covered** cannot make a `stat` of its own, so there an eviction can still leave the kernel with an old size or mode.
+- **An eviction that takes more than half a second**, as one of many gigabytes may, can end after the write has stopped waiting.
 - **Mounts with no gate.** `fanotify_init` gives permission events only with `CAP_SYS_ADMIN` in the first user namespace.
 - **A killed mount.** `fanotify_release` allows what is held, and the kernel then answers from its kept size.
 - **Some copies.** The event does not say which call it is, nor which size the kernel went by. So an unseen caller's copy is not refused, nor one that takes over 2 s to reach the gate while another call raises the size.
@@ -109,6 +113,8 @@ Medians in ms, one run each (6 servers in memory, load average about 400, a rele
 
 Watches add two requests to the wire format. A mount that has pages sends about three renewals a second to each server that they came from. Page faults no longer get the client's read-ahead.
 A mount that is paused, killed or cut off holds up the first write to its mapped bytes for 2.2 s. Programs that are run from a mount stand still while it is cut off, and read their pages again when a server restarts.
+One whose file has been deleted gets `SIGBUS` if its mount loses its lease, because the file is then gone; before, it ran on for as long as it needed no new page.
+A fault whose read takes more than 0.1 s is made again for as long as another node keeps overwriting those pages. The first `stat` after a mapped file has changed takes about three times as long.
 
 If the kernel has dropped a page by itself and asks for it again in the instant of its eviction, the evicting thread waits for that read and cannot be killed. A mount that is killed just then would linger until `umount -f`.
 We aimed 40 kills at that, and none hit it.

@@ -34,6 +34,7 @@ impl Volume {
             self.settle_size(caller, &file, attributes.size).await?;
         } else {
             self.outlast_resizes(caller, node, &mut attributes).await?;
+            self.settle_attributes(caller, node, &attributes).await;
         }
         Ok(attributes)
     }

@@ -130,7 +130,7 @@ impl Volume {
                 loan => break loan?,
             }
         };
-        Ok(Loaned { parts: vec![fault.read(&file, &self.kept_sizes).await?], _loan: loan })
+        Ok(Loaned { parts: vec![fault.read(self, &file).await?], _loan: loan })
     }
 
     /// Waits for room, until the deadline.

@@ -184,8 +184,33 @@ impl Lead {
         finish(apart(move || self.pinned(refresh))?)
     }
 
+    /// Calls `stat`, and returns whether the kernel then keeps the size, the mode and the owners that it gave.
+    pub(crate) fn takes_stat(self) -> io::Result<bool> {
+        let look = |path: &Path, flags| {
+            let found = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS)?;
+            io::Result::Ok((found.stx_size, found.stx_mode, found.stx_uid, found.stx_gid))
+        };
+        let compare =
+            move |path: &Path| Ok(look(path, AtFlags::empty())? == look(path, AtFlags::STATX_DONT_SYNC)?);
+        run_apart(move || self.pinned(compare))
+    }
+
+    /// Starts a `stat`, and returns the kernel's size once that has ended or the size has changed. A `stat` that changes it
+    /// goes on to wait for the pages that are being read.
+    pub(crate) fn size_after_stat(self) -> io::Result<u64> {
+        let watch = |path: &Path| {
+            let (before, own_path, since) = (Kept::at(path)?.size, path.to_owned(), Instant::now());
+            let stat = std::thread::Builder::new().spawn(move || own_path.metadata())?;
+            while !stat.is_finished() && Kept::at(path)?.size == before && since.elapsed() < JOB_TIMEOUT {
+                std::thread::sleep(GLANCE);
+            }
+            Ok(Kept::at(path)?.size)
+        };
+        run_apart(move || self.pinned(watch))
+    }
+
     /// Lends a path to the file. The caller could swap it for a device, which root must not open.
-    fn pinned(self, act: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+    fn pinned<T>(self, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         let pin = self.way.pin()?;
         let path = path_of(&pin);
         let kept = Kept::at(&path)?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
 use client::{Handle, PerUser};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use protocol::guest::Right;
 use tokio::sync::OwnedSemaphorePermit;
@@ -156,6 +157,7 @@ impl OpenFiles {
 
 impl Volume {
     pub(crate) async fn open(&self, caller: &Caller, node: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
+        self.client.servers().in_time(self.mappings.outlast_withdrawals(node).map(Ok)).await?;
         let slot = self.files.reserve(caller.uid)?;
         let place = self.lanes.enter(node, caller.uid, caller.thread, self.wants_own_lane(flags))?;
         let may_change = flags.acc_mode() != OpenAccMode::O_RDONLY || has(flags, libc::O_TRUNC);

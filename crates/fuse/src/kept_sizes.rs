@@ -52,6 +52,10 @@ impl KeptSizes {
         self.0.lock().get(&node).map(|followed| followed.likely)
     }
 
+    pub(crate) fn may_exceed(&self, node: INodeNo, size: u64) -> bool {
+        self.0.lock().get(&node).is_none_or(|followed| size < *followed.possible.end())
+    }
+
     /// For a truncate, whose size the kernel always takes.
     pub(crate) fn note_set(&self, node: INodeNo, size: u64) {
         self.change(node, |followed| followed.set(size));
@@ -85,6 +89,7 @@ impl Volume {
     pub(crate) fn note_measured_size(&self, node: INodeNo, attributes: &Attributes, came: Instant) {
         let &Attributes { kind: Kind::File, size, .. } = attributes else { return };
         self.announcements.note_measured(node, size, came);
+        self.mappings.note_attributes(node, attributes, self.kept_sizes.likely(node));
         self.note_rise(node, size);
         self.gate.rises.note_fall(node, size);
         let mut nodes = self.kept_sizes.0.lock();

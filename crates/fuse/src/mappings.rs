@@ -6,6 +6,9 @@
 //! An eviction waits for each page's lock, which the kernel holds while it asks for that page. It could then keep later
 //! pages for as long as the cluster is away. So only pages that have been served are evicted. A read that is under way
 //! gets a moment to end, and is otherwise made again.
+//!
+//! An eviction also makes the kernel drop every mode and size that is on its way to that node, and go by the old ones. So
+//! when those have changed, the mount first has the kernel take them by a `stat` of its own.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use client::namespace::Attributes;
 use client::{Cache, Cause, Watch, Watcher};
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
@@ -22,19 +26,22 @@ use layout::MAX_FILE_SIZE;
 use parking_lot::Mutex;
 use protocol::FileId;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::files::OpenFile;
-use crate::kept_sizes::KeptSizes;
+use crate::isolation::{self, JOB_TIMEOUT};
 use crate::lanes::file_of;
+use crate::trails::{Caller, Thread};
 use crate::volume::{Result, Volume};
 
 /// How long an eviction waits for a read. If it did not, a busy writer could keep a page from ever being served.
 const PATIENCE: Duration = Duration::from_millis(100);
 
-/// How long an eviction waits after a short read that lowers the kernel's size. If the reader has not yet taken that answer,
-/// an eviction makes the kernel keep the old size, up to which a splice would then give zeros.
-const LOWERING_TIME: Duration = Duration::from_millis(300);
+/// How long an eviction waits for the mount's own `stat`, unless a session has lapsed. A session has time for both waits.
+const STAT_TIME: Duration = Duration::from_millis(800);
+
+/// How often the mount makes a `stat` of its own for one request.
+const TRIES: usize = 8;
 
 /// With more runs of served pages than this, a node remembers only the first page and the last.
 const RUNS_MAX: usize = 4096;
@@ -61,8 +68,13 @@ struct Pages {
     truncates: Arc<Mutex<Vec<FileId>>>,
     state: Mutex<State>,
     read_ended: Notify,
+    lapsed: Notify,
     /// Held through an eviction, so that another does not take its pages for gone.
     turn: tokio::sync::Mutex<()>,
+    /// Held by [`Volume::settle_attributes`], so that an eviction waits for only one.
+    settling: tokio::sync::Mutex<()>,
+    /// Held by [`Volume::size_after_stat`]. A second `stat` could raise the size over the zeros of the first read.
+    lowering: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -74,8 +86,12 @@ struct State {
     /// The reads that are under way, by the date of their present try.
     reads: BTreeMap<u64, Read>,
     date: u64,
-    /// When a short read last told the kernel of a truncate.
-    lowered: Option<Instant>,
+    /// The mode and the owners that the kernel was last sent.
+    rights: Option<(u32, u32, u32)>,
+    /// Counts the replies in which those or the size had changed.
+    changes: u64,
+    /// How many of them the kernel has surely taken.
+    changes_taken: u64,
 }
 
 struct Read {
@@ -103,9 +119,19 @@ impl Mappings {
     pub(crate) fn begin_fault(&self, kernel: Option<&Notifier>, node: INodeNo, range: Range<u64>) -> Fault {
         let mut nodes = self.nodes.lock();
         let mapped = nodes.entry((file_of(node), node)).or_insert_with(|| {
-            let (state, read_ended, turn) = Default::default();
+            let (state, read_ended, lapsed, turn, settling, lowering) = Default::default();
             let (kernel, truncates) = (kernel.cloned(), self.truncates.clone());
-            let pages = Arc::new(Pages { node, kernel, truncates, state, read_ended, turn });
+            let pages = Arc::new(Pages {
+                node,
+                kernel,
+                truncates,
+                state,
+                read_ended,
+                lapsed,
+                turn,
+                settling,
+                lowering,
+            });
             Mapped { watch: Arc::new(self.watcher.watch(file_of(node), pages.clone())), pages }
         });
         let mut state = mapped.pages.state.lock();
@@ -124,7 +150,35 @@ impl Mappings {
 
     /// Leaves nothing for the notices of earlier changes to evict.
     pub(crate) fn evict_all(&self, node: INodeNo) -> Option<BoxFuture<'static, ()>> {
-        Some(self.nodes.lock().get(&(file_of(node), node))?.pages.clone().evict(0..u64::MAX, Cause::Write))
+        Some(self.pages(node)?.evict(0..u64::MAX, Cause::Write))
+    }
+
+    /// For a reply with attributes. `kept` is the size that the kernel was last sent.
+    pub(crate) fn note_attributes(&self, node: INodeNo, attributes: &Attributes, kept: Option<u64>) {
+        let Some(pages) = self.pages(node) else { return };
+        let (rights, mut state) =
+            ((attributes.mode.into(), attributes.uid, attributes.gid), pages.state.lock());
+        if state.rights.replace(rights).is_some_and(|old| old != rights) || kept != Some(attributes.size) {
+            state.changes += 1;
+        }
+    }
+
+    /// Waits for the reads that have no deadline. An open would otherwise wait for their pages in the kernel, where it
+    /// could not be killed.
+    pub(crate) async fn outlast_withdrawals(&self, node: INodeNo) {
+        let Some(pages) = self.pages(node) else { return };
+        let has_any = |state: &State| state.reads.values().any(|read| state.withdrawn.overlaps(&read.range));
+        loop {
+            let ended = pin!(pages.read_ended.notified());
+            if !has_any(&pages.state.lock()) {
+                return;
+            }
+            ended.await;
+        }
+    }
+
+    fn pages(&self, node: INodeNo) -> Option<Arc<Pages>> {
+        Some(self.nodes.lock().get(&(file_of(node), node))?.pages.clone())
     }
 
     /// The next open empties the page cache, so a node needs its watch only until its last close.
@@ -145,6 +199,47 @@ impl Volume {
             Truncate(&self.mappings, file)
         })
     }
+
+    /// Has the kernel take attributes that are no older than these, since an eviction may make it drop the reply. A mapping
+    /// would then give `SIGBUS` below the size that a `stat` has just reported.
+    pub(crate) async fn settle_attributes(&self, caller: &Caller, node: INodeNo, attributes: &Attributes) {
+        let Some(pages) = self.mappings.pages(node) else { return };
+        self.mappings.note_attributes(node, attributes, self.kept_sizes.likely(node));
+        let due = pages.state.lock().changes;
+        let is_settled = || pages.state.lock().changes_taken >= due;
+        if is_settled() || caller.thread.is_some_and(Thread::is_ours) {
+            return;
+        }
+        let settle = async {
+            let _settling = pages.settling.lock().await;
+            for _ in (0..TRIES).take_while(|_| !is_settled()) {
+                let lead = self.lead_by_node(caller.uid, node).await.ok()??;
+                let lapsed = pages.lapsed.notified();
+                let (turn, changes) = (pages.turn.lock().await, pages.state.lock().changes);
+                let mut stat = pin!(isolation::run(caller.uid, JOB_TIMEOUT, move || lead.takes_stat()));
+                let is_taken = tokio::select! {
+                    is_taken = &mut stat => is_taken,
+                    () = timeout(STAT_TIME, lapsed).map(|_| drop(turn)) => stat.await,
+                };
+                if is_taken?.ok()? {
+                    pages.state.lock().changes_taken = changes;
+                }
+            }
+            Some(())
+        };
+        let _ = timeout(JOB_TIMEOUT, settle).await;
+    }
+
+    /// The kernel lowers its size at a short read, but not if an eviction has come between. A splice would then give zeros up
+    /// to the old size. So the mount lowers it first. None if it has no way to the node.
+    async fn size_after_stat(&self, user: u32, pages: &Pages, end: u64) -> Option<u64> {
+        let _lowering = pages.lowering.lock().await;
+        let lead = self.lead_by_node(user, pages.node).await.ok()??;
+        if lead.kept.size <= end {
+            return Some(lead.kept.size);
+        }
+        isolation::run(user, 2 * JOB_TIMEOUT, move || lead.size_after_stat()).await?.ok()
+    }
 }
 
 impl Drop for Truncate<'_> {
@@ -161,21 +256,24 @@ impl Fault {
     }
 
     /// The bytes must be given to the kernel at once.
-    pub(crate) async fn read(mut self, file: &OpenFile, kept_sizes: &KeptSizes) -> Result<Bytes> {
+    pub(crate) async fn read(mut self, volume: &Volume, file: &OpenFile) -> Result<Bytes> {
         let (Mapped { watch, pages }, range) = (self.mapped.clone(), self.range.clone());
+        let mut lowerings = 0;
         loop {
             let read = file
                 .handle
                 .read_watched(watch.clone(), range.start, (range.end - range.start) as usize)
                 .await;
+            let end = read.as_ref().map_or(range.end, |bytes| range.start + bytes.len() as u64);
+            let mut may_show_zeros = false;
+            if end < range.end && lowerings < TRIES && volume.kept_sizes.may_exceed(pages.node, end) {
+                lowerings += 1;
+                may_show_zeros = volume.size_after_stat(file.user, &pages, end).await > Some(end);
+            }
             let mut state = pages.state.lock();
             let is_outdated = state.reads.remove(&self.date).is_none_or(|read| read.is_outdated);
             match read {
-                Ok(bytes) if !is_outdated => {
-                    let end = range.start + bytes.len() as u64;
-                    if end < range.end && kept_sizes.likely(pages.node).is_none_or(|kept| end < kept) {
-                        state.lowered = Some(Instant::now());
-                    }
+                Ok(bytes) if !is_outdated && !may_show_zeros => {
                     state.withdrawn.take(&range);
                     state.served.add(range);
                     return Ok(bytes);
@@ -222,19 +320,18 @@ impl Cache for Pages {
                 let _ = timeout(PATIENCE, self.outlast_reads(date, &range)).await;
             }
             self.state.lock().reads_by(date, &range).for_each(|read| read.is_outdated = true);
+            if cause == Cause::Lapse {
+                self.lapsed.notify_waiters();
+            }
             let _turn = self.turn.lock().await;
-            let (runs, lowered) = {
+            let runs = {
                 let mut state = self.state.lock();
                 let runs = state.served.take(&range);
                 if cause == Cause::Lapse {
                     runs.iter().for_each(|run| state.withdrawn.add(run));
                 }
-                (runs, state.lowered)
+                runs
             };
-            if let Some(lowered) = lowered.filter(|it| cause != Cause::Lapse && it.elapsed() < LOWERING_TIME)
-            {
-                sleep_until(lowered + LOWERING_TIME).await;
-            }
             self.invalidate(runs).await;
         };
         tokio::spawn(eviction).map(drop).boxed()

@@ -1,22 +1,33 @@
 //! Mappings of files that change. Each is another process's, because a fault that waits can hold up a whole process.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Instant;
 
-use harness::{Node, wait_until};
+use harness::{Cluster, Node, Plan, wait_until};
+use protocol::read_lease::SERVER_TERM;
+use protocol::watch::WATCHER_TERM;
+use rustix::fs::{Access, AtFlags, StatxFlags};
 
-use super::trouble::{freeze, thaw};
+use super::trouble::{freeze, servers, thaw};
 use super::{HEALTHY, launch, on_both, open, syscalls};
 
 /// Far enough for the kernel not to read it in together with the first page.
 const FAR: u64 = 1 << 20;
 
 /// A process that has mapped a file, and prints three bytes of it for each offset that it is given.
-struct Mapper(Child);
+struct Mapper {
+    process: Child,
+    /// When it was last asked.
+    asked: Instant,
+}
 
 impl Mapper {
     fn start(path: &Path, flags: i32) -> Self {
@@ -29,15 +40,19 @@ start = mmap(0, 2 << 20, 1, int(sys.argv[2]), os.open(sys.argv[1], os.O_RDONLY),
 for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode(), flush=True)";
         let mut python = Command::new("python3");
         python.args(["-c", script]).arg(path).arg(flags.to_string());
-        Self(python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+        Self {
+            process: python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap(),
+            asked: Instant::now(),
+        }
     }
 
     fn ask(&mut self, offset: u64) {
-        writeln!(self.0.stdin.as_mut().unwrap(), "{offset}").unwrap();
+        self.asked = Instant::now();
+        writeln!(self.process.stdin.as_mut().unwrap(), "{offset}").unwrap();
     }
 
     fn answer(&mut self) -> String {
-        let line = BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next();
+        let line = BufReader::new(self.process.stdout.as_mut().unwrap()).lines().next();
         line.expect("the mapper must not have had a SIGBUS").unwrap()
     }
 
@@ -46,9 +61,14 @@ for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode()
         self.answer()
     }
 
+    /// For the first look after a change.
+    fn expect(&mut self, offset: u64, bytes: &str) {
+        assert_current(self.asked, || self.look(offset) == bytes);
+    }
+
     /// Whether any page of the file is mapped.
     fn has_pages_of(&self, path: &Path) -> bool {
-        let maps = fs::read_to_string(format!("/proc/{}/smaps", self.0.id())).unwrap();
+        let maps = fs::read_to_string(format!("/proc/{}/smaps", self.process.id())).unwrap();
         let mut lines = maps.lines().skip_while(|line| !line.ends_with(path.to_str().unwrap()));
         !lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
     }
@@ -56,7 +76,20 @@ for offset in sys.stdin: print(ctypes.string_at(start + int(offset), 3).decode()
 
 impl Drop for Mapper {
     fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// Checks a page that was read in at `read_in` or later. A mount that gets no CPU for longer than a watch's margin counts as
+/// paused, and need only catch up.
+#[track_caller]
+fn assert_current(read_in: Instant, mut is_current: impl FnMut() -> bool) {
+    if !is_current() {
+        assert!(
+            read_in.elapsed() >= SERVER_TERM - WATCHER_TERM,
+            "a mapping missed a change that had returned"
+        );
+        wait_until("the mapping to catch up", || Ok(is_current())).unwrap();
     }
 }
 
@@ -70,7 +103,7 @@ fn assert_follows(writer: &File, mapper: &mut Mapper) {
     assert_eq!(mapper.look(0), "old");
     for bytes in (100..120).map(|number| number.to_string()) {
         writer.write_all_at(bytes.as_bytes(), 0).unwrap();
-        assert_eq!(mapper.look(0), bytes);
+        mapper.expect(0, &bytes);
     }
 }
 
@@ -80,9 +113,9 @@ fn a_mapping_sees_another_mounts_overwrite_append_and_truncate() {
     let (writer, mut mapper) = (with_old_bytes(&here), Mapper::start(&there, libc::MAP_PRIVATE));
     assert_follows(&writer, &mut mapper);
     File::options().append(true).open(&here).unwrap().write_all(b"new").unwrap();
-    assert_eq!(mapper.look(3), "new");
+    mapper.expect(3, "new");
     writer.set_len(4).unwrap();
-    assert_eq!(mapper.look(3), "n\0\0");
+    mapper.expect(3, "n\0\0");
 }
 
 #[test]
@@ -102,7 +135,7 @@ fn a_shared_mapping_sees_another_mounts_writes_and_what_its_mappings_have_synced
     assert_follows(&writer, &mut mapper);
     syscalls::with_map(&writer, 3, libc::MAP_SHARED, |mapped| mapped.copy_from_slice(b"new")).unwrap();
     writer.sync_all().unwrap();
-    assert_eq!(mapper.look(0), "new");
+    mapper.expect(0, "new");
 }
 
 #[test]
@@ -125,9 +158,10 @@ fn without_the_gate_a_mapping_keeps_no_page_that_a_splice_has_read_in() {
     let [here, there] = on_both(&cluster, "file");
     let (writer, reader) = (with_old_bytes(&here), File::open(there).unwrap());
     let look = |mapped: &mut [u8]| {
+        let read_in = Instant::now();
         assert_eq!(syscalls::read_by_sendfile(&reader).unwrap(), b"old");
         writer.write_all_at(b"new", 0).unwrap();
-        assert_eq!(mapped, b"new");
+        assert_current(read_in, || std::hint::black_box(&mut *mapped) == b"new");
     };
     syscalls::with_map(&reader, 3, libc::MAP_PRIVATE, look).unwrap();
 }
@@ -149,6 +183,104 @@ fn a_mount_that_hears_no_server_evicts_its_pages_and_their_programs_outwait_the_
     thaw(&cluster);
     evicted.unwrap();
     assert_eq!((reads, mapper.answer()), ([false; 2], "far".into()));
+}
+
+/// Holds a call up at the servers until the mount has evicted the mapper's pages.
+fn across_an_eviction<T: Send>(
+    cluster: &Cluster,
+    (mapper, path): (&Mapper, &Path),
+    call: impl FnOnce() -> T + Send,
+) -> T {
+    freeze(cluster);
+    thread::scope(|scope| {
+        let call = scope.spawn(call);
+        let evicted = wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(path)));
+        thaw(cluster);
+        evicted.unwrap();
+        call.join().unwrap()
+    })
+}
+
+#[test]
+fn a_mapping_reaches_as_far_as_a_stat_has_said_though_an_eviction_came_between() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, reader) = (with_old_bytes(&here), File::open(&there).unwrap());
+    writer.write_all_at(b"mid", FAR / 2).unwrap();
+    let mut mapper = Mapper::start(&there, libc::MAP_PRIVATE);
+    assert_eq!(mapper.look(0), "old");
+    writer.write_all_at(b"far", FAR).unwrap();
+    let size = across_an_eviction(&cluster, (&mapper, &there), || reader.metadata().unwrap().len());
+    assert_eq!((size, mapper.look(FAR)), (FAR + 3, "far".into()));
+}
+
+/// A splice would give zeros up to the kernel's size.
+#[test]
+fn a_short_read_lowers_the_kernels_size_though_an_eviction_came_between() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, reader) = (with_old_bytes(&here), File::open(&there).unwrap());
+    writer.write_all_at(b"far and beyond", FAR).unwrap();
+    let [mut waiter, mut mapper] = [0; 2].map(|_| Mapper::start(&there, libc::MAP_PRIVATE));
+    assert_eq!([waiter.look(0), mapper.look(0), mapper.look(0)], ["old"; 3]);
+    writer.set_len(FAR + 3).unwrap();
+    assert_eq!(across_an_eviction(&cluster, (&mapper, &there), || waiter.look(FAR)), "far");
+    let kept =
+        rustix::fs::statx(&reader, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+    assert_eq!(kept.unwrap().stx_size, FAR + 3);
+}
+
+/// The kernel empties the page cache at each open, and no signal ends its wait for a page.
+#[test]
+fn an_open_ends_at_the_deadline_beside_a_fault_that_outwaits_it() {
+    let (code, mount_flags) = (Some("4+2".into()), vec!["--deadline".into(), "10s".into()]);
+    let cluster = crate::fixture::launch(Plan { code, mount_flags, ..Plan::servers(6).mounts(1) });
+    let path = cluster.mount_points()[0].join("file");
+    let file = open(&path);
+    file.write_all_at(&vec![b'x'; 2 * FAR as usize], 0).unwrap();
+    let mut mapper = Mapper::start(&path, libc::MAP_PRIVATE);
+    assert_eq!(mapper.look(FAR), "xxx");
+    let (voters, mut servers) =
+        (cluster.status().unwrap()["voters"].to_string(), Vec::from_iter(servers(&cluster)));
+    servers.sort_by_key(|&server| !voters.contains(&cluster.address(server)));
+    freeze(&cluster);
+    wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&path))).unwrap();
+    mapper.ask(FAR);
+    assert!(file.read_at(&mut [0], 0).is_err());
+    // They are enough for the metadata service and for a size, but not for the bytes.
+    servers[..3].iter().for_each(|&server| cluster.resume(server));
+    wait_until("a size", || Ok(file.metadata().is_ok())).unwrap();
+    let ended = thread::scope(|scope| {
+        let opener = scope.spawn(|| File::open(&path));
+        let ended = wait_until("the open to end", || Ok(opener.is_finished()));
+        thaw(&cluster);
+        ended
+    });
+    ended.unwrap();
+    assert_eq!(mapper.answer(), "xxx");
+}
+
+#[test]
+#[should_panic(expected = "K1: a permission was checked by the old mode")]
+fn known_bug_k1_a_permission_is_checked_by_the_old_mode_beside_a_seek() {
+    let [here, there] = on_both(&HEALTHY, "mode-beside-seeks");
+    let (changer, seeker, done) = (with_old_bytes(&here), File::open(there).unwrap(), AtomicBool::new(false));
+    let there = format!("/proc/self/fd/{}", seeker.as_raw_fd());
+    let is_missed = |mode| {
+        changer.set_permissions(PermissionsExt::from_mode(mode)).unwrap();
+        rustix::fs::access(&there, Access::EXEC_OK).is_ok() != (mode == 0o755)
+    };
+    let is_missed = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                (&seeker).seek(SeekFrom::End(0)).unwrap();
+            }
+        });
+        let is_missed = [0o755, 0o644].into_iter().cycle().take(100_000).any(is_missed);
+        done.store(true, Relaxed);
+        is_missed
+    });
+    assert!(!is_missed, "K1: a permission was checked by the old mode");
 }
 
 /// What a mapping shows after a write that its mount was paused through, and that is not held up for good.
