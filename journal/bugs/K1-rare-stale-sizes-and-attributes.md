@@ -47,6 +47,8 @@ Setting `O_DIRECT` takes the caller's descriptor, and `pidfd_getfd` takes the ri
 So the mount can only check by a `stat` of its own, which needs a path to the kernel inode. A detached mount has none, unless it keeps a descriptor on itself, and then it could never be unmounted. Without one it cannot
 tell a dropped reply from one that was taken. It would have to refuse every seek to the end of a file that has ever been shortened, and every `stat` of one that has been resized.
 
+The mount now lowers the size by a `stat` before it answers an unseen caller's short read (see D13). The race beside a seek was then not met in four runs of two minutes, so the test shows a mount that has been moved, and can make no such `stat`.
+
 ### The old mode beside a write
 
 This was found later, and no fix has been tried. A write or a seek to the end makes the kernel drop the attributes that are on their way to that inode, and `fuse_permission` then goes by the mode that it had. After another node's
@@ -55,7 +57,7 @@ unless the mount held back the replies to writes meanwhile. `known_bug_k1_a_perm
 
 ## Test
 
-`mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…` and `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`, the last two also with no handles. Without the fixes
+`mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…`. `mounted/mappings.rs`: `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`, the last two also with no handles. Without the fixes
 these missed 6 sizes of 150, 11 of 100 and 1 of 200.
 
 ## Cost

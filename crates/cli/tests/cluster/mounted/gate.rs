@@ -8,7 +8,6 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
 
 use harness::{Node, wait_until};
 
@@ -338,18 +337,6 @@ fn a_first_splice_gives_zeros(paths: [PathBuf; 2], mut rounds: impl Iterator<Ite
 #[test]
 fn as_root_a_first_splice_gives_no_zeros_beside_a_seek() {
     assert!(!a_first_splice_gives_zeros(on_both(&HEALTHY, "no-zeros"), 0..1000));
-}
-
-#[test]
-#[should_panic(expected = "K1: a first splice gave zeros")]
-fn known_bug_k1_as_root_an_unseen_callers_splice_can_give_zeros_beside_a_seek() {
-    // The race is met within seconds as a rule, but this test must never miss it.
-    let (blind, began) = (OddMount::blind(&HEALTHY), Instant::now());
-    let rounds = (0..).take_while(|_| began.elapsed() < Duration::from_secs(900));
-    assert!(
-        !a_first_splice_gives_zeros(beside(&blind, "unseen-zeros"), rounds),
-        "K1: a first splice gave zeros"
-    );
 }
 
 #[test]

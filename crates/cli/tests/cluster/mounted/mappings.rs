@@ -16,6 +16,7 @@ use protocol::read_lease::SERVER_TERM;
 use protocol::watch::WATCHER_TERM;
 use rustix::fs::{Access, AtFlags, StatxFlags};
 
+use super::odd_mounts::OddMount;
 use super::trouble::{freeze, servers, thaw};
 use super::{HEALTHY, launch, on_both, open, syscalls};
 
@@ -228,6 +229,32 @@ fn a_short_read_lowers_the_kernels_size_though_an_eviction_came_between() {
     let kept =
         rustix::fs::statx(&reader, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
     assert_eq!(kept.unwrap().stx_size, FAR + 3);
+}
+
+/// A mount that has been moved has no path by which to lower the kernel's size.
+#[test]
+#[should_panic(expected = "K1: a first splice gave zeros")]
+fn known_bug_k1_as_root_an_unseen_callers_splice_can_give_zeros_on_a_mount_that_has_moved() {
+    let cluster = launch(&[]);
+    let script = r#"exec unshare --pid --fork --kill-child "$2" mount --no-read-gate "$1""#;
+    let blind = OddMount::start(&cluster, script);
+    let home = blind.join("").parent().unwrap().to_owned();
+    let away = home.with_extension("moved");
+    let has_zeros = |name: String| {
+        let writer = with_old_bytes(&cluster.mount_points()[0].join(&name));
+        writer.write_all_at(b"far and beyond", FAR).unwrap();
+        let (reader, copy) = (File::open(blind.join(&name)).unwrap(), tempfile::tempfile().unwrap());
+        let mut mapper = Mapper::start(&blind.join(&name), libc::MAP_PRIVATE);
+        assert_eq!(mapper.look(0), "old");
+        writer.set_len(FAR + 3).unwrap();
+        fs::rename(&home, &away).unwrap();
+        let send = || rustix::fs::sendfile(&copy, &reader, Some(&mut { FAR }), 100);
+        let sent = across_an_eviction(&cluster, (&mapper, &away.join("mount").join(name)), send);
+        fs::rename(&away, &home).unwrap();
+        sent.unwrap() > 3
+    };
+    // A round misses only if the eviction comes before the splice has begun.
+    assert!(!(0..50).map(|round| round.to_string()).any(has_zeros), "K1: a first splice gave zeros");
 }
 
 /// The kernel empties the page cache at each open, and no signal ends its wait for a page.
