@@ -23,7 +23,7 @@ k - 1 survivors hold the record. The member that restarted may have an old disk,
   | A leftover is freed only when all n members have caught up in a later epoch, have no formers, and lack the record. | Likewise. |
 
   A lock's fence frees the staged fragments, so afterwards a record that a slow or silent member still holds can only be dropped. But members that restarted inherited its header, and then no longer counted against it.
-  Now a member that is caught up, knows that the epoch is settled and has no unmarked record of it **notes** that on its own disk, and inherits no such record again. None becomes complete after that fact.
+  Now a member that is caught up, knows that the epoch is settled and has no unmarked record of it **notes** that on its own disk, and inherits no such record again. Nor does it take a fill of one, which an old disk elsewhere can have set going before the fact was known.
   So any disk that has the note, however old, has the mark of each that its member helped to complete.
 
 - (2) A record with no bytes is staged too. At first it was filled in with no fragments, which was [O31](O31-empty-fragments-outlive-a-fence.md).

@@ -21,7 +21,7 @@ that chunk's start, it asks in its heartbeats who has the turn. It goes on once 
 
 ## What is left
 
-A chunk with more than half of `pile_limit` records, 8,192 by default, is compacted at once, and the append then fails as before. Such a chunk would soon refuse writes, and writes must not wait for the
+A chunk with more than half of `pile_limit` records, 8,192 by default, or whose overlapping records add up to over 64 MiB, is compacted at once, and the append then fails as before. Such a chunk would soon refuse writes or could fill the disks, and writes must not wait for the
 metadata service or for another node's append. To close that, members would have to remember which appends a compaction has merged, which was not built.
 
 ## Test

@@ -24,7 +24,7 @@ A member that holds a compaction refuses the records beneath it, but one that ha
 | Also, a member frees its staged compaction when it takes a record beneath it. | That passes with one old disk, but S5 and S6 fail once a seat changes hands too. The former and the old disk have freed nothing, and together they decode the compaction. |
 
 So a staged compaction is **no source**: no member hands it out. A member still frees it when it takes a record beneath. The settler has the members *store* their staged fragments, and only if k members that answer
-in its epoch have one of their own, staged or held. The rest is an ordinary fill. With one parity, a write can be read only once every member has taken it. After that, one old disk at most has the compaction, and k is at least two.
+in its epoch have one of their own, staged or held. One of them must hold it, and so refuses what lies beneath from then on. The rest is an ordinary fill. With one parity, a write can be read only once every member has taken it. After that, one old disk at most has the compaction, and k is at least two.
 
 ## Test
 

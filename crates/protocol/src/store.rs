@@ -2,7 +2,7 @@
 //!
 //! A member checks the epoch and changes its state in one step, and answers only once that state is on disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use layout::{Code, GroupId, Seat};
@@ -524,6 +524,8 @@ pub struct Polled {
     pub room: u64,
     /// The unmarked records of which it has a former's fragment.
     pub entrusted: BTreeSet<Version>,
+    /// For each record that lies beneath its chunk's floor, that floor.
+    pub floors: BTreeMap<Version, Version>,
 }
 
 /// What a member has of a record.
@@ -579,6 +581,8 @@ pub struct Fill {
     pub at: At,
     /// The record.
     pub header: Header,
+    /// The highest floor that any member reported for its chunk. This member may be too new to know of it.
+    pub floor: Version,
 }
 
 /// From the settler: drop these records, which are absent.

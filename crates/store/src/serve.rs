@@ -1,6 +1,6 @@
 //! Answers requests. Each is checked, takes one step in a book, and waits for the disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -603,13 +603,15 @@ impl Server {
             }
             let votes = book.votes(&headers, first as usize, &mut member.term.covered_prefixes)?;
             let [mut settled, mut staged, mut entrusted] = [const { BTreeSet::new() }; 3];
+            let mut floors = BTreeMap::new();
             for header in &headers {
+                floors.extend(book.floor_above(header)?.map(|floor| (header.version, floor)));
                 settled.extend(book.is_settled(header)?.then_some(header.version));
                 staged.extend(book.staged(header)?.map(|_| header.version));
                 entrusted
                     .extend(book.entry(header)?.filter(book::Entry::is_entrusted).map(|_| header.version));
             }
-            Ok(Ok(Polled { standing: member.word(), votes, settled, staged, room, entrusted }))
+            Ok(Ok(Polled { standing: member.word(), votes, settled, staged, room, entrusted, floors }))
         });
         self.answer(polled).await
     }

@@ -78,7 +78,7 @@ impl Book<'_, '_> {
 
     /// Notes that the book has no unmarked record of the file's settled epochs, if so. Its member must be caught up.
     ///
-    /// No such record becomes complete any more. So any disk that has this note, however old, has the mark of each one
+    /// The member takes no fill of one afterwards. So any disk that has this note, however old, has the mark of each one
     /// that the member helped to complete. The member need not inherit the others, and so still counts against them
     /// after a restart. Nothing else could decide them beside a silent member, since their staged fragments are gone.
     pub(crate) fn clear_settled(&mut self, file: FileId) -> Result<()> {

@@ -140,9 +140,19 @@ impl Book<'_, '_> {
         Ok((around.highest, floor))
     }
 
+    /// The floor of a record's chunk, if the record lies beneath it.
+    pub(crate) fn floor_above(&self, header: &Header) -> Result<Option<Version>> {
+        Ok(self.summary_for(header)?.floor.map(|(floor, _)| floor).filter(|&floor| floor > header.version))
+    }
+
     /// Stores a settler's fragment, unless a compaction's record has come first. One that is still on its way
     /// loses instead: the floor is raised above it.
     pub(crate) fn fill(&mut self, header: &Header, fragment: Bytes) -> Result<()> {
+        // A disk that went back to the note would deny having helped to complete the record.
+        if self.is_cleared(header)? {
+            tracing::debug!(?header, "fill refused in a settled epoch");
+            return Ok(());
+        }
         let fragment = if self.staged(header)?.is_some() { Supply::Staged } else { Supply::Sent(fragment) };
         let around = self.above(&self.summary_for(header)?, header)?;
         if sabotaged(Sabotage::FillUnderCompaction) && !around.covered {

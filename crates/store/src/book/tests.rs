@@ -1,15 +1,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use layout::{Chunk, Code, Stripe};
+use layout::{Chunk, Code, MAX_CHUNK, Stripe};
 use protocol::cluster::{Grave, GraveCursor, Orders};
 use protocol::quorum::Standing;
 use protocol::store::Vote;
 use protocol::users::Limit;
-use protocol::{Epoch, Fact, FileId, GroupId, Header, Holding, Seat, Seats, Version};
+use protocol::{Cut, Epoch, Fact, FileId, Generation, GroupId, Header, Holding, Seat, Seats, Version};
 use vault::Vault;
 
-use super::schema::Lack;
+use super::schema::{Lack, object_key};
 use super::{Book, CoveredPrefixes, Entry, Reclamation, Supply, Tenure, bury, next_unreclaimed};
 use crate::unfinished::Unfinished;
 
@@ -472,4 +472,34 @@ fn a_staged_compaction_is_stored_for_the_settler_unless_a_record_has_been_filled
             assert!(book.staged_page(None).unwrap().is_empty());
         });
     }
+}
+
+#[test]
+fn a_member_that_has_noted_a_settled_epoch_takes_no_fill_of_it_but_still_heals() {
+    with_book(|book| {
+        let write = Header { epoch: book.epoch, ..header(1, 0..4) };
+        book.epoch = write.epoch.next();
+        book.note(FILE, Fact::Settled(write.epoch)).unwrap();
+        book.clear_settled(FILE).unwrap();
+        book.fill(&write, FRAGMENT).unwrap();
+        assert!(!knows(book, &write));
+        book.mark(&write, Seats::default()).unwrap();
+        assert!(book.restore(&write, FRAGMENT).unwrap());
+    });
+}
+
+#[test]
+fn a_chunk_of_a_few_long_records_that_overlap_waits_for_no_append() {
+    with_book(|book| {
+        let generation = Generation(1);
+        book.note(FILE, Fact::Cut(Cut { generation, from: 1 << 40, size: 1 << 40 })).unwrap();
+        let chunk = (object_key(book.tenure, FILE), 0);
+        let waits = [1, 2, 3, 4, 5].map(|nth| {
+            let mut write = header(nth.into(), nth..MAX_CHUNK - 8 + nth);
+            (write.version.generation, write.stripe.chunk.unit) = (generation, MAX_CHUNK);
+            book.mark(&write, Seats::default()).unwrap();
+            book.last_generation_to_await(chunk).unwrap().is_some()
+        });
+        assert_eq!(waits, [true, true, true, true, false]);
+    });
 }

@@ -20,6 +20,8 @@ const INDEX_BYTES: u64 = 192;
 const TOLERATED_SHARE: u64 = 7;
 /// It is compacted even while it is being written, if it takes this many times what it needs.
 const URGENT_FACTOR: u64 = 4;
+/// It waits for no append once the lengths of its records add up to more than this.
+const WAITING_LENGTH_MAX: u64 = URGENT_FACTOR * MAX_CHUNK as u64;
 
 impl Cost {
     /// What one record over the same bytes would take.
@@ -72,13 +74,14 @@ impl Book<'_, '_> {
 
     /// The latest past generation whose appends a new floor in this chunk could turn away: see [`crate::appends`].
     ///
-    /// `None` also for a chunk that is half way to refusing writes, for those must not wait for the metadata service.
+    /// `None` also for a chunk that is half way to refusing writes, or that could fill the disk. Writes must not come to
+    /// depend on the metadata service, or on another node's append.
     pub(crate) fn last_generation_to_await(
         &self,
         key @ (object, start): ChunkKey,
     ) -> Result<Option<Generation>> {
         let (summary, present) = (self.summary(key)?, self.generation(FileId(object.1))?);
-        if summary.records > self.tuning.pile_limit as u64 / 2 {
+        if summary.records > self.tuning.pile_limit as u64 / 2 || summary.marked_length > WAITING_LENGTH_MAX {
             return Ok(None);
         }
         // An append lies at or beyond its generation's cut, and matters only if it lies before all later ones.

@@ -58,6 +58,10 @@ pub(super) struct Finding {
     is_unsure: bool,
     /// A witness set has answered, and nobody knows of a [`protocol::Fact::Settled`] that applies to the record.
     pub(super) may_fill: bool,
+    /// The highest floor that anybody knows above it, or the lowest version.
+    pub(super) floor: Version,
+    /// Somebody knows of such a fact.
+    pub(super) is_settled: bool,
     /// Whether all who answered had caught up.
     is_from_caught_up: bool,
     /// Whether a member that lacks the record's fragment has no room for it.
@@ -87,15 +91,30 @@ impl Finding {
         self.verdict == Some(Verdict::Undecided) && !self.header.compacted
     }
 
+    /// Whether it is a compaction that can be filled in with no danger of hiding a write.
+    pub(super) fn may_fill_compaction(&self) -> bool {
+        self.evidence.may_fill_compaction(self.header.stripe.code)
+            && !may_hide_a_write(&self.header, self.floor)
+    }
+
     /// Whether every member has answered, and only a former's word could decide the record.
     fn needs_a_former(&self, heard: Seats) -> bool {
         let code = self.header.stripe.code;
         let is_stuck_compaction = self.header.compacted
             && self.verdict == Some(Verdict::Undecided)
             && heard.len() == code.n()
-            && !self.evidence.may_fill_compaction(code);
+            && !self.may_fill_compaction();
         self.evidence.hangs_on_a_former() && (self.is_stranded(heard) || is_stuck_compaction)
     }
+}
+
+/// Whether it is a compaction beneath which a write may have been filled in, as a higher floor shows.
+///
+/// One of its holders may have dropped it, taken that write, and gone back to an old disk. If k > m, the other holders that
+/// a fill needs leave too few members to have completed the write.
+fn may_hide_a_write(header: &Header, floor: Version) -> bool {
+    let code = header.stripe.code;
+    header.compacted && floor > header.version && code.k() <= code.m()
 }
 
 /// The page of unmarked records that is being watched. It turns, for a page can be full of records that only
@@ -318,7 +337,11 @@ pub(super) async fn count_holders(post: &Post, headers: Vec<Header>) -> (Seats, 
         return (post.group.code.seats().collect(), Vec::new());
     }
     let (answers, vacant) = (poll(post, &headers).await, post.group.vacant_seats());
-    let findings = headers.into_iter().enumerate().map(|(nth, header)| judge(header, nth, &answers, vacant));
+    let has_formers = post.group.members.iter().any(|member| !member.formers.is_empty());
+    let findings = headers
+        .into_iter()
+        .enumerate()
+        .map(|(nth, header)| judge(header, nth, &answers, vacant, has_formers));
     let (complete, open): (Vec<_>, Vec<_>) = findings.partition(|it| it.verdict == Some(Verdict::Complete));
     for Finding { header, evidence, .. } in complete {
         tracing::debug!(rare = "marked by counting", group = %post.group.id, ?header);
@@ -349,7 +372,13 @@ pub(super) async fn poll(post: &Post, headers: &[Header]) -> BTreeMap<Seat, Poll
 }
 
 /// A vacant seat counts as the blank member that would fill it, so that a removal ends a doubt even with no spare.
-fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: Seats) -> Finding {
+pub(super) fn judge(
+    header: Header,
+    nth: usize,
+    answers: &BTreeMap<Seat, Polled>,
+    vacant: Seats,
+    has_formers: bool,
+) -> Finding {
     let mut evidence = Evidence::default();
     let (mut covered, mut unsure) = (false, false);
     for (&seat, polled) in answers {
@@ -374,7 +403,12 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: S
         Vec::from_iter(heard.iter().copied().chain(vacant.iter().map(|seat| (seat, Standing::Blank))));
     let entrusted = answers.iter().filter(|(_, polled)| polled.entrusted.contains(&header.version));
     let marks = evidence.of_marks(entrusted.map(|(&seat, _)| seat).collect());
+    let floors = answers.values().filter_map(|polled| polled.floors.get(&header.version));
+    let floor = floors.copied().max().unwrap_or_default();
+    let has_heard_everyone = heard.len() == code.n() && !has_formers;
     let verdict = match evidence.verdict(&header, &counted) {
+        // Nobody has its mark, so nothing beneath it has been reclaimed.
+        Verdict::Undecided if may_hide_a_write(&header, floor) && has_heard_everyone => Verdict::Absent,
         Verdict::Undecided if is_settled && marks.was_never_marked(code, &counted) => Verdict::Absent,
         verdict => verdict,
     };
@@ -392,6 +426,8 @@ fn judge(header: Header, nth: usize, answers: &BTreeMap<Seat, Polled>, vacant: S
         verdict: (!covered && !is_unsure).then_some(verdict),
         is_unsure,
         may_fill,
+        floor,
+        is_settled,
         header,
         evidence,
         stagers,
@@ -460,10 +496,11 @@ mod tests {
             staged: BTreeSet::new(),
             room: u64::MAX,
             entrusted: BTreeSet::from_iter(is_entrusted.then_some(version)),
+            floors: BTreeMap::new(),
         };
         let answers = [(Some(Holding::Fragment), false)].into_iter().chain(others).map(polled);
         let answers = header.stripe.code.seats().zip(answers).collect();
-        judge(header, 0, &answers, Seats::default()).verdict
+        judge(header, 0, &answers, Seats::default(), true).verdict
     }
 
     const WAITING: Option<Holding> = Some(Holding::Inherited(Standing::Waiting));
@@ -479,5 +516,54 @@ mod tests {
         assert_eq!(verdict([(WAITING, true), (WAITING, true)]), Some(Verdict::Absent));
         let blank = (Some(Holding::Inherited(Standing::Blank)), false);
         assert_eq!(verdict([blank, blank]), Some(Verdict::Undecided), "two losses may have taken both marks");
+    }
+
+    /// A compaction is polled. The members that hold it know of no higher floor, and those that lack it may.
+    fn judge_compaction(code: &str, lackers: &[Standing], is_raised: bool) -> Finding {
+        let chunk = Chunk { start: 0, unit: 16, rotation: 0 };
+        let stripe = Stripe { code: code.parse().unwrap(), chunk, range: 0..16, salt: 0 };
+        let (file, version, epoch, time) = Default::default();
+        let header = Header { file, user: 0, version, epoch, time, stripe, compacted: true };
+        let polled = |lack: Option<Standing>| Polled {
+            standing: Standing::CaughtUp,
+            votes: vec![Vote::Knows {
+                holding: lack.map_or(Holding::Fragment, Holding::Inherited),
+                marked: false,
+            }],
+            settled: BTreeSet::new(),
+            staged: BTreeSet::new(),
+            room: u64::MAX,
+            entrusted: BTreeSet::new(),
+            floors: BTreeMap::from_iter(
+                lack.filter(|_| is_raised).map(|_| (version, Version { counter: 1, ..version })),
+            ),
+        };
+        let answers =
+            header.stripe.code.seats().map(|seat| (seat, polled(lackers.get(seat.index()).copied())));
+        judge(
+            header.clone(),
+            0,
+            &answers.collect(),
+            Seats::default(),
+            lackers.iter().any(|&it| it != Standing::Joining),
+        )
+    }
+
+    /// The lackers and one holder have completed a write beneath it. That holder has then gone back to an old disk.
+    #[test]
+    fn a_compaction_that_an_old_disk_brings_back_is_not_filled_in_over_a_write() {
+        use Standing::{Blank, Joining, Waiting};
+        for (code, lackers, verdict) in [
+            ("1+2", &[Joining][..], Verdict::Absent),
+            ("1+2", &[Waiting], Verdict::Undecided),
+            // A successor that was wiped does not wait, but may yet read a mark in its former's book.
+            ("1+2", &[Blank], Verdict::Undecided),
+            ("2+2", &[Joining, Waiting], Verdict::Undecided),
+        ] {
+            assert!(judge_compaction(code, lackers, false).may_fill_compaction());
+            let finding = judge_compaction(code, lackers, true);
+            assert_eq!((finding.may_fill_compaction(), finding.verdict), (false, Some(verdict)), "at {code}");
+        }
+        assert!(judge_compaction("4+2", &[Joining, Waiting], true).may_fill_compaction());
     }
 }

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::quorum::Verdict;
 use protocol::store::{Answer, Discard, Fill, Poll, Priority, Rebuild, Refusal, Settle};
-use protocol::{At, Header, Seat, Seats, Version};
+use protocol::{At, Fact, Seat, Seats, Version};
 use tokio::time::{Duration, timeout};
 
 use super::Post;
@@ -27,7 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Decision {
-    Fill,
+    /// With the floor that a witness set knew above the record.
+    Fill(Version),
     Drop,
 }
 
@@ -56,10 +57,11 @@ impl Server {
         }
         let (heard, open) = count_holders(&post, headers).await;
         let (mut to_fill, mut to_drop, mut to_adopt) = (Vec::new(), Vec::new(), Vec::new());
-        for finding in open {
+        for mut finding in open {
             match decide(&post, &finding)? {
-                Some(Decision::Fill) => {
+                Some(Decision::Fill(floor)) => {
                     to_adopt.extend(is_staged_compaction(&finding).then(|| finding.header.clone()));
+                    finding.floor = floor;
                     to_fill.push(finding);
                 }
                 Some(Decision::Drop) => to_drop.push(finding.header),
@@ -91,7 +93,7 @@ impl Server {
     }
 
     /// The other side: stores a fragment for the settler.
-    pub(crate) async fn fill(&self, Fill { at, header }: Fill, fragment: Bytes) -> Answer<()> {
+    pub(crate) async fn fill(&self, Fill { at, header, floor }: Fill, fragment: Bytes) -> Answer<()> {
         self.check_fragment(at, &header, &fragment)?;
         self.vault.room().await;
         let filled = self.on_file(at, header.file, |member, book| {
@@ -100,6 +102,10 @@ impl Server {
                 return Ok(Err(refusal));
             }
             book.effects.is_promise = true;
+            // The fill raises it, which tells later settlers that a compaction there would hide this record.
+            if floor > header.version {
+                book.note(header.file, Fact::Floor { chunk: header.chunk(), version: floor })?;
+            }
             book.fill(&header, fragment).map(Ok)
         });
         self.answer(filled).await?;
@@ -130,16 +136,16 @@ fn decide(post: &Post, finding: &Finding) -> Answer<Option<Decision>> {
     let fitting = match verdict {
         None => return Ok(None),
         Some(Verdict::Absent) => Some(Decision::Drop),
-        Some(_) if header.compacted && !evidence.may_fill_compaction(post.group.code) => None,
+        Some(_) if header.compacted && !finding.may_fill_compaction() => None,
         Some(_) => (*may_fill && (sources >= post.group.code.k() || is_staged_compaction(finding)))
-            .then_some(Decision::Fill),
+            .then_some(Decision::Fill(finding.floor)),
     };
     post.step(|member, _| {
         let decisions = &mut member.term.decisions.0;
         let decision = decisions.get(&header.version).copied().or(fitting);
         decisions.extend(decision.map(|decision| (header.version, decision)));
         match decision {
-            Some(Decision::Fill) => tracing::debug!(rare = "settled by filling in", ?header),
+            Some(Decision::Fill(_)) => tracing::debug!(rare = "settled by filling in", ?header),
             Some(Decision::Drop) => tracing::debug!(rare = "settled by dropping", ?header),
             None => {}
         }
@@ -166,7 +172,12 @@ fn is_staged_compaction(finding: &Finding) -> bool {
         && count_keepers(finding) >= finding.header.stripe.code.k()
 }
 
+/// A staged compaction counts only beside a holder. Without one, the members could take a record beneath it after the poll,
+/// and a former's fragment could be enough to decode a short compaction, which would then hide that record.
 fn count_keepers(Finding { header, evidence, stagers, .. }: &Finding) -> usize {
+    if header.compacted && evidence.holders.is_empty() {
+        return 0;
+    }
     let seats = header.stripe.code.seats();
     seats.filter(|&seat| evidence.holders.contains(seat) || stagers.contains(seat)).count()
 }
@@ -180,10 +191,11 @@ fn awaits_stagers(post: &Post, finding: &Finding) -> bool {
         && count_sources(post, finding, |_| true) >= post.group.code.k()
 }
 
-/// A former that was counted on did not have its fragment, or a holder has lost its own. The record should be
-/// dropped, but only the settler of a later epoch may decide that.
+/// A former that was counted on did not have its fragment, a holder has lost its own, or members refuse the fill since
+/// its epoch is settled. The record should be dropped, but only the settler of a later epoch may decide that.
 fn is_beyond_filling(post: &Post, finding: &Finding) -> bool {
-    finding.verdict == Some(Verdict::Absent) && finding.evidence.holders.len() < post.group.code.k()
+    let is_undecodable = finding.evidence.holders.len() < post.group.code.k();
+    finding.verdict == Some(Verdict::Absent) && (is_undecodable || finding.is_settled)
 }
 
 /// A lock passes on once fewer than k seats keep a fragment. So k must, even of a short record that fewer could decode.
@@ -196,11 +208,11 @@ async fn fill_in(post: &Post, finding: &Finding, heard: Seats) {
         return tracing::debug!(?header, "too few seats keep a fragment to fill in");
     }
     for seat in heard.iter().filter(|&seat| !finding.evidence.holders.contains(seat)) {
-        send_fragment(post, post.group.at(), &finding.header, seat).await;
+        send_fragment(post, post.group.at(), finding, seat).await;
     }
 }
 
-async fn send_fragment(post: &Post, at: At, header: &Header, seat: Seat) {
+async fn send_fragment(post: &Post, at: At, Finding { header, floor, .. }: &Finding, seat: Seat) {
     let rebuild = Rebuild {
         group: at.group,
         header: header.clone(),
@@ -214,7 +226,48 @@ async fn send_fragment(post: &Post, at: At, header: &Header, seat: Seat) {
             return tracing::debug!(%seat, ?header, %refusal, "cannot decode a fragment to fill in");
         }
     };
-    if timeout(PATIENCE, post.ask(seat, Fill { at, header: header.clone() }, fragment)).await.is_err() {
+    let fill = Fill { at, header: header.clone(), floor: *floor };
+    if timeout(PATIENCE, post.ask(seat, fill, fragment)).await.is_err() {
         tracing::debug!(%seat, ?header, "a member has not taken a fill in time");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use layout::{Chunk, Stripe};
+    use protocol::quorum::Standing;
+    use protocol::store::{Polled, Vote};
+    use protocol::{Header, Holding};
+
+    use super::super::decide::judge;
+    use super::*;
+
+    /// At 2+1, a successor has inherited a compaction's header, and a blank member and one that has restarted have its
+    /// fragments. The first has only staged its own.
+    #[test]
+    fn a_staged_compaction_is_stored_only_beside_a_holder() {
+        let chunk = Chunk { start: 0, unit: 16, rotation: 0 };
+        let stripe = Stripe { code: "2+1".parse().unwrap(), chunk, range: 0..4, salt: 0 };
+        let (file, version, epoch, time) = Default::default();
+        let header = Header { file, user: 0, version, epoch, time, stripe, compacted: true };
+        let polled = |standing, holding: Option<Holding>| Polled {
+            standing,
+            votes: vec![holding.map_or(Vote::Lacks, |holding| Vote::Knows { holding, marked: false })],
+            settled: BTreeSet::new(),
+            staged: BTreeSet::from_iter(holding.is_none().then_some(version)),
+            room: u64::MAX,
+            entrusted: BTreeSet::new(),
+            floors: BTreeMap::new(),
+        };
+        for last in [None, Some(Holding::Fragment)] {
+            let successor = polled(Standing::Waiting, Some(Holding::Inherited(Standing::Waiting)));
+            let answers = [successor, polled(Standing::Blank, None), polled(Standing::Joining, last)];
+            let answers = header.stripe.code.seats().zip(answers).collect();
+            let finding = judge(header.clone(), 0, &answers, Seats::default(), true);
+            assert!(finding.verdict == Some(Verdict::Undecided) && finding.may_fill);
+            assert_eq!(is_staged_compaction(&finding), last.is_some());
+        }
     }
 }

@@ -353,7 +353,7 @@ async fn a_guest_cannot_disturb_a_group() {
             })
             .await,
         guest.refusal(Settle { at, headers: headers() }).await,
-        guest.refusal(Fill { at, header: header.clone() }).await,
+        guest.refusal(Fill { at, header: header.clone(), floor: header.version }).await,
         guest.refusal(Discard { at, headers: headers() }).await,
     ];
     assert_eq!(refusals, [DENIED; 10]);

@@ -1,0 +1,33 @@
+# L54. An old disk can bring back a compaction that hides a write
+
+Status: fixed
+
+## How it showed
+
+Only in the model, once its walks began at 1+2 and 2+2 with a compaction on its way above a former's write. No run of the system has shown it.
+
+| step | at 1+2 |
+|---|---|
+| 1 | C and D store the compaction. The settler drops it, but C misses that. |
+| 2 | B and D are given the failed write beneath it, which is then read. |
+| 3 | D goes back to a disk that holds the compaction. B restarts, and inherits its header. |
+| 4 | All know the compaction and two hold it, so it is filled in. Reads give the bytes from before the write. |
+
+## Cause
+
+A compaction was filled in if m members held it, since they leave too few to complete a write beneath it. That overlooks that one of them may have an old disk. If k > m, a fill needs more holders anyway.
+
+## Fix
+
+A fill beneath a floor raises that floor, which members pass on and inherit. Polls now report it, and if k <= m no compaction beneath a higher floor is filled in. A fill brings the floor with it, for a new member may not have it yet.
+
+Such a compaction is dropped if all n have answered with no mark, and no seat has a former. A first version let it go beside formers for which nobody was waiting. That fails S5 in the model, because a successor that has lost its own disk
+does not wait, and can still read a mark in its former's book.
+
+## Test
+
+`a_compaction_that_an_old_disk_brings_back_…` in `store/src/chores/decide.rs` has the settler's verdicts. In the model, `walks-raised-*` pass and `without-raised-floor` fails. The whole scene is not staged in the simulator.
+
+## Cost
+
+`Polled` and `Fill` each have a new field. If k <= m, such a compaction keeps its group degraded until the formers have answered or are removed. Reads and writes go on.
