@@ -1,6 +1,6 @@
 # L53. Beside a replacement, a compaction can wait for an operator at two parities too
 
-Status: open, not tried
+Status: fixed
 
 ## How it showed
 
@@ -14,11 +14,14 @@ a compaction is filled in only if m members hold it, or if nobody else lacks it 
 
 ## Fix
 
-None. [L52](L52-compaction-in-doubt-at-one-parity.md)'s fix does not apply, since fragments are not what is missing.
+A successor that has copied the fragment counts as a holder for that rule, if it no longer waits for its formers and nobody knows of a floor above the compaction. A write that is filled in beneath raises that floor
+(see [L54](L54-old-disk-revives-a-compaction.md)), and the successor has read its formers' books. So its seat has taken no such write, and it refuses them from then on.
+
+A holder that stays away is a second silent server, and the compaction still waits for it.
 
 ## Test
 
-`known_bug_l53_…` in `sim/src/compactions.rs`.
+`a_compaction_is_decided_though_its_compactor_is_lost_and_a_holder_is_replaced` in `sim/src/compactions.rs`, which was this bug's expected failure. In the model, `walks-raised-*` check that the rule is safe.
 
 ## Cost
 

@@ -207,6 +207,21 @@ impl Evidence {
             || is_known_to_all && (self.inherited_waiting.is_empty() || lackers == 1 || leaves_too_few)
     }
 
+    /// The evidence for [`Self::may_fill_compaction`], given the members that are entrusted with the record, if nobody knows
+    /// of a floor above it.
+    ///
+    /// One that no longer waits has read its formers' books, so it would know of such a floor had its seat taken a record
+    /// beneath. It refuses those from now on, and so counts as a holder.
+    pub fn of_fragments(mut self, entrusted: Seats) -> Self {
+        for seat in entrusted.iter() {
+            if self.inherited_blank.contains(seat) {
+                self.inherited_blank.remove(seat);
+                self.holders.insert(seat);
+            }
+        }
+        self
+    }
+
     /// Whether a member lacks the record that a former of its seat may have held.
     pub fn hangs_on_a_former(&self) -> bool {
         !self.inherited_waiting.is_empty()

@@ -93,10 +93,9 @@ fn with_one_parity_a_compaction_is_decided_whoever_has_its_record_and_whoever_is
 }
 
 /// One member has missed the compaction's record. After the power cut, one of its two surviving holders is away for so
-/// long that it is replaced. Not every scene ends in the wait, and the first that does ends the test.
+/// long that it is replaced.
 #[test]
-#[should_panic(expected = "L53: a compaction waits for an operator")]
-fn known_bug_l53_a_compaction_is_decided_though_its_compactor_is_lost_and_a_holder_is_replaced() {
+fn a_compaction_is_decided_though_its_compactor_is_lost_and_a_holder_is_replaced() {
     let plan = |dice: &Dice| Plan { grace: SECOND * 3, ..plan("2+2", 9)(dice) };
     passes(40, plan, async |cluster, workload| {
         let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
@@ -122,10 +121,7 @@ fn known_bug_l53_a_compaction_is_decided_though_its_compactor_is_lost_and_a_hold
         sleep(SECOND * 120).await;
         worker.read(0, 79).await.expect("what lies beneath can be read");
         let status = inspection::status(cluster).await.expect("the service is up");
-        assert!(
-            status.servers.iter().all(|server| !server.awaited),
-            "L53: a compaction waits for an operator"
-        );
+        assert!(status.servers.iter().all(|server| !server.awaited), "a compaction waits for an operator");
         Ok(())
     });
 }

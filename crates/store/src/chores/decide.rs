@@ -52,6 +52,8 @@ pub(super) struct Finding {
     pub(super) evidence: Evidence,
     /// The members that have a staged fragment.
     pub(super) stagers: Seats,
+    /// The members that have a former's fragment.
+    entrusted: Seats,
     /// `None` if a member has marks that cover the record. They will reach the others, who will reclaim it.
     pub(super) verdict: Option<Verdict>,
     /// There is no verdict only because a member has not finished looking for such marks.
@@ -93,7 +95,8 @@ impl Finding {
 
     /// Whether it is a compaction that can be filled in with no danger of hiding a write.
     pub(super) fn may_fill_compaction(&self) -> bool {
-        self.evidence.may_fill_compaction(self.header.stripe.code)
+        let entrusted = if self.floor > self.header.version { Seats::default() } else { self.entrusted };
+        self.evidence.of_fragments(entrusted).may_fill_compaction(self.header.stripe.code)
             && !may_hide_a_write(&self.header, self.floor)
     }
 
@@ -402,7 +405,8 @@ pub(super) fn judge(
     let counted =
         Vec::from_iter(heard.iter().copied().chain(vacant.iter().map(|seat| (seat, Standing::Blank))));
     let entrusted = answers.iter().filter(|(_, polled)| polled.entrusted.contains(&header.version));
-    let marks = evidence.of_marks(entrusted.map(|(&seat, _)| seat).collect());
+    let entrusted = entrusted.map(|(&seat, _)| seat).collect();
+    let marks = evidence.of_marks(entrusted);
     let floors = answers.values().filter_map(|polled| polled.floors.get(&header.version));
     let floor = floors.copied().max().unwrap_or_default();
     let has_heard_everyone = heard.len() == code.n() && !has_formers;
@@ -431,6 +435,7 @@ pub(super) fn judge(
         header,
         evidence,
         stagers,
+        entrusted,
         is_from_caught_up,
         meets_full_disk,
     }
