@@ -29,6 +29,8 @@ The old side could also make up its half from servers that the restored side had
 
 - Copies are put back by hand, and reach half of the servers that they list, all of which have been down since the copy was made and were rebuilt elsewhere. Every disk that the service can reach
   is then as it was when the copy was made. A service that had merely lost power at that moment would see the same, and it must serve. `recover` is not affected, for it always begins an era.
+- Copies are put back by hand in a cluster that has shrunk to three servers, of which one is silent and another has an old disk. That looks like one loss beside a restart, which must need no operator.
+  The service gives no permits then, and file ids are unique by chance.
 - An operator removes servers that still run beside the old voters. A server that is cut off cannot be told from one that is gone, which is why removal takes an operator's word.
 
 In the first case no wait would help, not even one for every server that the copy lists: they may all have been replaced. The same limit applies to the rule of [M12](M12-file-ids-unique-by-chance.md), which counts those

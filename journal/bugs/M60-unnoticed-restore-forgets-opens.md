@@ -1,6 +1,6 @@
 # M60. A restore that nobody noticed forgot opens and closes
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -22,19 +22,16 @@ That was once taken back, because a test of full disks then failed. That test al
 
 A restored service could still hear from a bare majority, in which the only server that knew had an old disk. Opens now also wait for the rule of [M12](M12-file-ids-unique-by-chance.md).
 
-## What is left
-
-With an even number of servers, exactly half may have stored an open that has no permit. After the restore all of those stay silent, except one whose disk has gone back too, and a permit may be given while the opener is paused (`known_bug_m60_…`).
-
-Storing every open on most servers was built, and closed that. But with half of the servers down a create then waited under its directory's lock, so that others could not be killed
-([D17](D17-unkillable-waits.md)), which `a_process_that_waits_for_servers_can_be_killed` forbids. It was undone. Not tried: a leader that has heard from fewer than two more than half since a restart could withhold permits, and make nobody wait.
+With an even number of servers, exactly half may have stored an open that has no permit, and that rule is one server short. Storing every open on most servers was built, but with half of the servers down a create then waited under its
+directory's lock, so that others could not be killed ([D17](D17-unkillable-waits.md)). Instead, a leader gives and offers no permit until it has heard from most servers, and from one more after a restart. That makes nobody wait.
 
 ## Test
 
-`a_restore_that_only_a_client_can_show_is_noticed` and the two tests after it, and `one_old_disk_does_not_hide_a_paused_opener_from_a_bare_majority`, in the tests of `node`.
+`a_restore_that_only_a_client_can_show_is_noticed` and the two tests after it, `one_old_disk_does_not_hide_a_paused_opener_from_a_bare_majority` and the test after it, in the tests of `node`.
 
 ## Cost
 
 A stamp in each request and answer. Each open waits for a heartbeat and a sync on half of the servers, which opens that arrive together share. On twelve servers of one busy machine, an open took 11.6 ms
 where it had taken 7.6, and a create 13.5 where it had taken 9.8. This was not measured on a large cluster, or on busy disks. Buffered opens wait while half of the servers with seats are down.
 Other opens wait while more than half can store nothing. All wait after the power cuts that M12 lists. A server that is down to five eighths of its reserve stores one stamp a second, so that opens do not use up the log's ballast. If most servers are that full, an open takes a second.
+If the leader changes beside a restart while one of three or four servers is gone, or two of six, files are opened unbuffered until one returns or is removed, and `status` says so. Each namespace command has one more flag.

@@ -131,12 +131,14 @@ impl Witnesses {
     pub fn explain(&self, status: &mut Status) -> Result<(), Deposed> {
         let (finding, awaited) = self.finding()?.unzip();
         let (finding, awaited) = match finding.or_else(|| self.cluster.stalled_testament()) {
-            None => self.cluster.restart_finding()?.unzip(),
+            None => self.cluster.restart_finding(cluster::Doubt::Grants)?.unzip(),
             finding => (finding, awaited),
         };
         if let Some(finding) = finding {
             status.findings.insert(0, finding);
             status.health = status.health.max(Health::Unavailable);
+        } else if let Some((finding, _)) = self.cluster.restart_finding(cluster::Doubt::Opens)? {
+            status.findings.push(finding);
         }
         for server in &mut status.servers {
             server.awaited |= awaited.as_ref().is_some_and(|it| it.contains(&server.address));

@@ -48,9 +48,6 @@ pub(crate) async fn await_health(cluster: &Cluster) -> Result<(), Failure> {
         if cluster.with_role(Role::Store).len() < MIN_DOMAINS {
             remove_dead_voters(cluster, &status).await;
         }
-        if cluster.has_operator.get() {
-            remove_unheard(cluster, &status).await;
-        }
         let is_up = |daemon: &std::rc::Rc<Daemon>| {
             let mut known = status.servers.iter().filter(|server| server.address == daemon.address());
             known.any(|server| server.state == ServerState::Up)
@@ -69,18 +66,6 @@ async fn remove_dead_voters(cluster: &Cluster, status: &Status) {
     let exists = |address: &str| cluster.daemons().iter().any(|daemon| daemon.address() == address);
     for server in &status.servers {
         if server.votes && server.state == ServerState::Replaced && !exists(&server.address) {
-            let answer = cluster.service().call(Retire { server: server.id, how: Retirement::Remove }).await;
-            tracing::debug!(?answer, "removes {}", server.address);
-        }
-    }
-}
-
-/// After a blackout that leaves a bare majority, such as two of three, opens wait until a destroyed server is removed. That
-/// takes no force.
-async fn remove_unheard(cluster: &Cluster, status: &Status) {
-    if status.findings.iter().any(|finding| finding.starts_with("opens and new files wait until")) {
-        let is_destroyed = |address| cluster.scrapped.borrow().contains(address);
-        for server in status.servers.iter().filter(|it| it.awaited && is_destroyed(&it.address)) {
             let answer = cluster.service().call(Retire { server: server.id, how: Retirement::Remove }).await;
             tracing::debug!(?answer, "removes {}", server.address);
         }

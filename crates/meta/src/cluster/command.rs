@@ -55,7 +55,7 @@ pub enum Command {
     /// Removes a server, and has these groups go on without what only it knew.
     Force(ServerId, Vec<GroupId>),
     /// The leader has ruled out that a server's restart hides a restore.
-    ClearRestarts,
+    ClearRestarts(restarts::Doubt),
     /// A server changes its keepers.
     RaiseFloor(RaiseFloor),
 }
@@ -89,8 +89,8 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
         }
         Command::LiftBars(bars) => return cuts::lift(tables, &bars).map(|()| None),
         Command::SkipBar(file, generation) => return cuts::skip(tables, file, generation).map(|()| None),
-        Command::ClearRestarts => {
-            tables.delete(tables::RESTARTS, &());
+        Command::ClearRestarts(doubt) => {
+            tables.delete(tables::RESTARTS, &(doubt as u8));
             return Ok(None);
         }
         Command::RaiseFloor(request) => return keepers::raise_floor(tables, request).map(|()| None),

@@ -118,8 +118,7 @@ impl Service {
             return Ok(Err(error));
         }
         self.introduce(&request).await?;
-        // What has been heard so far may be enough now, and not once this restart is noted.
-        self.is_sure()?;
+        self.review_doubts()?;
         let address = request.address.clone();
         tracing::info!(rare = "registration", %server, address = request.address, "a storage server registers");
         {

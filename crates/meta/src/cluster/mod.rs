@@ -57,6 +57,7 @@ pub use command::{Command, apply};
 pub use cuts::{generation, replaces_last_cut, shared_cut, truncate, under_way as truncate_under_way};
 pub use graves::{bury, has_grave, is_buried};
 pub use layouts::{choose_layout, groups_fit_layout};
+pub use restarts::Doubt;
 pub use restore::{addresses, begin_era, forget_hearsay, forgotten_era, hear_of, in_use_again, learn};
 pub use service::Service;
 pub use tables::most_parity;

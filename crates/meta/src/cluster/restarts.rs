@@ -1,19 +1,21 @@
 //! Keeps one old disk from hiding a restore that was made by hand.
 //!
-//! Most storage servers store a stamp that reveals each permit and each block of file ids. So a service that has forgotten one
-//! finds that out from any half of the servers, unless the only one of them that knew has an old or an empty disk. That
-//! server must have restarted. So the tables note each restart, and a leader that finds such a note makes opens and creates
-//! wait until it has heard from one server more than half, rounded up. For example, five of nine stored the stamp, and four
-//! still have it. Six of nine include one of those. Other opens are stored on half, which is as many only if the number is odd.
+//! Most storage servers store a stamp that reveals each permit and each block of file ids, and half of them one that reveals any
+//! other open. So a service that has forgotten such a step finds that out from the servers, unless the only one of those it
+//! hears that knew has an old or an empty disk. That server must have restarted. So the tables note each restart, and a leader
+//! that finds such a note must hear from one more server. For example, five of nine stored the stamp, and four still have it.
+//! Six of nine include one of those.
 //!
 //! The note lists the servers that had seats then, because rebuilding a silent one elsewhere does not tell what it knew.
-//! A leader that has heard enough is *sure* of its history for the rest of its tenure, and deletes each note.
+//! A leader that has heard enough is *sure* of its history for the rest of its tenure, and deletes each note. There are two
+//! kinds of [`Doubt`], each with its own note.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use protocol::{Group, ServerId};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use vault::{Error, Tables};
 
@@ -23,6 +25,29 @@ use super::{Command, Service};
 use crate::Deposed;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
+
+/// What a leader's tables might lack.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Doubt {
+    /// A permit or a block of ids. Opens and creates wait meanwhile.
+    Grants,
+    /// An open with no permit. No permit is given meanwhile, and nobody waits.
+    Opens,
+}
+
+impl Doubt {
+    const ALL: [Self; 2] = [Self::Grants, Self::Opens];
+
+    /// How many servers a leader must hear from, of so many in all.
+    fn needed(self, all: usize, follows_a_restart: bool) -> usize {
+        let extra = usize::from(follows_a_restart);
+        match self {
+            // One lost server must stop nothing, so a cluster that has shrunk to three does without the extra one.
+            Self::Grants => (all.div_ceil(2) + extra).min(all.saturating_sub(1)).max(all.div_ceil(2)),
+            Self::Opens => (all / 2 + 1 + extra).min(all),
+        }
+    }
+}
 
 /// The servers that a leader must hear from to be sure, by address.
 struct Hearing {
@@ -34,31 +59,39 @@ struct Hearing {
 
 /// Notes that a server has registered a new run. `groups` are all that there are.
 pub(super) fn note(tables: &mut Tables, groups: &[Group]) -> Result<(), Error> {
-    if !groups.is_empty() && tables.get(RESTARTS, &())?.is_none() {
-        let members = groups.iter().flat_map(|group| &group.members);
-        let formers = members.clone().flat_map(|member| &member.formers).map(|former| former.server);
-        let named: BTreeSet<ServerId> = members.map(|member| member.server).chain(formers).collect();
-        tables.put(RESTARTS, &(), &named);
+    for doubt in Doubt::ALL {
+        if !groups.is_empty() && tables.get(RESTARTS, &(doubt as u8))?.is_none() {
+            let members = groups.iter().flat_map(|group| &group.members);
+            let formers = members.clone().flat_map(|member| &member.formers).map(|former| former.server);
+            let named: BTreeSet<ServerId> = members.map(|member| member.server).chain(formers).collect();
+            tables.put(RESTARTS, &(doubt as u8), &named);
+        }
     }
     Ok(())
 }
 
 impl Service {
-    /// Whether this leader has heard from enough servers to know that its tables lack no permit and no block of ids.
-    pub(super) fn is_sure(&self) -> Result<bool, Deposed> {
-        if !self.is_sure.load(SeqCst) {
-            let Hearing { all, needed, silent, .. } = self.hearing()?;
-            self.is_sure.fetch_or(all - silent.len() >= needed, SeqCst);
+    /// Whether this leader has heard from enough servers to know that its tables lack nothing of this kind.
+    pub fn is_sure(&self, doubt: Doubt) -> Result<bool, Deposed> {
+        let is_sure = &self.is_sure[doubt as usize];
+        if !is_sure.load(SeqCst) {
+            let Hearing { all, needed, silent, .. } = self.hearing(doubt)?;
+            is_sure.fetch_or(all - silent.len() >= needed, SeqCst);
         }
-        Ok(self.is_sure.load(SeqCst))
+        Ok(is_sure.load(SeqCst))
     }
 
-    /// Waits until [`Self::is_sure`].
+    /// Call it before a restart is noted. What has been heard so far may be enough now, and not afterwards.
+    pub(super) fn review_doubts(&self) -> Result<(), Deposed> {
+        Doubt::ALL.into_iter().try_for_each(|doubt| self.is_sure(doubt).map(drop))
+    }
+
+    /// Waits until this leader is sure that it lacks no permit and no block of ids.
     pub async fn until_sure(&self) -> Result<(), Deposed> {
-        while !self.is_sure()? {
+        while !self.is_sure(Doubt::Grants)? {
             // A job's opens come by the thousand, and only one of them looks again.
             let _turn = self.doubting.lock().await;
-            while !self.is_sure()? {
+            while !self.is_sure(Doubt::Grants)? {
                 sleep(LOOK_PERIOD).await;
             }
         }
@@ -67,33 +100,43 @@ impl Service {
 
     /// Spares the next leader the extra server, if this one is sure.
     pub(super) async fn clear_restarts(&self) -> Result<(), Deposed> {
-        if self.is_sure()? && self.leader.peek(|tables| tables.get(RESTARTS, &()))?.is_some() {
-            self.leader.propose(None, Command::ClearRestarts).await?;
+        for doubt in Doubt::ALL {
+            if self.is_sure(doubt)? && self.restart_note(doubt)?.is_some() {
+                self.leader.propose(None, Command::ClearRestarts(doubt)).await?;
+            }
         }
         Ok(())
     }
 
-    /// What `status` says while opens wait for that extra server, and the addresses of those that would do.
-    pub fn restart_finding(&self) -> Result<Option<(String, Vec<String>)>, Deposed> {
-        let Hearing { all, needed, silent, follows_a_restart } = self.hearing()?;
-        if !follows_a_restart || self.is_sure()? {
+    /// What `status` says while a restart leaves this doubt, and the addresses of the servers that could end it.
+    pub fn restart_finding(&self, doubt: Doubt) -> Result<Option<(String, Vec<String>)>, Deposed> {
+        let Hearing { all, needed, silent, follows_a_restart } = self.hearing(doubt)?;
+        if !follows_a_restart || self.is_sure(doubt)? {
             return Ok(None);
         }
+        let (effect, command) = match doubt {
+            Doubt::Grants => ("opens and new files wait", "remove --force"),
+            Doubt::Opens => ("no file that is opened is buffered", "remove"),
+        };
         let silent = Vec::from_iter(silent);
         let finding = format!(
-            "opens and new files wait until {needed} of the {all} storage servers answer, because the metadata and one \
-             of the others might have old disks; start {}, or `stripeline server remove --force` those that are gone for good",
+            "{effect} until {needed} of the {all} storage servers answer, because the metadata and one of the others \
+             might have old disks; start {}, or `stripeline server {command}` those that are gone for good",
             silent.join(", ")
         );
         Ok(Some((finding, silent)))
     }
 
-    fn hearing(&self) -> Result<Hearing, Deposed> {
+    fn restart_note(&self, doubt: Doubt) -> Result<Option<BTreeSet<ServerId>>, Deposed> {
+        self.leader.peek(|tables| tables.get(RESTARTS, &(doubt as u8)))
+    }
+
+    fn hearing(&self, doubt: Doubt) -> Result<Hearing, Deposed> {
         // The note is read last. A run's heartbeats count only after its registration, which makes one.
         let heard = Vec::from_iter(
             self.attendance.lock().pulses.iter().filter(|(_, pulse)| !pulse.starting).map(|(&id, _)| id),
         );
-        let (note, roster) = (self.leader.peek(|tables| tables.get(RESTARTS, &()))?, self.roster()?);
+        let (note, roster) = (self.restart_note(doubt)?, self.roster()?);
         let address = |id: &ServerId| roster.servers.get(id).and_then(place);
         let mut silent = match &note {
             Some(named) => named.iter().filter_map(address).cloned().collect(),
@@ -101,7 +144,6 @@ impl Service {
         };
         let (all, follows_a_restart) = (silent.len(), note.is_some());
         heard.iter().filter_map(address).for_each(|address| _ = silent.remove(address));
-        let needed = (all.div_ceil(2) + usize::from(follows_a_restart)).min(all);
-        Ok(Hearing { all, needed, silent, follows_a_restart })
+        Ok(Hearing { all, needed: doubt.needed(all, follows_a_restart), silent, follows_a_restart })
     }
 }

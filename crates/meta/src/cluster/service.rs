@@ -56,8 +56,8 @@ pub struct Service {
     pub(super) deliveries: watch::Sender<()>,
     pub(super) bars: Mutex<super::bars::Bars>,
     pub(super) testaments: Mutex<super::testaments::Testaments>,
-    /// See [`super::restarts`].
-    pub(super) is_sure: AtomicBool,
+    /// For each [`super::Doubt`].
+    pub(super) is_sure: [AtomicBool; 2],
     /// The turn to wait for that.
     pub(super) doubting: tokio::sync::Mutex<()>,
     /// For each [`super::Quorum`], the turn to wait for one.
@@ -91,7 +91,7 @@ impl Service {
             deliveries: watch::Sender::new(()),
             bars: Mutex::default(),
             testaments: Mutex::default(),
-            is_sure: AtomicBool::new(false),
+            is_sure: Default::default(),
             doubting: Default::default(),
             testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),

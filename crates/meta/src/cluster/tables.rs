@@ -33,8 +33,9 @@ const GROUP_IDS: Table<(), BTreeMap<Code, Vec<GroupId>>> = Table::new(40);
 pub const CAPABILITIES_OFF: Table<(), ()> = Table::new(41);
 /// By file: what has become of its bars, if it has had one.
 pub const BARS: Table<u64, Numbers> = Table::new(46);
-/// Present from a server's restart until a leader has ruled out a restore. It lists the servers that the groups named then.
-pub const RESTARTS: Table<(), BTreeSet<ServerId>> = Table::new(47);
+/// By kind of doubt: present from a server's restart until a leader has ruled out a restore. It lists the servers that the
+/// groups named then.
+pub const RESTARTS: Table<u8, BTreeSet<ServerId>> = Table::new(47);
 /// By id, of every server that has ever registered. A server that was forgotten may return, and its runs must still rise.
 pub const ACCOUNTS: Table<u64, protocol::pledge::Account> = Table::new(44);
 

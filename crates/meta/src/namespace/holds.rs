@@ -128,7 +128,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     };
     let may_be_cut = usage.wanted.is_some()
         && cluster::truncate_under_way(edit.tables, id)?.is_some_and(|cut| Some(cut) != own_cut);
-    let grant = permits::grant(edit.tables, id, hold, usage.wanted.filter(|_| !may_be_cut))?;
+    let grant = permits::grant(edit, id, hold, usage.wanted.filter(|_| !may_be_cut))?;
     Ok(Opened { inode, existed: true, grant })
 }
 

@@ -53,7 +53,7 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
             let id = inode.attributes.id;
             let usage = permits::usage_of(intent, &Node::load(edit.tables, id)?);
             holds::take(edit.tables, hold, id, usage.write_only);
-            Ok(Opened { inode, existed: false, grant: permits::grant(edit.tables, id, hold, usage.wanted)? })
+            Ok(Opened { inode, existed: false, grant: permits::grant(edit, id, hold, usage.wanted)? })
         }
         Some(child) if !options.exclusive && matches!(child.kind, Kind::File | Kind::Directory) => {
             holds::open(

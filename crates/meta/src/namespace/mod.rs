@@ -48,6 +48,8 @@ pub struct Command {
     caller: Credentials,
     /// False if the leader found a voter too short of room for the metadata to grow.
     may_grow: bool,
+    /// False if the leader cannot rule out that a restore has made it forget an open.
+    may_permit: bool,
     change: Change,
 }
 
@@ -192,7 +194,13 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, vault::Er
         return encode::<()>(Err(Refusal::LockLost.into()));
     }
     let caller = if sabotaged(Sabotage::TrustCaller) { Credentials::ROOT } else { command.caller };
-    let edit = &mut Edit { tables, now: command.now, caller, may_grow: command.may_grow };
+    let edit = &mut Edit {
+        tables,
+        now: command.now,
+        caller,
+        may_grow: command.may_grow,
+        may_permit: command.may_permit,
+    };
     match command.change {
         Change::MakeRoot => encode(make::root(edit)),
         Change::Make(call) => encode(make::make(edit, call)),
@@ -232,6 +240,7 @@ struct Edit<'a, 'vault> {
     now: Timestamp,
     caller: Credentials,
     may_grow: bool,
+    may_permit: bool,
 }
 
 /// Why an operation stopped short. A refusal is an answer for the client; a failed vault ends the voter.

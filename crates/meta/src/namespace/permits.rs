@@ -30,12 +30,8 @@ pub fn usage_of(intent: Intent, file: &Node) -> Usage {
 }
 
 /// Answers a hold that has just been taken or redeclared.
-pub fn grant(
-    tables: &mut Tables,
-    file: FileId,
-    hold: Hold,
-    wanted: Option<PermitId>,
-) -> Result<Grant, Error> {
+pub fn grant(edit: &mut Edit, file: FileId, hold: Hold, wanted: Option<PermitId>) -> Result<Grant, Error> {
+    let (tables, wanted) = (&mut *edit.tables, wanted.filter(|_| edit.may_permit));
     if is_in_conflict(tables, file)? {
         return Ok(Grant::AfterRecall);
     }
@@ -50,7 +46,7 @@ pub fn exchange(edit: &mut Edit, Exchange { file, hold, usage }: Exchange) -> Re
     require(edit.tables.get(HOLDS, &(hold.lease.0, hold.id.0))? == Some(Some(file)), Refusal::NotFound)?;
     end(edit.tables, file, hold)?;
     holds::redeclare(edit.tables, hold, file, usage.write_only)?;
-    Ok(grant(edit.tables, file, hold, usage.wanted)?)
+    Ok(grant(edit, file, hold, usage.wanted)?)
 }
 
 /// Ends a hold's permit, if it has one.

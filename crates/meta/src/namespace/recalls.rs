@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use vault::Tables;
 
 use super::{holds, permits};
-use crate::{Deposed, Leader};
+use crate::{Deposed, Leader, cluster};
 
 /// A client's wanted files are checked at intervals that double from the first of these to the second.
 const OFFER_INTERVAL_MIN: Duration = Duration::from_millis(20);
@@ -93,7 +93,11 @@ impl Recalls {
     }
 
     /// Waits until there is news for a client.
-    pub async fn await_notices(&self, call: AwaitNotices) -> Result<Notices, Deposed> {
+    pub async fn await_notices(
+        &self,
+        call: AwaitNotices,
+        cluster: &cluster::Service,
+    ) -> Result<Notices, Deposed> {
         let AwaitNotices { lease, heard, mut wanted } = call;
         wanted.truncate(AwaitNotices::MAX_WANTED);
         let heard = BTreeSet::from_iter(heard);
@@ -101,7 +105,9 @@ impl Recalls {
         let mut interval = OFFER_INTERVAL_MIN;
         loop {
             let recalled = inbox.borrow_and_update().recalled.clone();
-            let notices = self.leader.peek(|tables| notices(tables, lease, recalled, &wanted))?;
+            let may_offer = !wanted.is_empty() && cluster.is_sure(cluster::Doubt::Opens)?;
+            let on_offer = if may_offer { &wanted[..] } else { &[] };
+            let notices = self.leader.peek(|tables| notices(tables, lease, recalled, on_offer))?;
             let is_news =
                 !notices.offers.is_empty() || notices.recalls.iter().any(|(_, id)| !heard.contains(id));
             if is_news || inbox.borrow().requests != request {

@@ -45,7 +45,13 @@ pub struct Service {
 impl Command {
     /// A change that the service makes by itself.
     pub(super) fn new(leader: &Leader, change: Change) -> Self {
-        Self { now: Timestamp(leader.host().wall_nanos()), caller: Credentials::ROOT, may_grow: true, change }
+        Self {
+            now: Timestamp(leader.host().wall_nanos()),
+            caller: Credentials::ROOT,
+            may_grow: true,
+            may_permit: false,
+            change,
+        }
     }
 }
 
@@ -126,7 +132,9 @@ impl Service {
                 return Ok(wire::encode(&self.cluster.past_epochs(call, has_lapsed).await?));
             }
             Request::AwaitRecall(call) => return Ok(wire::encode(&self.recalls.finish(call.0).await?)),
-            Request::AwaitNotices(call) => return Ok(wire::encode(&self.recalls.await_notices(call).await?)),
+            Request::AwaitNotices(call) => {
+                return Ok(wire::encode(&self.recalls.await_notices(call, &self.cluster).await?));
+            }
             Request::Exchange(call) => return self.exchange(id, caller, call).await,
             Request::SetUnderLock(call) => Change::SetUnderLock(call),
             Request::PlanOrphan(call) => {
@@ -239,7 +247,8 @@ impl Service {
             (true, true) => change,
         };
         let (can_open, permits) = (change.can_open(), change.permit_test());
-        let command = Command { caller, may_grow, ..Command::new(&self.leader, change) };
+        let may_permit = can_open && self.cluster.is_sure(cluster::Doubt::Opens)?;
+        let command = Command { caller, may_grow, may_permit, ..Command::new(&self.leader, change) };
         let outcome = self.leader.propose(Some(id), command).await?;
         drop(grant);
         if can_open {

@@ -70,7 +70,13 @@ impl Tree {
         self.clock += 1;
         let outcome = apply(
             &mut self.vault.lock(),
-            Command { now: Timestamp(self.clock), caller: self.caller.clone(), may_grow: true, change },
+            Command {
+                now: Timestamp(self.clock),
+                caller: self.caller.clone(),
+                may_grow: true,
+                may_permit: true,
+                change,
+            },
         );
         let reply: Answer<T> = wire::decode(&outcome.unwrap()).unwrap();
         assert!(reply.is_ok() || self.vault.lock().lsn() == before);

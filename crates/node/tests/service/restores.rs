@@ -259,8 +259,7 @@ fn one_old_disk_does_not_hide_a_paused_opener_from_a_bare_majority() {
 }
 
 #[test]
-#[should_panic(expected = "M60: a writer buffers behind the back of a forgotten opener")]
-fn known_bug_m60_one_old_disk_does_not_hide_an_open_that_exactly_half_have_stored() {
+fn one_old_disk_does_not_hide_an_open_that_exactly_half_have_stored() {
     scenario(async |site| {
         let link = site.cluster(10).await;
         await_health(&link).await;
@@ -274,9 +273,47 @@ fn known_bug_m60_one_old_disk_does_not_hide_an_open_that_exactly_half_have_store
         restore_behind_an_old_disk(site, &seated, copies).await;
         sleep(seconds(60)).await;
         let writer = site.client("writer").await;
-        let opened = timeout(seconds(60), writer.open(id)).await;
-        let buffers = matches!(opened, Ok(Ok(file)) if file.buffering() == client::Buffering::Exclusive);
-        assert!(!buffers, "M60: a writer buffers behind the back of a forgotten opener");
+        let file = writer.open(id).await.unwrap();
+        for _ in 0..100 {
+            assert_eq!(file.buffering(), client::Buffering::None, "the opener would miss its writes");
+            sleep(seconds(1)).await;
+        }
+    });
+}
+
+/// It is also what a service sees that has been restored behind an old disk, so it gives no permit until it knows better.
+#[test]
+fn a_cluster_that_has_shrunk_to_three_servers_can_lose_one_beside_a_restart() {
+    scenario(async |site| {
+        site.start("m0 s0 s1 s2 s3").await;
+        let link = site.link("m0").with_deadline(None);
+        link.format(4, "2+1".parse().ok(), |_| {}).await.unwrap();
+        let client = site.client_with("a", client::Options { buffered: true, ..Default::default() }).await;
+        let file = client.create_path("f", OpenOptions::default()).await.unwrap();
+        file.write(0, b"saved").await.unwrap();
+        file.sync().await.unwrap();
+        drop(file);
+        let servers = link.call(GetStatus).await.unwrap().servers;
+        let server = servers.iter().find(|it| it.address == "s3:1").unwrap().id;
+        site.power_off("s3");
+        sleep(seconds(200)).await;
+        link.call(Retire { server, how: Retirement::Remove }).await.unwrap().unwrap();
+        sleep(seconds(60)).await;
+
+        site.power_off("s0 s2");
+        sleep(seconds(8)).await;
+        site.start("s0").await;
+        let file = timeout(seconds(60), client.open_path("f")).await.expect("it needs no operator").unwrap();
+        assert_eq!(file.read(0, 5).await.unwrap(), "saved");
+        timeout(seconds(60), make(&link, 0)).await.expect("it needs no operator");
+
+        assert_eq!(file.buffering(), client::Buffering::None);
+        let findings = link.call(GetStatus).await.unwrap().findings;
+        assert!(findings.iter().any(|it| it.contains("is buffered until 3 of the 3")), "{findings:?}");
+        site.start("s2").await;
+        while file.buffering() != client::Buffering::Exclusive {
+            sleep(seconds(1)).await;
+        }
     });
 }
 
