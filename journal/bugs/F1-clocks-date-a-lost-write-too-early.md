@@ -1,6 +1,6 @@
 # F1. A mount read the bytes beneath a lost write, if its clock and the leader's disagreed
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -17,8 +17,16 @@ with the other voters did the same at any rate, since its clock left that time o
 - The leader never takes the date to be before the write's lease began to lapse. If the lease still stands, the date is now. That rests on the order of events at the leader, and on no clock's rate.
 - So the age matters only for a write that was accepted after its lapse, by a machine that had been frozen with its clocks. For that it now allows a tenth, and the leader's clock counts suspends.
 
-One assumption is left: the leader's clock does not stand still between such a write and the question about it, unless the leader changes. That takes two frozen virtual machines, one after the other.
-Both see exactly what they would if the write had come before the first freeze, so to do without the assumption is to undo A11's fix. It was not staged.
+## What is left
+
+The bytes beneath a lost write can still be read if this node is frozen with its clocks, accepts that write after its lapse, and the leader's clock then stands still too, with no change of leader, before it is asked.
+The leader must lose more than half a second and a tenth of the write's age. Short freezes that add up will do (`known_bug_f1_…`).
+
+No rule can both refuse that read and allow A11's. In A11's case the node accepts a write, is paused for 19 s, and another node overwrites. In this one it is frozen for those 19 s, accepts the write, and is paused for 19 s more while the
+cluster is frozen. Every machine gets the same messages at the same readings of its clocks. Only a message that followed each buffered write would tell them apart, and a node that is cut off can send none.
+
+So the choice is between the two bugs, and A11's fix was kept. A11 took one ordinary pause of one node to make saved bytes unreadable there for good. This takes two virtual machines that are frozen with their clocks, in this order, within one loss.
+The loss is reported all the same, by every `fsync`, and the bytes that are read are those that every other node reads.
 
 ## Test
 

@@ -386,6 +386,27 @@ fn what_was_written_during_a_freeze_is_not_read_in_place_of_a_lost_write_though_
     });
 }
 
+/// The leader is frozen too, again and again, but never for long enough to lose the lead.
+#[test]
+#[should_panic(expected = "F1: the bytes beneath a lost write are read")]
+fn known_bug_f1_a_leader_that_is_frozen_after_the_node_dates_its_lost_write_too_early() {
+    scenario(async |site| {
+        let ((client, file), machine, leader) =
+            (writer(site).await, site.world.node("a"), site.world.node("m0"));
+        machine.freeze(overwrite(site, 5, b"old!")).await;
+        assert!(file.try_buffer(Some(5), b"lost").unwrap());
+        machine.pause();
+        for _ in 0..200 {
+            leader.freeze(sleep(seconds(1) / 10)).await;
+            sleep(seconds(1) / 10).await;
+        }
+        machine.resume();
+        assert!(file.sync().await.is_err());
+        let read = reopen(&client).await.read(5, 4).await;
+        assert!(!read.is_ok_and(|bytes| bytes == "old!"), "F1: the bytes beneath a lost write are read");
+    });
+}
+
 /// Has another client write a byte at a time, which a compaction will gather.
 async fn overwrite_wastefully(site: &Site, range: std::ops::Range<u64>) {
     let other = reopen(&site.client("b").await).await;
