@@ -27,5 +27,6 @@ The ballast later gained a part for copying the row log, which was not counted a
 
 A nearly full cluster stays degraded until the server returns, files are deleted or servers are added. A drain stops at the same line. With m members out, records that do not fit stay without a spare fragment.
 
-The line binds rescues, and not the voters. When two voters of six servers were lost and another was made beside the rescues, one seed of three ended with a disk 100% full, on disks of 14 MiB. What took that room was not traced.
-`a_new_voter_fits_on_a_disk_that_rescues_are_filling` demands what is promised of full servers: the voter is seated, every file can be read and deleted, and writes then succeed.
+The line binds rescues, and not the voters. When two voters of six servers were lost and another was made beside the rescues, one seed ended with that disk 100% full. It had 12 MiB, of which 859 KiB were free.
+Rescues took 399 KiB, and stopped 245 KiB short of their line. The new voter's files then took over 576 KiB, and the server's ballast doubled. A voter may use the reserve, and on a disk of 100 GiB the fortieth alone is 2.5 GiB.
+`a_new_voter_fits_on_a_disk_that_rescues_are_filling` demands that rescues keep to their line there, that no other disk fills, and what is promised of full servers: the voter is seated, every file can be read and deleted, and writes then succeed.

@@ -73,7 +73,7 @@ fn rescues_leave_room_too() {
 }
 
 /// The one server that does not vote must take a lost voter's place, while rescues use up the room on its disk.
-/// A disk can end up full, but everything can still be read and deleted.
+/// On so small a disk the voter needs more than the fortieth that rescues leave, so that disk alone may end up full.
 #[test]
 fn a_new_voter_fits_on_a_disk_that_rescues_are_filling() {
     scenario(async |site| {
@@ -82,9 +82,19 @@ fn a_new_voter_fits_on_a_disk_that_rescues_are_filling() {
         sleep(seconds(5)).await;
         let seated = voters(&link).await;
         let newcomer = site.nodes.keys().find(|name| !seated.contains(name)).unwrap().clone();
+        let before = client.meta().call(GetStatus).await.unwrap().servers;
         site.power_off(&seated[4..].join(" "));
         let fullest = fullest_in_the_end(&client).await;
         assert!(fullest >= 96, "no disk is over {fullest}% full");
+        for server in client.meta().call(GetStatus).await.unwrap().servers {
+            let (name, space) = (server.address.trim_end_matches(":1"), server.space);
+            if name == newcomer {
+                let old = before.iter().find(|it| it.id == server.id).unwrap().space;
+                assert!(old.has_room_to_rescue(space.used - old.used), "from {old:?} to {space:?}");
+            } else {
+                assert!(space.percent_full() <= 99, "{name} has {space:?}");
+            }
+        }
         assert!(voters(&link).await.contains(&newcomer));
         assert!(client.meta().call(GetStatus).await.unwrap().voters_whole);
         for name in (0..192).map(|name| name.to_string()) {
