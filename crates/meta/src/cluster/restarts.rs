@@ -25,13 +25,15 @@ use super::{Command, Service};
 use crate::Deposed;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
+/// How long the servers have to report to a new leader, before it opens files with no permit.
+const REPORTING_TIME: Duration = Duration::from_secs(5);
 
 /// What a leader's tables might lack.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Doubt {
     /// A permit or a block of ids. Opens and creates wait meanwhile.
     Grants,
-    /// An open with no permit. No permit is given meanwhile, and nobody waits.
+    /// An open with no permit. No permit is given meanwhile.
     Opens,
 }
 
@@ -94,6 +96,14 @@ impl Service {
             while !self.is_sure(Doubt::Grants)? {
                 sleep(LOOK_PERIOD).await;
             }
+        }
+        Ok(())
+    }
+
+    /// Keeps an election from costing an open its permit.
+    pub async fn await_first_reports(&self) -> Result<(), Deposed> {
+        while self.began.elapsed() < REPORTING_TIME && !self.is_sure(Doubt::Opens)? {
+            sleep(LOOK_PERIOD).await;
         }
         Ok(())
     }

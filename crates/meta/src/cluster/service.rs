@@ -58,7 +58,9 @@ pub struct Service {
     pub(super) testaments: Mutex<super::testaments::Testaments>,
     /// For each [`super::Doubt`].
     pub(super) is_sure: [AtomicBool; 2],
-    /// The turn to wait for that.
+    /// When this tenure began.
+    pub(super) began: tokio::time::Instant,
+    /// The turn to wait until it is sure.
     pub(super) doubting: tokio::sync::Mutex<()>,
     /// For each [`super::Quorum`], the turn to wait for one.
     pub(super) testifying: [tokio::sync::Mutex<()>; 2],
@@ -92,6 +94,7 @@ impl Service {
             bars: Mutex::default(),
             testaments: Mutex::default(),
             is_sure: Default::default(),
+            began: tokio::time::Instant::now(),
             doubting: Default::default(),
             testifying: Default::default(),
             raising: client::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),

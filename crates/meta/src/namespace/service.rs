@@ -230,6 +230,9 @@ impl Service {
         if change.can_take_an_id() {
             self.provide_an_id().await?;
         }
+        if change.opener().is_some() && !change.only_opens_to_read() {
+            self.cluster.await_first_reports().await?;
+        }
         let must_ask = change.can_grow() && !sabotaged(Sabotage::GrowWithoutRoom);
         let admit = |need| self.cluster.admit(wire::encode(&change).len(), need);
         let mut grant = if must_ask { admit(Need::Refusable).await? } else { None };
