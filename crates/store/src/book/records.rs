@@ -188,11 +188,15 @@ impl Book<'_, '_> {
             self.free_staged_compactions_above(header)?;
         }
         let mut entry = Entry { lack: Lack::Inherited, ..known.clone().unwrap_or_else(|| bare(header)) };
+        let mut taken = None;
         if entry.fragment.is_none() {
             // Until the settler has filled a record in, its file cannot be measured, and so not opened or truncated.
             // Writes that met a full disk leave such records, so a fill must succeed where the write did not.
             let blob = match (fragment, if_unknown) {
-                (Supply::Staged, _) => self.take_staged(header)?,
+                (Supply::Staged, _) => {
+                    taken = self.take_staged(header)?;
+                    taken.as_ref().map(|staged| staged.fragment)
+                }
                 (Supply::Sent(bytes), Arrival::Supplied) => Some(self.tables.append_urgent_blob(bytes)?),
                 (Supply::Sent(bytes), _) => Some(self.tables.append_blob(bytes)?),
             };
@@ -204,7 +208,8 @@ impl Book<'_, '_> {
         if !entry.is_marked() {
             self.effects.arrival = Some(if known.is_none() { if_unknown } else { Arrival::Supplied });
         }
-        self.replace(known.as_ref(), Some(&entry))
+        self.replace(known.as_ref(), Some(&entry))?;
+        self.inherit_damage(taken)
     }
 
     /// Stores a former's fragment of an unmarked record, unless that has been decided meanwhile, and the former's mark.
@@ -287,10 +292,9 @@ impl Book<'_, '_> {
         if entry.fragment.is_none() && header.stripe.sealed_len(self.tenure.seat) == 0 {
             entry = entry.with_fragment(self.tables.append_blob(Bytes::new())?);
         }
-        if entry.fragment.is_none()
-            && let Some(staged) = self.take_staged(header)?
-        {
-            entry = entry.with_fragment(staged);
+        let taken = if entry.fragment.is_none() { self.take_staged(header)? } else { None };
+        if let Some(staged) = &taken {
+            entry = entry.with_fragment(staged.fragment);
         }
         // In another epoch, a seat that acknowledged it may have another disk.
         let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
@@ -300,6 +304,7 @@ impl Book<'_, '_> {
         let holders = if may_be_echo { header.stripe.code.seats().collect() } else { holders };
         entry.logged = Some(self.log(News::Marked(header.clone()), holders)?);
         self.replace(known.as_ref(), Some(&entry))?;
+        self.inherit_damage(taken)?;
         let mut is_unsure = around.is_partial;
         for lower in around.overlapping.iter().filter(|other| other.header.version < header.version) {
             let is_inside = overlap(&header.range(), &lower.header.range()) == Some(lower.header.range());
@@ -332,7 +337,7 @@ impl Book<'_, '_> {
     /// as [`Entry::damaged`]. The member may have acknowledged it, so for this record it counts as blank.
     pub(crate) fn lose(&mut self, header: &Header, fragment: Blob) -> Result<bool> {
         let Some(known) = self.entry(header)?.filter(|entry| entry.fragment == Some(fragment)) else {
-            return Ok(false);
+            return self.lose_staged(header, fragment);
         };
         let damaged = Some(fragment).filter(|_| !sabotaged(Sabotage::FreeDamaged));
         let entry = Entry { fragment: None, damaged, lack: Lack::Rotted, ..known.clone() };

@@ -276,6 +276,8 @@ impl Unmarked {
 pub(super) struct Staged {
     pub(super) header: Header,
     pub(super) fragment: Blob,
+    /// A read has met a bad block in it. Its other blocks are still served, and it is healed once its record has come.
+    pub(super) is_damaged: bool,
 }
 
 /// A chunk at a glance.

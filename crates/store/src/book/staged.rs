@@ -30,7 +30,7 @@ impl Book<'_, '_> {
         staged(self.tables, self.tenure, header)
     }
 
-    /// Whether the book has a sound fragment of the record, staged or not.
+    /// Whether the book has a staged fragment of the record, or a sound one.
     pub(crate) fn has_fragment(&self, header: &Header) -> Result<bool> {
         Ok(self.staged(header)?.is_some() || self.entry(header)?.is_some_and(|it| it.fragment.is_some()))
     }
@@ -49,22 +49,38 @@ impl Book<'_, '_> {
         if let Some(replaced) = self.tables.get(STAGED, &key)? {
             self.tables.free_blob(replaced.fragment);
         }
-        self.tables.put(STAGED, &key, &Staged { header: header.clone(), fragment });
+        self.tables.put(STAGED, &key, &Staged { header: header.clone(), fragment, is_damaged: false });
         self.effects.staged = true;
         Ok(())
     }
 
-    /// Hands a staged fragment over to the caller, who must keep or free it.
-    pub(super) fn take_staged(&mut self, header: &Header) -> Result<Option<Blob>> {
-        let fragment = self.staged(header)?;
-        if fragment.is_some() {
-            self.tables.delete(STAGED, &RecordKey::of(self.tenure, header));
+    /// Notes a bad block in a staged fragment. Returns false if that was known, or if it is staged no longer.
+    pub(super) fn lose_staged(&mut self, header: &Header, fragment: Blob) -> Result<bool> {
+        let key = RecordKey::of(self.tenure, header);
+        let row = self.tables.get(STAGED, &key)?.filter(|row| row.fragment == fragment && !row.is_damaged);
+        let Some(row) = row else { return Ok(false) };
+        self.tables.put(STAGED, &key, &Staged { is_damaged: true, ..row });
+        Ok(true)
+    }
+
+    /// Hands a staged fragment over to the caller, who must free it, or keep it and call [`Self::inherit_damage`].
+    pub(super) fn take_staged(&mut self, header: &Header) -> Result<Option<Staged>> {
+        let key = RecordKey::of(self.tenure, header);
+        let row = self.tables.get(STAGED, &key)?.filter(|row| row.header == *header);
+        if row.is_some() {
+            self.tables.delete(STAGED, &key);
         }
-        Ok(fragment)
+        Ok(row)
+    }
+
+    /// Counts damage that was found in a fragment while it was staged, now that its record has taken it.
+    pub(super) fn inherit_damage(&mut self, taken: Option<Staged>) -> Result<()> {
+        let Some(row) = taken.filter(|row| row.is_damaged) else { return Ok(()) };
+        self.lose(&row.header, row.fragment).map(drop)
     }
 
     pub(crate) fn free_staged(&mut self, header: &Header) -> Result<()> {
-        self.take_staged(header)?.into_iter().for_each(|fragment| self.tables.free_blob(fragment));
+        self.take_staged(header)?.into_iter().for_each(|row| self.tables.free_blob(row.fragment));
         Ok(())
     }
 

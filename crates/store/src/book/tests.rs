@@ -274,6 +274,30 @@ fn a_damaged_fragment_keeps_its_bytes_until_a_sound_copy_replaces_them() {
 }
 
 #[test]
+fn damage_that_is_found_in_a_staged_fragment_counts_once_its_record_has_come() {
+    let arrivals: [fn(&mut Book, &Header); 3] = [
+        |_, _| {},
+        |book, header| _ = book.write_if_room(header, Supply::Staged).unwrap().unwrap(),
+        |book, header| book.fill(header, FRAGMENT).unwrap(),
+    ];
+    for arrive in arrivals {
+        with_book(|book| {
+            let header = header(0, 0..4);
+            let damaged = |book: &Book| super::ledger(book.tables, book.tenure).unwrap().damaged;
+            book.stage(&header, FRAGMENT).unwrap();
+            let blob = book.staged(&header).unwrap();
+            book.lose(&header, blob.unwrap()).unwrap();
+            assert!(book.staged(&header).unwrap() == blob, "its other blocks may be needed");
+            arrive(book, &header);
+            book.mark(&header, Seats::default()).unwrap();
+            let entry = book.entry(&header).unwrap().unwrap();
+            assert!(!entry.is_held() && entry.damaged == blob && damaged(book) == 1);
+            assert!(book.restore(&header, FRAGMENT).unwrap() && damaged(book) == 0);
+        });
+    }
+}
+
+#[test]
 fn a_total_that_would_go_below_zero_stops_the_vault() {
     with_book(|book| {
         let header = header(0, 0..4);

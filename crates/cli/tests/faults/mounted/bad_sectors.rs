@@ -31,7 +31,7 @@ fn contents() -> Vec<u8> {
 /// Waits until every member of its group holds the file's record, and has marked it.
 ///
 /// A write returns before its slowest member has the record, and `status` is healthy meanwhile. That member may have no
-/// fragment yet, or only a staged one, in which a bad sector is not counted.
+/// fragment yet, or only a staged one, which the scrubber does not read.
 fn await_stored_everywhere(trial: &Trial) -> Result<()> {
     let is_stored_in = |Probe { runtime, servers, file, .. }: &Probe, group: &Group| {
         let (at, file, range, columns) = (group.at(), *file, 0..FILE_BYTES as u32, Seats::default());
