@@ -31,3 +31,7 @@ does not wait, and can still read a mark in its former's book.
 ## Cost
 
 `Polled` and `Fill` each have a new field. If k <= m, such a compaction keeps its group degraded until the formers have answered or are removed. Reads and writes go on.
+
+## Not checked
+
+The exhaustive `compaction-old-move-1+2` was not run to its end with these rules. The walks also pass without `fillBringsFloor`, which is kept as margin.
