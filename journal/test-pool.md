@@ -46,7 +46,7 @@ The tests of real processes were run again and again on a machine with a load av
 |---|---|---|
 | `bad_sectors` | A write returns before its slowest member has the record, and `status` is healthy meanwhile. So a sector was spoiled in a fragment that was only staged, or none was found. The reader and the healers met it in that state, in which damage is not counted, and nobody read it again. With that member's sync held for 2 s and its peers' news for 3 s, 6 runs of 8 failed so. | It waits until every member holds the record and has marked it. With such delays, 48 runs of the four tests pass. The sectors also go bad at one moment, so that the scrubber cannot heal one before the next is spoiled. |
 | `doubts`, with an old disk | The scene timed out with no write in doubt. By reading, it raced the service, which replaces a frozen member after 5 s. | The spare server starts after the crash. It passes with a pause of 15 s added. |
-| The same | In 2 runs of 20, a compaction laid a floor after the disk had been copied. That gave the old disk away, so its member was blank, and a forced removal could not decide the write. | The third server is killed and not frozen, which stops compactions at once. The disk went unnoticed in 30 runs of 30. |
+| The same | In 6 runs of 20 the old disk was noticed. In the two that were traced, a compaction had laid a floor after the disk was copied. That gave it away, so its member was blank, and a forced removal could not decide the write. | The third server is killed and not frozen, which stops compactions at once. The disk went unnoticed in 30 runs of 30. |
 | `a_seek_finds_a_truncated_end_though_the_mount_is_paused_…` | It takes up to 600 pauses to catch the mount at the right step, and the test had time for 480. | It pauses in a tight loop. |
 | `a_rebuild_gives_way_to_a_checkpoint_…` | The rebuild ran free between the first count and the first write, and did up to 25 MiB there, where about 17 are allowed in all. On a saturated disk the checkpoint is itself so slow that it is no burst. | A small job covers the gap, and the test runs alone. It still fails on a disk that others have saturated. |
 | Any that puts an old disk back | It synced the whole file system, on which all the other tests keep writing. That was seen to last over 9 minutes, and a job is killed after 20. | It syncs the restored files and directories only. |
