@@ -35,4 +35,5 @@ For the same reason, a handler can run in the transfer if it is installed in the
 ## Cost
 
 About 60 more system calls, none of which leaves the kernel, for each call of 32 KiB or more on a mount. A handler waits for a stalled call, as it does without the library.
-If no other thread takes it, a signal with no handler acts up to a second late during a transfer, or once the mount has answered, if that is paused. `SIGKILL` and `SIGSTOP` act at once.
+If no other thread takes it, a signal with no handler acts up to a second late during a transfer, or once the mount has answered, if that is paused. `SIGKILL` and `SIGSTOP` are never blocked.
+A paused mount kept a signalled program from ending or stopping before this too, so the second is the only cost that was seen.

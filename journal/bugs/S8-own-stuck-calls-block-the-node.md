@@ -28,3 +28,4 @@ The kernel has one limit for both kinds of request. Raising it has not been trie
 ## Cost
 
 During a stall, a full `$TMPDIR` fails writes that used to wait. A file that is renamed while its servers are slow may be shown as `(deleted)` in `/proc/PID/fd`.
+With two of six servers paused, that was seen in two renames of three.

@@ -171,12 +171,8 @@ impl Door {
             true => (Liveness::default(), GiveUpOn::Nothing),
             false => (caller.liveness(), on_death(&caller)),
         };
-        let holder = end.map(|_| self.volume.inode_locks.hold(node));
         let work = self.volume.client.while_watched(liveness).scope(self.volume.take_in(write, bytes));
-        self.runtime.spawn(async move {
-            let _holder = holder;
-            conclude(unless(give_up, work).await)
-        });
+        self.runtime.spawn(async move { conclude(unless(give_up, work).await) });
     }
 }
 

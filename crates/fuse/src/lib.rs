@@ -49,7 +49,6 @@ mod fanotify;
 mod files;
 mod gate;
 mod guests;
-mod inode_locks;
 mod intake;
 mod isolation;
 mod kept_sizes;

@@ -43,11 +43,8 @@ impl Volume {
             {
                 return Ok(Found { node, attributes });
             }
-            let measuring = async {
-                self.inode_locks.outlast_if_renaming(caller, first_lane(attributes.id)).await;
-                self.client.measured(inode).await
-            };
-            let Some(measured) = self.patience.wait_for(self, caller, measuring).await else {
+            let Some(measured) = self.patience.wait_for(self, caller, self.client.measured(inode)).await
+            else {
                 let Some(node) = self.lanes.fresh_lane(attributes.id) else { continue };
                 return Ok(Found { node, attributes });
             };

@@ -242,7 +242,6 @@ impl Filesystem for Door {
         reply: ReplyAttr,
     ) {
         self.answer(request, reply, async move |volume, caller| {
-            let _holder = volume.inode_locks.hold(node);
             volume.set_attributes(&caller, node, wanted, file).await
         });
     }
@@ -341,24 +340,20 @@ impl Filesystem for Door {
     }
 
     fn copy_file_range(
-        &self, request: &Request, _: INodeNo, source: FileHandle, from: u64, node: INodeNo, target: FileHandle,
+        &self, request: &Request, _: INodeNo, source: FileHandle, from: u64, _: INodeNo, target: FileHandle,
         to: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         self.answer(request, reply, async move |volume, caller| {
-            let _holder = volume.inode_locks.hold(node);
             volume.copy(&caller, (source, from), (target, to), length).await
         });
     }
 
     fn fallocate(
-        &self, request: &Request, node: INodeNo, file: FileHandle, offset: u64, length: u64,
+        &self, request: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u64,
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
         let end = offset.saturating_add(length);
-        self.answer(request, reply, async move |volume, caller| {
-            let _holder = volume.inode_locks.hold(node);
-            volume.allocate(&caller, file, end, mode).await
-        });
+        self.answer(request, reply, async move |volume, caller| volume.allocate(&caller, file, end, mode).await);
     }
 
     fn ioctl(
@@ -373,11 +368,8 @@ impl Filesystem for Door {
         self.answer_here(request, reply, async move |volume, caller| volume.answer_guest(&caller, ioctl).await);
     }
 
-    fn fsync(&self, request: &Request, node: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.answer(request, reply, async move |volume, _| {
-            let _holder = volume.inode_locks.hold(node);
-            Ok(volume.files.get(file)?.handle.sync().await?)
-        });
+    fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.answer(request, reply, async move |volume, _| Ok(volume.files.get(file)?.handle.sync().await?));
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {

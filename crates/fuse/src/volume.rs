@@ -15,7 +15,6 @@ use crate::backlog::Backlog;
 use crate::budget::Budget;
 use crate::files::OpenFiles;
 use crate::gate::Gate;
-use crate::inode_locks::InodeLocks;
 use crate::intake::Parking;
 use crate::kept_sizes::KeptSizes;
 use crate::lanes::Lanes;
@@ -67,7 +66,6 @@ pub(crate) struct Volume {
     pub uses: Uses,
     pub backlog: Backlog,
     pub lanes: Lanes,
-    pub inode_locks: InodeLocks,
     pub raises: Raises,
     pub aliases: Aliases,
     pub kept_sizes: KeptSizes,
@@ -109,7 +107,6 @@ impl Volume {
             raises: Raises::default(),
             backlog: Backlog::default(),
             lanes: Lanes::default(),
-            inode_locks: InodeLocks::default(),
             aliases: Aliases::default(),
             kept_sizes: KeptSizes::default(),
             turns: Turns::default(),

@@ -2,16 +2,17 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Barrier, mpsc};
+use std::sync::{Barrier, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use harness::{Cluster, Node, Plan, wait_until};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -276,7 +277,7 @@ fn rename_beside_stuck_writes(mount_script: &str, bystander: u32) -> Vec<i32> {
     let others =
         Vec::from_iter(servers(&cluster).filter(|&server| !voters.contains(&cluster.address(server))));
     others.iter().for_each(|&server| cluster.pause(server).unwrap());
-    let last_success = std::sync::Mutex::new(Instant::now());
+    let last_success = Mutex::new(Instant::now());
     let (has_waited, errors) = thread::scope(|scope| {
         let publisher = scope.spawn(|| {
             let publish = |(name, file): (String, &File)| {
@@ -316,60 +317,97 @@ fn launch_six(mount_flags: &[&str]) -> (Cluster, [Node; 2]) {
     (crate::fixture::launch(plan), [Node::Store(0), Node::Store(1)])
 }
 
-/// S21. The kernel holds a file's lock through a write that grows it, and through an `fsync`.
-#[test]
-fn the_rename_of_a_file_whose_write_or_fsync_is_stuck_holds_up_no_other_rename() {
-    let (cluster, stopped) = launch_six(&[]);
-    let place = |name: &str| cluster.mount_points()[0].join(name);
-    for name in ["buffered", "plain", "to", "here", "here/own", "there"] {
-        fs::create_dir(place(name)).unwrap();
-    }
-    succeed(Command::new(crate::fixture::BINARY).args(["setstripe", "--buffered"]).arg(place("buffered")));
-    let [buffered, plain] = ["buffered/file", "plain/file"].map(|name| open(&place(name)));
-    let rename = |from, to| Ok(renameat_with(CWD, place(from), CWD, place(to), RenameFlags::NOREPLACE)?);
-    let sync = || buffered.write_all_at(b"stuck", 0).and_then(|()| buffered.sync_all());
-    let write = || plain.write_all_at(b"stuck", 0);
-    let (publish, move_plain) =
-        (|| rename("buffered/file", "to/buffered"), || rename("plain/file", "to/plain"));
-    stopped.iter().for_each(|&server| cluster.pause(server).unwrap());
-    let (outcome, was_published) = thread::scope(|scope| {
-        let start = |call: i64, work| {
-            let work: &(dyn Fn() -> std::io::Result<()> + Sync) = work;
-            let (started, thread) = mpsc::channel();
-            let running = scope.spawn(move || {
-                started.send(this_thread()).unwrap();
-                work().unwrap()
-            });
-            let doing = format!("/proc/{}/syscall", thread.recv().unwrap());
-            let is_in_call =
-                || fs::read_to_string(&doing).is_ok_and(|it| it.starts_with(&format!("{call} ")));
-            _ = wait_until("a call to begin", || Ok(running.is_finished() || is_in_call()));
-            running
-        };
-        start(libc::SYS_fsync, &sync);
-        start(libc::SYS_pwrite64, &write);
-        // Nothing shows when the mount has read a request. The renames also make several round trips before it matters.
-        thread::sleep(STALL);
-        start(libc::SYS_renameat2, &publish);
-        start(libc::SYS_renameat2, &move_plain);
-        let bystander = scope.spawn(|| {
-            for (from, to) in [("here/own", "there/own"), ("there/own", "here/own")].repeat(5) {
-                rename(from, to).unwrap();
-            }
-        });
-        let outcome = wait_until("unrelated renames to end", || Ok(bystander.is_finished()));
-        let was_published = cluster.mount_points()[1].join("to/buffered").exists();
-        stopped.iter().for_each(|&server| cluster.resume(server));
-        (outcome, was_published)
+/// Runs `work` while a write to a new file at `path` waits for the `stopped` servers, with that file's lock held.
+fn beside_stuck_write<'scope, T>(
+    scope: &'scope thread::Scope<'scope, '_>,
+    (cluster, stopped): &(Cluster, [Node; 2]),
+    path: &Path,
+    work: impl FnOnce() -> T,
+) -> T {
+    let (file, (started, writer)) = (open(path), mpsc::channel());
+    // Paused ones could make the file slow to measure, and then every rename would get a fresh lane.
+    stopped.iter().for_each(|&server| cluster.kill(server).unwrap());
+    scope.spawn(move || {
+        started.send(this_thread()).unwrap();
+        file.write_all_at(b"stuck", 0).unwrap()
     });
-    outcome.unwrap();
-    assert!(!was_published, "a file was renamed before its buffered writes were saved");
-    for name in ["to/buffered", "to/plain"] {
-        assert_eq!(fs::read(cluster.mount_points()[1].join(name)).unwrap(), b"stuck");
+    let outcome = catch_unwind(AssertUnwindSafe(|| {
+        wait_until_in(libc::SYS_pwrite64, writer.recv().unwrap());
+        work()
+    }));
+    stopped.iter().for_each(|&server| cluster.start(server).unwrap());
+    outcome.unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+/// Moves something from one path to the other and back, until `done`.
+fn shuttle([here, there]: [PathBuf; 2], done: &AtomicBool, mut after_each: impl FnMut()) {
+    for (from, to) in [(&here, &there), (&there, &here)].into_iter().cycle() {
+        if done.load(Relaxed) {
+            break;
+        }
+        fs::rename(from, to).unwrap();
+        after_each();
     }
 }
 
-/// Sets how many background requests the kernel gives the first mount at once. That takes root.
+/// A move gets by if its file is slow to measure, so the file is moved until one does not.
+#[test]
+#[should_panic(expected = "S21: an unrelated rename waited for a stuck write")]
+fn known_bug_s21_the_rename_of_a_file_whose_write_is_stuck_holds_up_no_other_rename() {
+    let six = launch_six(&[]);
+    let place = |name: &str| six.0.mount_points()[0].join(name);
+    for name in ["from", "to", "here", "there"] {
+        fs::create_dir(place(name)).unwrap();
+    }
+    let (done, last_success) = (&AtomicBool::new(false), Mutex::new(Instant::now()));
+    let note = || *last_success.lock().unwrap() = Instant::now();
+    let has_waited = thread::scope(|scope| {
+        beside_stuck_write(scope, &six, &place("from/file"), || {
+            // This outlasts an election, which must not pass for the bug.
+            fs::create_dir(place("here/own")).unwrap();
+            note();
+            scope.spawn(|| shuttle(["from/file", "to/file"].map(place), done, || {}));
+            scope.spawn(|| shuttle(["here/own", "there/own"].map(place), done, note));
+            let is_held_up = || Ok(last_success.lock().unwrap().elapsed() > 3 * STALL);
+            let has_waited = wait_until("a rename to be held up", is_held_up).is_ok();
+            done.store(true, Relaxed);
+            has_waited
+        })
+    });
+    assert!(!has_waited, "S21: an unrelated rename waited for a stuck write");
+}
+
+/// An attempt at S21 gave such a directory a second kernel inode, which also detaches whatever is mounted beneath it.
+#[test]
+fn a_directory_keeps_its_path_through_renames_that_meet_its_chmod_and_a_stuck_write() {
+    let six = launch_six(&[]);
+    let place = |name: &str| six.0.mount_points()[0].join(name);
+    for name in ["busy", "other"] {
+        fs::create_dir(place(name)).unwrap();
+    }
+    let (directory, done) = (File::open(place("busy")).unwrap(), AtomicBool::new(false));
+    let path = || fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).unwrap();
+    let before = path();
+    thread::scope(|scope| {
+        beside_stuck_write(scope, &six, &place("other/file"), || {
+            fs::create_dir(place("busy/here")).unwrap();
+            // This may wait until the servers are back. If not, the user's next renames have no patience.
+            let mover = scope.spawn(|| fs::rename(place("other/file"), place("other/moved")).unwrap());
+            let began = Instant::now();
+            _ = wait_until("a rename", || Ok(mover.is_finished() || began.elapsed() > STALL));
+            scope.spawn(|| {
+                let outcome =
+                    (0..100).try_for_each(|_| directory.set_permissions(PermissionsExt::from_mode(0o755)));
+                done.store(true, Relaxed);
+                outcome.unwrap();
+            });
+            shuttle(["busy/here", "busy/there"].map(place), &done, || {});
+        });
+    });
+    assert_eq!(path(), before);
+}
+
+/// Sets how many background requests the kernel gives the first mount at once. A test that calls this needs `with_fusectl` in its name.
 fn limit_background(cluster: &Cluster, device: u64, most: u32) {
     let control = cluster.dir().join("fusectl");
     fs::create_dir_all(&control).unwrap();
@@ -413,7 +451,7 @@ const LOCK_THEN_CLOSE: &str =
 /// The kernel is made to keep the `RELEASE`, which otherwise loses this race only now and then.
 #[test]
 #[should_panic(expected = "C12: a flock outlived its last close")]
-fn known_bug_c12_as_root_a_flock_on_a_detached_mount_is_free_once_its_last_close_has_returned() {
+fn known_bug_c12_with_fusectl_as_root_a_flock_on_a_detached_mount_is_free_once_its_last_close_has_returned() {
     let cluster = launch(&["--no-block-device"]);
     let ([here, there], top) = (on_both(&cluster, "file"), &cluster.mount_points()[0]);
     let (other, device) = (open(&there), fs::metadata(top).unwrap().dev());
@@ -432,7 +470,7 @@ fn known_bug_c12_as_root_a_flock_on_a_detached_mount_is_free_once_its_last_close
 /// The kernel's limit is lowered to one request, so that one page does what 64 scattered ones do.
 #[test]
 #[should_panic(expected = "S8: a last close waited for another file's mapped pages")]
-fn known_bug_s8_as_root_stuck_mapped_pages_do_not_keep_another_files_flock() {
+fn known_bug_s8_with_fusectl_as_root_stuck_mapped_pages_do_not_keep_another_files_flock() {
     let (cluster, stopped) = launch_six(&["--no-block-device", "--shared-maps"]);
     let ([here, there], [mapped, _]) = (on_both(&cluster, "lock"), on_both(&cluster, "mapped"));
     let (other, device) = (open(&there), fs::metadata(&cluster.mount_points()[0]).unwrap().dev());
