@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-Only in the model, once its walks began at 1+2 and 2+2 with a compaction on its way above a former's write. No run of the system has shown it.
+First in the model, once its walks began at 1+2 and 2+2 with a compaction on its way above a former's write. It was then staged in the simulator.
 
 | step | at 1+2 |
 |---|---|
@@ -26,7 +26,8 @@ does not wait, and can still read a mark in its former's book.
 
 ## Test
 
-`a_compaction_that_an_old_disk_brings_back_…` in `store/src/chores/decide.rs` has the settler's verdicts. In the model, `walks-raised-*` pass and `without-raised-floor` fails. The whole scene is not staged in the simulator.
+`a_compaction_that_an_old_disk_brings_back_…` in `sim/src/compactions.rs` stages the scene at 1+2, with the write brought back by an earlier old disk. Without the fix, a second read loses bytes that the first had.
+Its namesake in `store/src/chores/decide.rs` has the settler's verdicts, at 2+2 too. In the model, `walks-raised-*` pass and `without-raised-floor` fails.
 
 ## Cost
 

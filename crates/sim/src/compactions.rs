@@ -1,11 +1,14 @@
 //! A power cut strikes in the middle of a compaction, and the compactor never comes back.
 
+use std::cell::Cell;
+
+use protocol::Seat;
 use simhost::{Dice, Node};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::regressions::passes;
-use crate::traps::{SECOND, members_then_spares, set_paths};
+use crate::traps::{SECOND, after_intent, compacting_at_once, members_then_spares, set_paths};
 use crate::workload::Workload;
 use crate::{Plan, inspection};
 
@@ -124,4 +127,73 @@ fn a_compaction_is_decided_though_its_compactor_is_lost_and_a_holder_is_replaced
         assert!(status.servers.iter().all(|server| !server.awaited), "a compaction waits for an operator");
         Ok(())
     });
+}
+
+/// A failed write is filled in beneath a compaction that was dropped, and is read. The compactor has missed the drop, and
+/// the compaction's other holder then goes back to a disk that has it.
+#[test]
+fn a_compaction_that_an_old_disk_brings_back_hides_no_write_that_was_read() {
+    let plan = |dice: &Dice| Plan {
+        buffered: false,
+        compact_after: SECOND * 100,
+        grace: SECOND * 600,
+        ..compacting_at_once(dice)
+    };
+    let staged = Cell::new(0);
+    passes(8, plan, async |cluster, workload| {
+        let (world, mut worker) = (&cluster.world, workload.worker(cluster).await);
+        let writer = world.node("late");
+        let mut late = workload.worker_on(cluster, &writer).await;
+        worker.create("a", false).await.expect("all is well");
+        late.create("a", false).await.expect("all is well");
+        sleep(SECOND * 30).await;
+        late.write(0, 1).await.expect("all is well");
+        let piece = worker.open.as_ref().expect("it is open").file().layout().piece_at(0);
+        let group = worker.client.servers().group(piece.group).expect("it came with the open");
+        let [compactor, lacker, holder] = [0, 1, 2].map(|nth| {
+            let address = &group.member(Seat((piece.chunk.rotation + nth) % 3)).address;
+            cluster.daemons().into_iter().find(|it| it.address() == *address).expect("it is a server")
+        });
+        let pair = [compactor.node.clone(), holder.node.clone()];
+
+        let hold_up = || pair.iter().for_each(|member| world.cut(&writer, member));
+        let write = after_intent(cluster, &writer, timeout(SECOND / 4, late.write(0, 40)), hold_up);
+        assert!(write.await.is_err(), "it reaches one member");
+        let with_write = lacker.node.snapshot();
+        writer.reset_connections(1.0);
+        pair.iter().for_each(|member| world.mend(&writer, member));
+        world.next_rare("settled by dropping").await;
+        sleep(SECOND).await;
+        for offset in 0..40 {
+            worker.write(offset * 2, 1).await.expect("all is well");
+        }
+
+        assert!(await_compactor(cluster).await == compactor.node);
+        world.cut(&compactor.node, &lacker.node);
+        sleep(SECOND / 10).await;
+        let with_compaction = holder.node.snapshot();
+        compactor.node.power_off();
+        cluster.hold_down(&compactor, SECOND * 40).await;
+        world.mend(&compactor.node, &lacker.node);
+
+        // The old disk catches up from both, but the settler does not hear that the compactor lacks the write.
+        // That depends on who the settler is, so some seeds drop the write again.
+        set_paths(cluster, false, &pair[..1], &pair[1..]);
+        lacker.node.restore(with_write);
+        let filled = timeout(SECOND * 60, world.next_rare("filled in under a floor")).await;
+        staged.update(|count| count + u32::from(filled.is_ok()));
+        compactor.node.power_off();
+        let read = async {
+            sleep(SECOND * 5).await;
+            worker.read(0, 40).await.expect("one server may be down");
+            set_paths(cluster, true, &pair[..1], &pair[1..]);
+            holder.node.restore(with_compaction);
+            lacker.node.power_off();
+        };
+        cluster.hold_down_while(&compactor, read).await;
+        sleep(SECOND * 60).await;
+        worker.read(0, 40).await.expect("all is well");
+        Ok(())
+    });
+    assert!(staged.get() > 0, "no seed filled the write in");
 }
