@@ -35,6 +35,7 @@ A member that restarts beside a loss still waits for the operator if it cannot b
 - It had no keepers when it stopped. They had not answered for 2 s (three of four, or two of three, were down, full or cut off), the cluster has only three servers, or its first group was a moment old.
 - It stopped again before enough keepers had answered, or the service has been restored since it stopped.
 - Two of its keepers never return.
+- It has come back at another address.
 
 So the simulator's operator may still use force in a storm with three copies. With force forbidden, 6 of 300 such seeds fail. The four that were traced had no keepers, or had stopped twice.
 
@@ -49,5 +50,5 @@ All of it falls on groups with three copies.
 
 - A write, a fact or a fill waits for one more round trip and commit. Each batch of them costs a small commit on up to four other servers. An idle server sends each keeper a message every 2 s.
 - A member that reaches fewer than two keepers holds its answers for 2 s and a commit of the service. If it cannot reach the service either, it holds them until it can. With four storage servers, that takes two that are down.
-- Two old disks at once, beside a silent member, can now give old bytes where the group would have waited, if the second is the only keeper that was told. 2+2 has the same limit.
+- Two old disks at once, beside a silent member, can now give old bytes where the group would have waited, if the second is the only keeper that was told. 2+2 has the same limit. See [A30](A30-three-copies-vouched-for-wrongly.md).
 - There are two new requests, new fields in `Registered`, `Heartbeat`, `Orders` and `Page`, three tables on a server and one in the service.

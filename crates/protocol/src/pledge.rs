@@ -35,7 +35,7 @@ pub struct Position {
 pub struct Account {
     /// Counts the server's registrations, from the base of the era.
     pub run: u64,
-    /// The position at which it last changed its keepers.
+    /// The position at which it last changed its keepers, or its address.
     pub floor: Position,
 }
 

@@ -155,6 +155,113 @@ fn an_old_disk_does_not_pass_for_intact_if_a_write_went_on_without_its_keepers()
     });
 }
 
+/// Starts a copy of a server's directory on a new machine.
+fn start_a_copy(cluster: &Cluster, original: &Node) -> Node {
+    cluster.add(Role::Store);
+    let copy = cluster.daemons().pop().expect("it was just added").node.clone();
+    copy.restore(original.snapshot());
+    copy
+}
+
+/// The original and a second member are a read quorum of the old epoch, so the copy and the third must not go on.
+#[test]
+fn a_copy_does_not_pass_for_intact_while_the_original_runs_behind_a_partition() {
+    passes(2, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let reading = [cluster.world.node("reader")];
+        let mut reader = workload.worker_on(cluster, &reading[0]).await;
+        reader.create("a", false).await.expect("all is well");
+        sleep(SECOND * 5).await;
+        let island = [&all[..2], &reading].concat();
+        let copy = start_a_copy(cluster, &all[0]);
+        let others = [cluster.with_role(Role::Meta)[0].node.clone(), cluster.world.node("admin"), copy];
+        let mainland = [&all[2..], &others].concat();
+        set_paths(cluster, false, &island, &mainland);
+        sleep(SECOND * 60).await;
+        worker.write(0, cluster.plan.span).await;
+        reader.read(0, cluster.plan.span).await.expect("two members serve reads");
+        cluster.scrap(&daemon(cluster, &all[0]));
+        set_paths(cluster, true, &island, &mainland);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_original_catches_up_if_it_returns_after_its_copy_has_run() {
+    passes(3, plan("1+2", 5), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let copy = start_a_copy(cluster, &all[0]);
+        let others =
+            [cluster.with_role(Role::Meta)[0].node.clone(), cluster.world.node("admin"), copy.clone()];
+        let rest = [&all[1..], &others].concat();
+        set_paths(cluster, false, &all[..1], &rest);
+        sleep(SECOND * 15).await;
+        let writers = [all[2].clone(), copy.clone(), cluster.world.node("admin")];
+        set_paths(cluster, false, &all[1..2], &writers);
+        worker.write(0, cluster.plan.span).await.expect("one server may be silent");
+        cluster.scrap(&daemon(cluster, &copy));
+        all[2].power_off();
+        writers[2].reset_connections(1.0);
+        // It registers again before any peer can tell it of the copy's epoch.
+        all[0].reset_connections(1.0);
+        set_paths(cluster, true, &all[..1], &others[..1]);
+        let reads = async {
+            sleep(SECOND * 15).await;
+            all[0].reset_connections(1.0);
+            set_paths(cluster, true, &all[1..2], &writers);
+            set_paths(cluster, true, &all[..1], &rest);
+            assert!(worker.read(0, cluster.plan.span).await.is_none(), "only the silent disk has it");
+        };
+        cluster.hold_down_while(&daemon(cluster, &all[2]), reads).await;
+        inspection::await_health(cluster).await?;
+        worker.read(0, cluster.plan.span).await.expect("the disk is back");
+        Ok(())
+    });
+}
+
+/// Two keepers miss a pledge and the third is the silent member, so only the fourth could tell.
+#[test]
+#[should_panic(expected = "A30: an old disk passes for intact if its keeper's is old too")]
+fn known_bug_a30_two_old_disks_beside_a_silent_member_give_no_old_bytes() {
+    let trouble = async |cluster: &Cluster, workload: &Workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let image = all[3].snapshot();
+        set_paths(cluster, false, &all[..1], &all[4..]);
+        leave_a_write_on_one_disk(cluster, &worker, &all).await;
+        all[3].restore(image);
+        all[4].reset_connections(1.0);
+        set_paths(cluster, true, &all[..1], &all[4..]);
+        let reads = async {
+            sleep(SECOND * 60).await;
+            worker.read(0, cluster.plan.span).await;
+        };
+        cluster.hold_down_while(&daemon(cluster, &all[2]), reads).await;
+        Ok(())
+    };
+    let outcome = crate::scenario::stage(0, simhost::Tracing::Off, plan("1+2", 5), trouble).outcome;
+    let is_stale = matches!(outcome, Err(crate::Failure::Broken(_)));
+    assert!(!is_stale, "A30: an old disk passes for intact if its keeper's is old too");
+}
+
+/// It holds its answers, and the other two must serve without it.
+#[test]
+fn three_copies_serve_at_once_while_only_clients_reach_a_member() {
+    passes(2, plan("1+2", 4), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let rest = [&all[1..], &[cluster.with_role(Role::Meta)[0].node.clone()]].concat();
+        set_paths(cluster, false, &all[..1], &rest);
+        for _ in 0..20 {
+            let written = timeout(SECOND, worker.write(0, cluster.plan.span)).await;
+            assert!(matches!(written, Ok(Some(_))), "a write waits");
+            let read = timeout(SECOND, worker.read(0, cluster.plan.span)).await;
+            assert!(matches!(read, Ok(Some(_))), "a read waits");
+            sleep(SECOND).await;
+        }
+        set_paths(cluster, true, &all[..1], &rest);
+        Ok(())
+    });
+}
+
 #[test]
 fn three_copies_take_writes_at_once_while_a_member_and_the_service_are_down() {
     passes(2, plan("1+2", 4), async |cluster, workload| {

@@ -77,11 +77,20 @@ impl Pledges {
         })
     }
 
+    /// Whether another process may have registered as this server since this one did, as a copy of its directory can.
+    pub(crate) fn was_superseded(&self, account: Account, era: Era) -> bool {
+        self.run.is_some_and(|own| era.contains(own) && account.run > own.saturating_add(1))
+    }
+
     /// Takes the answer to a registration, before any seat is taken.
-    pub(crate) fn begin(&mut self, tables: &mut Tables, Account { run, floor }: Account, era: Era) {
+    pub(crate) fn begin(&mut self, tables: &mut Tables, account: Account, era: Era) {
+        let (Account { run, floor }, was_superseded) = (account, self.was_superseded(account, era));
+        if was_superseded {
+            self.caught_up.clear();
+        }
         // A service that was restored may have forgotten the floor.
         let has_other_era = self.position != Position::default() && !era.contains(self.position.run);
-        let is_stale = self.position < floor || has_other_era;
+        let is_stale = self.position < floor || has_other_era || was_superseded;
         let is_first = self.run.replace(run).is_none();
         if is_first {
             let next = self.terms.next.iter().filter(|(position, _)| *position <= floor).map(|it| &it.1);

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use host::Task;
+use protocol::history::Era;
 use protocol::quorum::Standing;
 use protocol::store::{Answer, Cursor, Refusal};
 use protocol::{At, Epoch, Group, GroupId, Header, Sabotage, Seat, ServerId, sabotaged};
@@ -142,6 +143,12 @@ impl Seats {
         self.members.clear();
     }
 
+    /// A copy of this server may have made promises in any of its seats.
+    pub(crate) fn forget_standings(&mut self) {
+        self.members.values_mut().for_each(Member::forget_standing);
+        self.left_caught_up.clear();
+    }
+
     pub(crate) fn member(&mut self, group: GroupId) -> Option<&mut Member> {
         self.members.get_mut(&group)
     }
@@ -262,6 +269,18 @@ impl Member {
                 self.term.owed[seat.index()] = effects.head;
             }
         }
+    }
+
+    /// Has it catch up like one that has restarted with an old disk.
+    fn forget_standing(&mut self) {
+        (self.standing, self.has_kept_promises) = (self.standing.min(Standing::Joining), false);
+        self.term.witnesses.clear();
+    }
+
+    /// Whether it has registered again after epochs that it never saw, in which a copy may have had its seat.
+    fn was_absent_before(&self, later: &Group) -> bool {
+        let (last, joined) = (self.group.epoch, later.member(self.tenure.seat).joined);
+        joined > last.next() && Era::of_epoch(joined) == Era::of_epoch(last)
     }
 
     pub(crate) fn has_formers(&self) -> bool {
@@ -388,7 +407,12 @@ impl Server {
                 seats.tenures.insert(group.id, tenure);
                 seats.left_caught_up.remove(&tenure);
                 let term = self.begin_term(&group, seat, book::head(tables, tenure)?);
-                let member = match before.filter(|before| before.tenure == tenure) {
+                let mut before = before.filter(|before| before.tenure == tenure);
+                // A peer may tell it of this epoch before the service has answered.
+                if let Some(before) = before.as_mut().filter(|before| before.was_absent_before(&group)) {
+                    before.forget_standing();
+                }
+                let member = match before {
                     Some(before) if before.regains_a_former(&group) => {
                         Member { group, term, formers_read: 0, ..before }
                     }
@@ -520,7 +544,7 @@ fn join(
 
 #[cfg(test)]
 mod tests {
-    use protocol::history::{Era, Lineage};
+    use protocol::history::Lineage;
 
     use super::*;
 

@@ -128,13 +128,15 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<Objection>,
 
 fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {
     let groups = tables::all_groups(tables)?;
-    let last_boot = tables.get(SERVERS, &request.server.0)?.map(|known| known.boot);
+    let known = tables.get(SERVERS, &request.server.0)?;
+    let last_boot = known.as_ref().map(|known| known.boot);
+    let has_moved = known.is_some_and(|it| it.displaced_from.unwrap_or(it.address) != request.address);
     if last_boot != Some(request.boot) {
         restarts::note(tables, &groups)?;
     }
     let is_new = last_boot.is_none();
     let mut server = admit(tables, request)?;
-    keepers::count_run(tables, server.id)?;
+    keepers::count_run(tables, server.id, has_moved)?;
 
     // The server that had the address is silent from now on, and no more than that: an empty directory proves no loss.
     // Two known servers have only moved, unless one of them is the other's stand-in.

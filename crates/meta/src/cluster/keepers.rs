@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use layout::Code;
 use protocol::ServerId;
-use protocol::pledge::{Account, KEEPERS_MAX, KEEPERS_MIN, Keepers, RaiseFloor};
+use protocol::pledge::{Account, KEEPERS_MAX, KEEPERS_MIN, Keepers, Position, RaiseFloor};
 use vault::{Error, Tables};
 
 use super::survey::Survey;
@@ -16,10 +16,13 @@ pub fn account(tables: &Tables, server: ServerId) -> Result<Account, Error> {
     Ok(tables.get(ACCOUNTS, &server.0)?.unwrap_or_default())
 }
 
-pub fn count_run(tables: &mut Tables, server: ServerId) -> Result<(), Error> {
+/// A server that has moved may be a copy, whose original still serves reads with a member that is silent. So its disk
+/// counts as old.
+pub fn count_run(tables: &mut Tables, server: ServerId, has_moved: bool) -> Result<(), Error> {
     let known = account(tables, server)?;
     let run = known.run.max(history::era(tables)?.base()).saturating_add(1);
-    tables.put(ACCOUNTS, &server.0, &Account { run, ..known });
+    let floor = if has_moved { known.floor.max(Position { run, count: 0 }) } else { known.floor };
+    tables.put(ACCOUNTS, &server.0, &Account { run, floor });
     Ok(())
 }
 

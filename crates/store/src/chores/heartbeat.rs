@@ -65,9 +65,11 @@ async fn register(server: &Arc<Server>) -> Result<()> {
                     outlast_read_leases(server).await;
                 }
                 server.capabilities_off.store(registered.capabilities_off, Relaxed);
-                server.with_pledges(|pledges, tables| {
-                    pledges.begin(tables, registered.account, registered.stamp.era)
-                });
+                let (account, era) = (registered.account, registered.stamp.era);
+                if server.pledges.lock().was_superseded(account, era) {
+                    server.seats.lock().forget_standings();
+                }
+                server.with_pledges(|pledges, tables| pledges.begin(tables, account, era));
                 server.keeper_advice.send_replace(());
                 return server.vault.durable(server.take_seats(registered.groups)?).await;
             }
