@@ -51,9 +51,12 @@ The mount now lowers the size by a `stat` before it answers an unseen caller's s
 
 ### The old mode beside a write
 
-This was found later, and no fix has been tried. A write or a seek to the end makes the kernel drop the attributes that are on their way to that inode, and `fuse_permission` then goes by the mode that it had. After another node's
-`chmod`, 13 calls of `access` in 223 were wrong beside a writer, and 6 in 375 beside a seeker. A `stat` of the mount's own, as [D13](D13-kernel-answers-from-its-caches.md) uses for mapped files, would be dropped in the same way
-unless the mount held back the replies to writes meanwhile. `known_bug_k1_a_permission_…` in `mounted/mappings.rs` shows it.
+This was found later, and is fixed unless the mount has been detached or covered. A write or a seek to the end makes the kernel drop the attributes that are on their way to that inode, and `fuse_permission` then goes by the mode that it had. After another node's
+`chmod`, 13 calls of `access` in 223 were wrong beside a writer, and 6 in 375 beside a seeker.
+
+When the mode or the owners of an open file have changed, the mount now has the kernel take them by a `stat` of its own before it answers (`fuse/src/rights.rs`). If that is dropped too, it holds back the answers to
+that file's writes, for up to 2 s each, and tries again. It goes on until the kernel has them, and fails with `EIO` at the deadline. A mount that is detached or covered has no path for that `stat`, as above.
+The test is `a_permission_is_checked_…` in `mounted/mappings.rs`. It costs one more `stat` after each such change by another node.
 
 ## Test
 

@@ -34,7 +34,7 @@ impl Volume {
             self.settle_size(caller, &file, attributes.size).await?;
         } else {
             self.outlast_resizes(caller, node, &mut attributes).await?;
-            self.settle_attributes(caller, node, &attributes).await;
+            self.settle_attributes(caller, node, &attributes).await?;
         }
         Ok(attributes)
     }
@@ -90,6 +90,7 @@ impl Volume {
         };
         let attributes = changed.map_err(Failure::of_inode)?;
         self.observe(&attributes);
+        self.rights.note_set(node, &attributes);
         self.kept_sizes.note_set(node, attributes.size);
         self.gate.rises.note_fall(node, attributes.size);
         Ok(attributes)

@@ -63,6 +63,13 @@ pub(crate) struct Kept {
     pub size: u64,
 }
 
+/// Which parts of a `stat` the kernel keeps.
+pub(crate) struct Taken {
+    pub size: bool,
+    /// The mode and the owners.
+    pub rights: bool,
+}
+
 impl Volume {
     /// None unless it leads to this node's file.
     pub(crate) async fn descriptor(
@@ -184,14 +191,16 @@ impl Lead {
         finish(apart(move || self.pinned(refresh))?)
     }
 
-    /// Calls `stat`, and returns whether the kernel then keeps the size, the mode and the owners that it gave.
-    pub(crate) fn takes_stat(self) -> io::Result<bool> {
+    /// Calls `stat`, and compares what it gave with what the kernel then keeps.
+    pub(crate) fn takes_stat(self) -> io::Result<Taken> {
         let look = |path: &Path, flags| {
             let found = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS)?;
-            io::Result::Ok((found.stx_size, found.stx_mode, found.stx_uid, found.stx_gid))
+            io::Result::Ok((found.stx_size, (found.stx_mode, found.stx_uid, found.stx_gid)))
         };
-        let compare =
-            move |path: &Path| Ok(look(path, AtFlags::empty())? == look(path, AtFlags::STATX_DONT_SYNC)?);
+        let compare = move |path: &Path| {
+            let (given, kept) = (look(path, AtFlags::empty())?, look(path, AtFlags::STATX_DONT_SYNC)?);
+            Ok(Taken { size: given.0 == kept.0, rights: given.1 == kept.1 })
+        };
         run_apart(move || self.pinned(compare))
     }
 

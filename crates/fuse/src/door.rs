@@ -8,7 +8,7 @@ use std::sync::Arc;
 use client::Liveness;
 use fuser::{Errno, FileHandle, LockOwner, LockType, ReplyEmpty, ReplyWrite, Request};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use tokio::runtime::Handle;
 
 use crate::appends::Placement;
@@ -150,11 +150,17 @@ impl Door {
             end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
         let conclude = move |outcome: std::result::Result<(), Errno>| {
             end.filter(|_| outcome.is_ok()).inspect(|&end| volume.kept_sizes.note_written(node, end));
-            let answer = move |()| reply.send(outcome.map(|()| length));
-            match changed.and_then(|range| volume.mappings.evict_written(file_of(node), range)) {
-                Some(eviction) => drop(tokio::spawn(eviction.map(answer))),
-                None => answer(()),
+            let answer = move || reply.send(outcome.map(|()| length));
+            let eviction = changed.and_then(|range| volume.mappings.evict_written(file_of(node), range));
+            // The mount's own `stat` may be waiting for a write of mapped pages.
+            if eviction.is_none() && end.and_then(|_| volume.rights.lull(node)).is_none() {
+                return answer();
             }
+            tokio::spawn(async move {
+                OptionFuture::from(eviction).await;
+                OptionFuture::from(volume.rights.lull(node)).await;
+                answer();
+            });
         };
         if let Some(pieces) = write.take_remainder() {
             let acknowledged = unless(GiveUpOn::Nothing, write.acknowledge(pieces));

@@ -89,7 +89,8 @@ impl Volume {
     pub(crate) fn note_measured_size(&self, node: INodeNo, attributes: &Attributes, came: Instant) {
         let &Attributes { kind: Kind::File, size, .. } = attributes else { return };
         self.announcements.note_measured(node, size, came);
-        self.mappings.note_attributes(node, attributes, self.kept_sizes.likely(node));
+        self.mappings.note_size(node, size, self.kept_sizes.likely(node));
+        self.note_rights(node, attributes);
         self.note_rise(node, size);
         self.gate.rises.note_fall(node, size);
         let mut nodes = self.kept_sizes.0.lock();

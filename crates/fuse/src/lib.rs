@@ -68,6 +68,7 @@ mod recent_users;
 mod replies;
 mod requests;
 mod resizes;
+mod rights;
 mod rises;
 mod rollbacks;
 mod routes;

@@ -8,7 +8,7 @@
 //! gets a moment to end, and is otherwise made again.
 //!
 //! An eviction also makes the kernel drop every mode and size that is on its way to that node, and go by the old ones. So
-//! when those have changed, the mount first has the kernel take them by a `stat` of its own.
+//! when those have changed, the mount first has the kernel take them by a `stat` of its own. See also [`crate::rights`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,11 +17,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::namespace::Attributes;
+use client::namespace::{Attributes, Kind};
 use client::{Cache, Cause, Watch, Watcher};
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use layout::MAX_FILE_SIZE;
 use parking_lot::Mutex;
 use protocol::FileId;
@@ -40,7 +40,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 /// How long an eviction waits for the mount's own `stat`, unless a session has lapsed. A session has time for both waits.
 const STAT_TIME: Duration = Duration::from_millis(800);
 
-/// How often the mount makes a `stat` of its own for one request.
+/// How often the mount makes a `stat` of its own for one request, before it makes do with a size that is large enough.
 const TRIES: usize = 8;
 
 /// With more runs of served pages than this, a node remembers only the first page and the last.
@@ -86,9 +86,7 @@ struct State {
     /// The reads that are under way, by the date of their present try.
     reads: BTreeMap<u64, Read>,
     date: u64,
-    /// The mode and the owners that the kernel was last sent.
-    rights: Option<(u32, u32, u32)>,
-    /// Counts the replies in which those or the size had changed.
+    /// Counts the replies in which the size had changed.
     changes: u64,
     /// How many of them the kernel has surely taken.
     changes_taken: u64,
@@ -154,12 +152,9 @@ impl Mappings {
     }
 
     /// For a reply with attributes. `kept` is the size that the kernel was last sent.
-    pub(crate) fn note_attributes(&self, node: INodeNo, attributes: &Attributes, kept: Option<u64>) {
-        let Some(pages) = self.pages(node) else { return };
-        let (rights, mut state) =
-            ((attributes.mode.into(), attributes.uid, attributes.gid), pages.state.lock());
-        if state.rights.replace(rights).is_some_and(|old| old != rights) || kept != Some(attributes.size) {
-            state.changes += 1;
+    pub(crate) fn note_size(&self, node: INodeNo, size: u64, kept: Option<u64>) {
+        if let Some(pages) = self.pages(node).filter(|_| kept != Some(size)) {
+            pages.state.lock().changes += 1;
         }
     }
 
@@ -200,34 +195,64 @@ impl Volume {
         })
     }
 
-    /// Has the kernel take attributes that are no older than these, since an eviction may make it drop the reply. A mapping
-    /// would then give `SIGBUS` below the size that a `stat` has just reported.
-    pub(crate) async fn settle_attributes(&self, caller: &Caller, node: INodeNo, attributes: &Attributes) {
-        let Some(pages) = self.mappings.pages(node) else { return };
-        self.mappings.note_attributes(node, attributes, self.kept_sizes.likely(node));
-        let due = pages.state.lock().changes;
-        let is_settled = || pages.state.lock().changes_taken >= due;
-        if is_settled() || caller.thread.is_some_and(Thread::is_ours) {
-            return;
+    /// Has the kernel take attributes that are no older than these, since it may drop the reply. It would then go by the old
+    /// mode, and a mapping would give `SIGBUS` below the size that a `stat` has just reported.
+    pub(crate) async fn settle_attributes(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        attributes: &Attributes,
+    ) -> Result<()> {
+        if attributes.kind != Kind::File {
+            return Ok(());
+        }
+        self.mappings.note_size(node, attributes.size, self.kept_sizes.likely(node));
+        self.note_rights(node, attributes);
+        let pages = self.mappings.pages(node);
+        let size_changes = || pages.as_ref().map_or(0, |pages| pages.state.lock().changes);
+        let (size_due, rights_due) = (size_changes(), self.rights.changes(node));
+        let has_size = || pages.as_ref().is_none_or(|pages| pages.state.lock().changes_taken >= size_due);
+        let has_rights = || self.rights.are_taken(node, rights_due);
+        if has_size() && has_rights() || caller.thread.is_some_and(Thread::is_ours) {
+            return Ok(());
         }
         let settle = async {
-            let _settling = pages.settling.lock().await;
-            for _ in (0..TRIES).take_while(|_| !is_settled()) {
-                let lead = self.lead_by_node(caller.uid, node).await.ok()??;
-                let lapsed = pages.lapsed.notified();
-                let (turn, changes) = (pages.turn.lock().await, pages.state.lock().changes);
-                let mut stat = pin!(isolation::run(caller.uid, JOB_TIMEOUT, move || lead.takes_stat()));
-                let is_taken = tokio::select! {
-                    is_taken = &mut stat => is_taken,
-                    () = timeout(STAT_TIME, lapsed).map(|_| drop(turn)) => stat.await,
+            let _settling = OptionFuture::from(pages.as_ref().map(|pages| pages.settling.lock())).await;
+            let (mut tries, mut lull) = (0, None);
+            while !(has_size() && has_rights()) {
+                let Some(lead) = self.lead_by_node(caller.uid, node).await? else { break };
+                // Beside other calls the size may never stand still, but a mapping needs only that it is large enough.
+                if tries >= TRIES && has_rights() && lead.kept.size >= attributes.size {
+                    break;
+                }
+                if tries > 0 && lull.is_none() && (tries >= TRIES || !has_rights()) {
+                    lull = self.rights.begin_lull(node).await;
+                    if has_size() && has_rights() {
+                        break;
+                    }
+                }
+                let (sizes, rights) = (size_changes(), self.rights.changes(node));
+                let stat = isolation::run(caller.uid, JOB_TIMEOUT, move || lead.takes_stat());
+                let taken = match &pages {
+                    Some(pages) => pages.without_evictions(stat).await,
+                    None => stat.await,
                 };
-                if is_taken?.ok()? {
-                    pages.state.lock().changes_taken = changes;
+                tries += 1;
+                let Some(Ok(taken)) = taken else {
+                    (tries, lull) = (TRIES, None);
+                    sleep(PATIENCE).await;
+                    continue;
+                };
+                if taken.rights {
+                    self.rights.note_taken(node, rights);
+                }
+                if let Some(pages) = pages.as_ref().filter(|_| taken.size) {
+                    pages.state.lock().changes_taken = sizes;
                 }
             }
-            Some(())
+            Ok(())
         };
-        let _ = timeout(JOB_TIMEOUT, settle).await;
+        self.client.servers().in_time(settle.map(Ok).boxed()).await?
     }
 
     /// The kernel lowers its size at a short read, but not if an eviction has come between. A splice would then give zeros up
@@ -339,6 +364,16 @@ impl Cache for Pages {
 }
 
 impl Pages {
+    /// Holds evictions back for as long as a session can spare.
+    async fn without_evictions<T>(&self, stat: impl Future<Output = T>) -> T {
+        let lapsed = self.lapsed.notified();
+        let (turn, mut stat) = (self.turn.lock().await, pin!(stat));
+        tokio::select! {
+            outcome = &mut stat => outcome,
+            () = timeout(STAT_TIME, lapsed).map(|_| drop(turn)) => stat.await,
+        }
+    }
+
     async fn outlast_reads(&self, date: u64, range: &Range<u64>) {
         loop {
             let ended = pin!(self.read_ended.notified());

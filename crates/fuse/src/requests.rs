@@ -105,6 +105,7 @@ impl Filesystem for Door {
         if !self.volume.lanes.is_open(node) {
             self.volume.resizes.forget_unseen(node);
             self.volume.kept_sizes.forget(node);
+            self.volume.rights.forget(node);
         }
     }
 

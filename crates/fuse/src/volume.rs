@@ -26,6 +26,7 @@ use crate::programs::Uses;
 use crate::publishing::Publications;
 use crate::recent_users::RecentUsers;
 use crate::resizes::Resizes;
+use crate::rights::Rights;
 use crate::rollbacks::Announcements;
 use crate::routes::Routes;
 use crate::set_id::SetIdFiles;
@@ -69,6 +70,7 @@ pub(crate) struct Volume {
     pub raises: Raises,
     pub aliases: Aliases,
     pub kept_sizes: KeptSizes,
+    pub rights: Rights,
     pub turns: Turns,
     pub directories: Directories,
     pub sightings: Sightings,
@@ -109,6 +111,7 @@ impl Volume {
             lanes: Lanes::default(),
             aliases: Aliases::default(),
             kept_sizes: KeptSizes::default(),
+            rights: Rights::default(),
             turns: Turns::default(),
             directories: Directories::default(),
             sightings: Sightings::default(),

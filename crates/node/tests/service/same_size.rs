@@ -358,3 +358,36 @@ fn many_calls_at_once_succeed_and_take_no_fence_without_a_dead_write() {
         });
     }
 }
+
+/// After a restart there is an earlier epoch to settle, which takes room for a fact.
+#[test]
+fn on_full_servers_a_file_can_be_emptied_after_a_restart_and_beside_a_dead_write() {
+    for has_dead_write in [false, true] {
+        scenario(async |site| {
+            let scene = Scene::set(site).await;
+            let blind = Blind::open(site, &scene).await;
+            let big = scene.client.create_path("big", Default::default()).await.unwrap();
+            big.write_all(0, &vec![1; 16 << 20]).await.unwrap();
+            site.world.node("s0").kill();
+            site.start("s0").await;
+            sleep(seconds(10)).await;
+            let landing = match has_dead_write {
+                true => Some(kill_writer(site, &scene, END, Duration::ZERO).await),
+                false => None,
+            };
+            for server in SERVERS.map(|name| site.world.node(name)) {
+                // That is less than the reserve.
+                server.set_capacity(server.used() + (400 << 10));
+            }
+            sleep(seconds(5)).await;
+            assert!(matches!(scene.next.write(0, &[2; 5000]).await, Err(Error::Full)));
+            for size in [END, 0, 0] {
+                blind.truncate(size, blind.announce().await).await.unwrap();
+                assert_eq!(blind.size().await, size);
+            }
+            futures::future::OptionFuture::from(landing).await;
+            sleep(seconds(60)).await;
+            assert_eq!(scene.contents().await, b"");
+        });
+    }
+}

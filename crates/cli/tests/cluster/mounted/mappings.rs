@@ -215,6 +215,11 @@ fn a_mapping_reaches_as_far_as_a_stat_has_said_though_an_eviction_came_between()
     assert_eq!((size, mapper.look(FAR)), (FAR + 3, "far".into()));
 }
 
+fn kept_size(file: &File) -> u64 {
+    let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    rustix::fs::statx(file, "", unasked, StatxFlags::SIZE).unwrap().stx_size
+}
+
 /// A splice would give zeros up to the kernel's size.
 #[test]
 fn a_short_read_lowers_the_kernels_size_though_an_eviction_came_between() {
@@ -226,9 +231,7 @@ fn a_short_read_lowers_the_kernels_size_though_an_eviction_came_between() {
     assert_eq!([waiter.look(0), mapper.look(0), mapper.look(0)], ["old"; 3]);
     writer.set_len(FAR + 3).unwrap();
     assert_eq!(across_an_eviction(&cluster, (&mapper, &there), || waiter.look(FAR)), "far");
-    let kept =
-        rustix::fs::statx(&reader, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
-    assert_eq!(kept.unwrap().stx_size, FAR + 3);
+    assert_eq!(kept_size(&reader), FAR + 3);
 }
 
 /// A mount that has been moved has no path by which to lower the kernel's size.
@@ -288,26 +291,35 @@ fn an_open_ends_at_the_deadline_beside_a_fault_that_outwaits_it() {
 }
 
 #[test]
-#[should_panic(expected = "K1: a permission was checked by the old mode")]
-fn known_bug_k1_a_permission_is_checked_by_the_old_mode_beside_a_seek() {
-    let [here, there] = on_both(&HEALTHY, "mode-beside-seeks");
-    let (changer, seeker, done) = (with_old_bytes(&here), File::open(there).unwrap(), AtomicBool::new(false));
-    let there = format!("/proc/self/fd/{}", seeker.as_raw_fd());
-    let is_missed = |mode| {
-        changer.set_permissions(PermissionsExt::from_mode(mode)).unwrap();
-        rustix::fs::access(&there, Access::EXEC_OK).is_ok() != (mode == 0o755)
-    };
-    let is_missed = thread::scope(|scope| {
-        scope.spawn(|| {
-            while !done.load(Relaxed) {
-                (&seeker).seek(SeekFrom::End(0)).unwrap();
+fn a_permission_is_checked_by_another_mounts_new_mode_beside_seeks_and_writes() {
+    for (name, seekers, writers) in [("mode-beside-seeks", 1, 0), ("mode-beside-writes", 0, 3)] {
+        let [here, there] = on_both(&HEALTHY, name);
+        let (changer, file, done) = (with_old_bytes(&here), open(&there), AtomicBool::new(false));
+        let there = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let is_missed = |&mode: &u32| {
+            let checked = changer
+                .set_permissions(PermissionsExt::from_mode(mode))
+                .map(|()| rustix::fs::access(&there, Access::EXEC_OK));
+            checked.ok() != Some(if mode == 0o755 { Ok(()) } else { Err(rustix::io::Errno::ACCESS) })
+        };
+        let missed = thread::scope(|scope| {
+            let (mut file, done) = (&file, &done);
+            for nth in 0..seekers + writers {
+                scope.spawn(move || {
+                    while !done.load(Relaxed) {
+                        match nth < seekers {
+                            true => assert_eq!(file.seek(SeekFrom::End(0)).unwrap(), 3),
+                            false => file.write_all_at(b"x", nth).unwrap(),
+                        }
+                    }
+                });
             }
+            let missed = [0o755, 0o644].into_iter().cycle().take(100).filter(is_missed).count();
+            done.store(true, Relaxed);
+            missed
         });
-        let is_missed = [0o755, 0o644].into_iter().cycle().take(100_000).any(is_missed);
-        done.store(true, Relaxed);
-        is_missed
-    });
-    assert!(!is_missed, "K1: a permission was checked by the old mode");
+        assert_eq!(missed, 0, "{name}");
+    }
 }
 
 /// What a mapping shows after a write that its mount was paused through, and that is not held up for good.
