@@ -58,6 +58,17 @@ When the mode or the owners of an open file have changed, the mount now has the 
 that file's writes, for up to 2 s each, and tries again. It goes on until the kernel has them, and fails with `EIO` at the deadline. A mount that is detached or covered has no path for that `stat`, as above.
 The test is `a_permission_is_checked_…` in `mounted/mappings.rs`. It costs one more `stat` after each such change by another node.
 
+### A refresh that fails
+
+On an overloaded machine, one `stat` beside a `fallocate` missed a write that had returned. If the mount could not refresh the kernel's size within 5 s, or could not look at the resizer, it let the `stat` through unless
+it was serving the resize just then. But the kernel takes no size from a little before that until a little after. The `stat` now tries again until its deadline, and then fails. A resizer that cannot be looked at
+is no longer taken to have finished, and one that cannot be looked at when it begins counts as unseen. The cost is that such a `stat` waits.
+
+The mount's log of that run was not kept, so it is not certain that this was its cause. It was staged in a patched build that failed two refreshes in three, and left each `fallocate` unserved for a second. The old rule missed 15 writes of 15, and the new one none. The two tests in `fuse/src/resizes.rs` about failed looks cover the rule.
+
+One case is left, which was found by reading and has not been staged. A `stat` that was answered before a resize began relies on the refresh at the kernel's probe. If that refresh fails too, and the `stat`'s thread
+gets no processor until the resize is under way, it gives the old size. The kernel ignores an error from the probe, so the mount cannot refuse the resize there.
+
 ## Test
 
 `mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…`. `mounted/mappings.rs`: `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`, the last two also with no handles. Without the fixes

@@ -4,15 +4,16 @@
 //! So that size is refreshed before each resize, for a `stat` that is already under way. One that comes later
 //! is answered only when the kept size is true, or the resize is over. The mount reaches the file of a resizer
 //! that it may not trace by its node. Failing that too, the `stat` waits until the mount has answered the resize.
+//! A look or a refresh that fails shows nothing. The `stat` tries again until its deadline, and then fails.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::os::fd::RawFd;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::namespace::Attributes;
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -25,6 +26,8 @@ use crate::volume::{Failure, Result, Volume};
 
 /// A thread's user time is an estimate, and may rise by this much while it stays in the kernel.
 const ROUNDING_TICKS: u64 = 2;
+/// How long a `stat` waits after a look or a refresh that has failed.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Each thread's last resize, unless that has been seen to end. The kernel does not say when it does.
 #[derive(Default)]
@@ -68,13 +71,14 @@ impl Resize {
     }
 
     /// A thread that never sleeps shows no call. But one that has run its own code since has left the kernel.
-    async fn may_go_on(&self, thread: Thread) -> bool {
+    /// None if the look fails.
+    async fn may_go_on(&self, thread: Thread) -> Option<bool> {
         let most_ticks = self.user_ticks + ROUNDING_TICKS;
         let look = move || {
             Call::may_be(thread, Call::is_resize)
                 && thread.user_ticks().is_none_or(|ticks| ticks <= most_ticks)
         };
-        isolation::run(self.uid, JOB_TIMEOUT, look).await == Some(true)
+        isolation::run(self.uid, JOB_TIMEOUT, look).await
     }
 }
 
@@ -88,19 +92,29 @@ enum Through {
 impl Volume {
     /// For the kernel's probe of a file's capabilities, which is its last request before a resize.
     pub(crate) async fn prepare_resize(&self, caller: &Caller, call: Call, node: INodeNo) {
-        let Some(thread) = caller.thread else { return };
-        let Some(through) = Through::of(caller, call).await else { return };
-        let Some(resize) = Resize::begin(thread, caller.uid, node, through).await else { return };
-        let Some(resized) = self.reach(thread, resize.clone()).await else { return };
-        self.resizes.note(thread, resize).await;
-        refresh(resized).await;
+        let Some(thread) = caller.thread.filter(|_| call.is_resize()) else { return };
+        let look = async {
+            let through = Through::of(caller, call).await?;
+            let resize = Resize::begin(thread, caller.uid, node, through).await?;
+            Some((self.reach(thread, resize.clone()).await.ok()?, resize))
+        };
+        match look.await {
+            Some((Some(resized), resize)) => {
+                self.resizes.note(thread, resize).await;
+                refresh(resized).await;
+            }
+            Some((None, _)) => {}
+            None => self.prepare_unseen_resize(caller, node).await,
+        }
     }
 
     /// The same if the mount cannot tell which call the probe belongs to.
     pub(crate) async fn prepare_unseen_resize(&self, caller: &Caller, node: INodeNo) {
-        let Ok(Some(resized)) = self.lead_by_node(caller.uid, node).await else { return };
+        let Some(resized) = self.lead_by_node(caller.uid, node).await.transpose() else { return };
         self.resizes.unseen.lock().insert(node);
-        refresh(resized).await;
+        if let Ok(resized) = resized {
+            refresh(resized).await;
+        }
     }
 
     /// Holds up a `stat` that has found `attributes`, for as long as the kernel might give it an older size.
@@ -130,51 +144,46 @@ impl Volume {
     }
 
     /// False if there is no resizer through whom the kernel's size can be made true.
-    async fn await_true_size(&self, caller: &Caller, node: INodeNo, mut size: u64) -> client::Result<bool> {
-        let Some(mut resized) = self.resized(caller, node).await else { return Ok(false) };
-        let mut kept = resized.kept.size;
-        while kept != size {
-            if !refresh(resized).await {
-                return Ok(false);
-            }
-            let Some(now) = self.resized(caller, node).await else { return Ok(false) };
-            // A file that keeps growing may never be measured twice at one size.
-            if now.kept.size > kept.max(size) {
-                break;
-            }
-            (kept, resized) = (now.kept.size, now);
-            if kept != size {
-                size = self.reader_for(caller).stat(file_of(node)).await?.size;
-            }
-        }
-        Ok(true)
+    async fn await_true_size(&self, caller: &Caller, node: INodeNo, size: u64) -> client::Result<bool> {
+        let find = |has_failed| async move {
+            Ok(self.resized(caller, node, has_failed).await?.map(|lead| (lead.kept.size, lead)))
+        };
+        let measure = || async { Ok(self.reader_for(caller).stat(file_of(node)).await?.size) };
+        refresh_until_true(size, find, refresh, measure).await
     }
 
-    /// A way to this node, if it may be being resized.
-    async fn resized(&self, caller: &Caller, node: INodeNo) -> Option<Lead> {
-        for (thread, resize) in self.resizes.still_possible(|resize| resize.node == node).await {
-            if let Some(lead) = self.reach(thread, resize).await {
-                return Some(lead);
+    /// A way to this node, if it may be being resized. After a failure it prefers one that no resizer can block.
+    async fn resized(&self, caller: &Caller, node: INodeNo, has_failed: bool) -> Result<Option<Lead>> {
+        if has_failed && let Some(lead) = self.lead_by_node(caller.uid, node).await? {
+            return Ok(Some(lead));
+        }
+        let (possible, mut is_in_doubt) = self.resizes.still_possible(|resize| resize.node == node).await;
+        for (thread, resize) in possible {
+            match self.reach(thread, resize).await {
+                Ok(None) => {}
+                Err(_) => is_in_doubt = true,
+                lead => return lead,
             }
         }
         let is_unseen = self.resizes.unseen.lock().contains(&node);
-        if is_unseen { self.lead_by_node(caller.uid, node).await.ok()? } else { None }
+        let lead = if is_unseen || is_in_doubt { self.lead_by_node(caller.uid, node).await? } else { None };
+        if lead.is_none() && is_in_doubt { Err(Errno::EIO.into()) } else { Ok(lead) }
     }
 
     /// While names lead to fresh lanes, a truncate by name has one to itself, and no `stat` can meet it.
-    async fn reach(&self, thread: Thread, Resize { uid, node, through, .. }: Resize) -> Option<Lead> {
+    async fn reach(&self, thread: Thread, Resize { uid, node, through, .. }: Resize) -> Result<Option<Lead>> {
         let resizer = &Caller { thread: Some(thread), uid, gid: u32::MAX, previous: None };
         match through {
             Through::Descriptor(number) => {
-                self.descriptor(resizer, number, node).await.ok()?.map(Descriptor::lead)
+                Ok(self.descriptor(resizer, number, node).await?.map(Descriptor::lead))
             }
             Through::Name(path) if self.lanes.is_found_by_name(node) => {
                 match self.lead(resizer, path, node).await {
-                    None => self.lead_by_node(uid, node).await.ok()?,
-                    lead => lead,
+                    None => self.lead_by_node(uid, node).await,
+                    lead => Ok(lead),
                 }
             }
-            Through::Name(_) => None,
+            Through::Name(_) => Ok(None),
         }
     }
 }
@@ -231,11 +240,15 @@ impl Resizes {
         self.threads.lock().iter().filter_map(wanted).collect()
     }
 
-    /// Forgets the rest of those that are wanted.
-    async fn still_possible(&self, is_wanted: impl Fn(&Resize) -> bool) -> Vec<(Thread, Resize)> {
-        let mut possible = Vec::new();
+    /// Forgets those that are wanted and over. Also returns whether any could not be looked at.
+    async fn still_possible(&self, is_wanted: impl Fn(&Resize) -> bool) -> (Vec<(Thread, Resize)>, bool) {
+        let (mut possible, mut is_in_doubt) = (Vec::new(), false);
         for (thread, resize) in self.known(is_wanted) {
-            if resize.may_go_on(thread).await {
+            let Some(may_go_on) = resize.may_go_on(thread).await else {
+                is_in_doubt = true;
+                continue;
+            };
+            if may_go_on {
                 possible.push((thread, resize));
             } else if let Entry::Occupied(entry) = self.threads.lock().entry(thread)
                 && *entry.get() == resize
@@ -243,7 +256,48 @@ impl Resizes {
                 entry.remove();
             }
         }
-        possible
+        (possible, is_in_doubt)
+    }
+}
+
+/// Returns once the kernel keeps a size that is no older than `size`, or false once `find` shows that there is no way to it.
+/// `find` gives the kept size and a way, and is told whether a step has failed. The caller sets the deadline.
+async fn refresh_until_true<Way, Found, Refreshed, Measured>(
+    mut size: u64,
+    find: impl Fn(bool) -> Found,
+    refresh: impl Fn(Way) -> Refreshed,
+    measure: impl Fn() -> Measured,
+) -> client::Result<bool>
+where
+    Found: Future<Output = Result<Option<(u64, Way)>>>,
+    Refreshed: Future<Output = bool>,
+    Measured: Future<Output = client::Result<u64>>,
+{
+    let (mut kept_before, mut has_failed) = (None, false);
+    loop {
+        match find(has_failed).await {
+            Ok(None) => return Ok(false),
+            Ok(Some((kept, way))) => {
+                if let Some(before) = kept_before.replace(kept) {
+                    // A file that keeps growing may never be measured twice at one size.
+                    if kept > size.max(before) {
+                        return Ok(true);
+                    }
+                    if kept != size {
+                        size = measure().await?;
+                    }
+                }
+                if kept == size {
+                    return Ok(true);
+                }
+                if refresh(way).await {
+                    continue;
+                }
+            }
+            Err(_) => {}
+        }
+        has_failed = true;
+        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }
 
@@ -265,11 +319,44 @@ async fn refresh(resized: Lead) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::future::ready;
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     use std::sync::mpsc;
     use std::thread;
 
     use super::*;
+
+    /// The kernel keeps 791 bytes of a file that has 800. Returns what it keeps when the `stat` is let through.
+    async fn kept_after_failures(looks: u32, refreshes: u32) -> Option<u64> {
+        let (kept, looks, refreshes) = (Cell::new(791), Cell::new(looks), Cell::new(refreshes));
+        let fails = |left: &Cell<u32>| left.replace(left.get().saturating_sub(1)) > 0;
+        let find = |_| ready(if fails(&looks) { Err(Errno::EIO.into()) } else { Ok(Some((kept.get(), ()))) });
+        let refresh = |()| ready((!fails(&refreshes)).then(|| kept.set(800)).is_some());
+        let wait = refresh_until_true(800, find, refresh, || ready(Ok(800)));
+        tokio::time::timeout(10 * JOB_TIMEOUT, wait).await.ok()?.unwrap();
+        Some(kept.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_look_or_refresh_lets_no_stat_through_to_an_old_size() {
+        for (looks, refreshes) in [(0, 0), (0, 1), (1, 0), (3, 3)] {
+            assert_eq!(kept_after_failures(looks, refreshes).await, Some(800));
+        }
+        assert_eq!(kept_after_failures(0, u32::MAX).await, None);
+        assert_eq!(kept_after_failures(u32::MAX, 0).await, None);
+    }
+
+    #[tokio::test]
+    async fn a_resize_that_cannot_be_looked_at_is_not_taken_to_be_over() {
+        let (resizes, uid, node) = (Resizes::default(), 60, INodeNo(2));
+        let resize =
+            Resize { uid, node, through: Through::Descriptor(0), began: Instant::now(), user_ticks: 0 };
+        resizes.threads.lock().insert(Thread(1), resize);
+        let _all_threads = isolation::take_all_threads(uid);
+        assert!(resizes.still_possible(|_| true).await.1);
+        assert_eq!(resizes.known(|_| true).len(), 1);
+    }
 
     #[test]
     fn a_resize_is_over_once_its_thread_has_computed_though_that_never_sleeps() {
@@ -289,7 +376,7 @@ mod tests {
                 runtime.block_on(Resize::begin(busy, 0, INodeNo(2), Through::Descriptor(0))).unwrap();
             runtime.block_on(resizes.note(busy, resize.clone()));
             while busy.user_ticks().is_some_and(|ticks| ticks <= resize.user_ticks + ROUNDING_TICKS) {}
-            let left = runtime.block_on(resizes.still_possible(|_| true)).len();
+            let left = runtime.block_on(resizes.still_possible(|_| true)).0.len();
             done.store(true, Relaxed);
             left
         });
