@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use protocol::size::{Outline, Reach};
 use protocol::store::{Cursor, News};
-use protocol::{Cut, Fact, FileId, Generation, Header, Seats, Version};
+use protocol::{Cut, Fact, FileId, Generation, Header, Sabotage, Seats, Version, sabotaged};
 use vault::Tables;
 
 use super::schema::{CHUNKS, CUTS, Entry, OBJECTS, Object, Tenure, UNCUT, object_key};
@@ -92,7 +92,8 @@ impl Book<'_, '_> {
 
     /// Whether the note of [`Self::clear_settled`] applies to the record.
     pub(super) fn is_cleared(&self, header: &Header) -> Result<bool> {
-        Ok(!header.compacted && Some(header.epoch) <= self.object(header.file)?.cleared)
+        let applies = !header.compacted && Some(header.epoch) <= self.object(header.file)?.cleared;
+        Ok(applies && !sabotaged(Sabotage::FillSettledEpoch))
     }
 
     /// The generation of the newest cut that is known.
