@@ -1,6 +1,6 @@
 # D5. An append that came in pieces was torn
 
-Status: fixed
+Status: partly fixed. No append tears another. One that the mount cannot make in one step can still be cut by a truncate, a plain write or a kill.
 
 ## How it showed
 
@@ -27,10 +27,22 @@ with a `removexattr` (`fuse/src/turns.rs`). The turn ends when that request arri
 
 A notification that invalidates a name would wait for the same lock with no path. It was not used, because its thread holds `/dev/fuse` meanwhile, so a mount that was killed then could hang for good.
 
+## What is left
+
+The turn keeps out only other appends. So a call that is over 32 MiB, goes through `io_uring` or cannot be traced still lands piece by piece, which breaks promises P15 and P49:
+
+- A truncate or a plain write that moves the end between two pieces makes the call short. Beside a `stat` on its node, the rest may go to the new end instead ([D41](D41-appends-were-refused.md)).
+- A caller that is killed between two pieces leaves the earlier ones.
+
+Two fixes are left to try, and neither has been built. A truncate could wait for the turn, since it goes through the metadata service anyway. And for a caller that it can trace, the mount could copy a call of any length
+from the caller's memory to a spool, and append that in one step. We know of no fix for the rest. A plain write may not ask the metadata service, so it cannot wait for the turn. An unseen call's pieces cannot be held back
+until the last, because each must be answered before the next is sent, and any of them may be the last.
+
 ## Test
 
 `cli/tests/cluster/mounted/appends.rs`: the five tests with `not_torn` in their names, which fail without the fix.
 `a_write_through_io_uring_takes_…` and two tests in `endings.rs` each showed one of the three faults.
+`known_bug_d5_…` holds back the last piece of a 33 MiB append until another mount has emptied the file. No test stages the kill or the split.
 
 ## Cost
 

@@ -69,6 +69,12 @@ The mount's log of that run was not kept, so it is not certain that this was its
 One case is left, which was found by reading and has not been staged. A `stat` that was answered before a resize began relies on the refresh at the kernel's probe. If that refresh fails too, and the `stat`'s thread
 gets no processor until the resize is under way, it gives the old size. The kernel ignores an error from the probe, so the mount cannot refuse the resize there.
 
+### Two resizes that overlap
+
+This too is known only from reading, and no test shows it. A file that keeps growing may never be measured twice at one size, so a waiting `stat` is let through once the kernel's size has risen above both its last value and the measured one.
+But the rise can come from the late answer to a resize that another node's truncate has since undone. If a second resize is under way by then, the `stat` gives that size, and misses the truncate.
+A fix is left to try: measure again after the rise, and let the `stat` through only if the file is at least that long.
+
 ## Test
 
 `mounted/unasked.rs`: `as_root_a_repeated_call_…`. `mounted/gate.rs`: `as_root_a_first_splice_…`. `mounted/mappings.rs`: `known_bug_k1_…`. `mounted/coherence.rs`: `with_shared_maps_a_seek_…`, `as_root_an_unseen_seek_…` and `as_root_a_stat_sees_…`, the last two also with no handles. Without the fixes

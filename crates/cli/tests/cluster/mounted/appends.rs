@@ -1,14 +1,14 @@
 //! An append lands once, whole and at the end, however it is asked for.
 
 use std::fs::{self, File};
-use std::io::{IoSlice, Write};
+use std::io::{IoSlice, Seek, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::thread;
 
-use harness::{Node, wait_until};
+use harness::{Node, Plan, wait_until};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use super::odd_mounts::OddMount;
@@ -339,4 +339,46 @@ fn known_bug_d4_rwf_append_through_io_uring_overwrites_if_no_poll_comes_first() 
     let [here, there] = on_both(&HEALTHY, "unpolled-append");
     let log = log_in_turn(&here, &there, syscalls::write_behind_fsync);
     assert_eq!(log, "aBBaBBaBBa", "D4: an append did not go to the end");
+}
+
+/// The call's last buffer is a page of a paused mount's file, so the kernel cannot send the last piece before the truncate.
+#[test]
+#[should_panic(expected = "D5: a truncate came in the middle of an append")]
+fn known_bug_d5_an_append_that_is_too_large_for_one_step_is_cut_by_a_truncate() {
+    let cluster = crate::fixture::launch(Plan::servers(5).mounts(3));
+    let [here, there] = on_both(&cluster, "log");
+    let (own, other, bytes) = (appender(&here), open(&there), vec![b'a'; 33 << 20]);
+    let (source, mut written) = (open(&cluster.mount_points()[2].join("page")), 0);
+    source.write_all_at(&[b'a'; 4096], 0).unwrap();
+    let append_beside_truncate = |page: &mut [u8]| {
+        cluster.pause(Node::Mount(2)).unwrap();
+        thread::scope(|scope| {
+            let appending = scope.spawn(|| (&own).write_vectored(&[&bytes[..], page].map(IoSlice::new)));
+            // A first piece that is still under way could be made again after the truncate.
+            let has_begun = || Ok(other.metadata().is_ok_and(|log| log.len() > 16 << 20));
+            let (begun, emptied) = (wait_until("several pieces", has_begun), other.set_len(0));
+            cluster.resume(Node::Mount(2));
+            begun.unwrap();
+            emptied.unwrap();
+            written = appending.join().unwrap().unwrap();
+        });
+    };
+    syscalls::with_map(&source, 4096, libc::MAP_PRIVATE, append_beside_truncate).unwrap();
+    let (length, left) = (bytes.len() + 4096, other.metadata().unwrap().len() as usize);
+    assert!(
+        written == length && [0, length].contains(&left),
+        "D5: a truncate came in the middle of an append: {written} of {length} bytes were written, and {left} are left"
+    );
+}
+
+#[test]
+#[should_panic(expected = "D70: the position is not at the end of the append")]
+fn known_bug_d70_the_position_after_an_append_ignores_another_mounts_append() {
+    let [here, there] = on_both(&HEALTHY, "append-position");
+    let mut own = appender(&here);
+    appender(&there).write_all(b"BBBB").unwrap();
+    own.write_all(b"a").unwrap();
+    let position = own.stream_position().unwrap();
+    assert_eq!(fs::read_to_string(there).unwrap(), "BBBBa");
+    assert_eq!(position, 5, "D70: the position is not at the end of the append");
 }

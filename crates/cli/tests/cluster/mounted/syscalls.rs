@@ -277,6 +277,12 @@ pub fn stat_at(directory: &File, path: &std::ffi::CStr) -> io::Result<u32> {
     Ok(found.st_mode)
 }
 
+/// Makes `descriptor` another for `file`, though a thread may be using it.
+pub fn redirect(descriptor: &File, file: &File) {
+    // SAFETY: it takes no pointer, and both descriptors stay open.
+    assert!(unsafe { libc::dup2(file.as_raw_fd(), descriptor.as_raw_fd()) } >= 0);
+}
+
 /// Has the kernel check this thread's access to files as another user's, for the length of `work`.
 pub fn as_user<T>(user: u32, work: impl FnOnce() -> T) -> T {
     // SAFETY: it takes no pointer, and affects only this thread.

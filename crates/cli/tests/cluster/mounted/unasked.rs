@@ -6,6 +6,7 @@ use std::io::Write;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -183,4 +184,45 @@ fn as_root_a_repeated_call_that_a_link_outside_leads_further_in_sees_a_new_mode(
         assert_eq!(syscalls::as_user(USER, || syscalls::stat_at(&top, &path)).is_ok(), is_allowed);
         rustix::io::dup2(&inner, &mut entrance).unwrap();
     }
+}
+
+/// The second call starts at `inner`. By the time that the mount looks at it, its descriptor is back where the first
+/// call's was. The mount keeps what it has fetched for a second only, so a slow attempt shows nothing, and is repeated.
+#[test]
+#[should_panic(expected = "D71: a call went by a directory's old mode")]
+fn known_bug_d71_as_root_a_repeated_call_whose_start_is_moved_there_and_back_sees_a_new_mode() {
+    const USER: u32 = 61_004;
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "top");
+    fs::create_dir_all(there.join("d/d")).unwrap();
+    let set_mode =
+        |path: &str, mode| fs::set_permissions(there.join(path), Permissions::from_mode(mode)).unwrap();
+    set_mode(".", 0o755);
+    let [start, top, inner] = [".", ".", "d"].map(|path| File::open(here.join(path)).unwrap());
+    let is_let_in = || {
+        set_mode("d", 0o755);
+        thread::scope(|scope| {
+            let ((order, orders), (report, reports), start) = (mpsc::channel(), mpsc::channel(), &start);
+            scope.spawn(move || {
+                for () in orders {
+                    let is_allowed = syscalls::as_user(USER, || syscalls::stat_at(start, c"d")).is_ok();
+                    report.send((syscalls::this_thread(), is_allowed)).unwrap();
+                }
+            });
+            order.send(()).unwrap();
+            let (caller, is_allowed) = reports.recv().unwrap();
+            assert!(is_allowed);
+            set_mode("d", 0o700);
+            cluster.pause(Node::Mount(0)).unwrap();
+            syscalls::redirect(start, &inner);
+            order.send(()).unwrap();
+            syscalls::wait_until_in(libc::SYS_newfstatat, caller);
+            syscalls::redirect(start, &top);
+            cluster.resume(Node::Mount(0));
+            Ok(reports.recv().unwrap().1)
+        })
+    };
+    let was_let_in = wait_until("the old mode to show", is_let_in).is_ok();
+    assert!(syscalls::as_user(USER, || syscalls::stat_at(&inner, c"d")).is_err());
+    assert!(!was_let_in, "D71: a call went by a directory's old mode");
 }
