@@ -21,7 +21,7 @@ It is not freed, because its other blocks may be needed to decode.
 ## Test
 
 `damage_that_is_found_in_a_staged_fragment_…` in `store/src/book/tests.rs`, for each way in which a record can come.
-In a simulated 8+2 cluster, a fragment that a read had found damaged while it was staged was still damaged five seconds after its member came back. With the fix it had been healed.
+`a_bad_sector_that_a_reader_met_…` in `sim/src/disks.rs` stages it in a cluster. Without the fix, the fragment is still damaged five seconds after its member has come back.
 
 ## Cost
 

@@ -97,7 +97,7 @@ mod tests {
 
     use super::*;
     use crate::regressions::{fill, passes};
-    use crate::traps::{servers, set_paths};
+    use crate::traps::{after_intent, servers, set_paths};
 
     fn with_a_spare(dice: &Dice) -> Plan {
         Plan::quiet(dice, "2+2", 7)
@@ -106,6 +106,45 @@ mod tests {
     #[test]
     fn voters_that_attributes_have_filled_can_be_emptied() {
         passes(6, six_servers, fill_the_voters);
+    }
+
+    /// The member misses the record, and hears of it only after the read. No scrubber has begun by the end.
+    #[test]
+    fn a_bad_sector_that_a_reader_met_in_a_staged_fragment_is_healed() {
+        let plan = |dice: &Dice| Plan { shrunken: false, ..one_large_record(dice) };
+        passes(4, plan, async |cluster, workload| {
+            let (span, machine) = (cluster.plan.span, cluster.world.node("writer"));
+            let mut worker = workload.worker_on(cluster, &machine).await;
+            // This connects it to every member.
+            worker.create("b", false).await.expect("all is well");
+            worker.write(0, span).await.expect("all is well");
+            sleep(SECOND * 2).await;
+            worker.unlink("b").await.expect("all is well");
+            worker.create("a", false).await.expect("all is well");
+            let file = worker.open.as_ref().expect("it was just opened").id();
+            let Ok(Stripes::File { layout, groups, .. }) = worker.client.get_stripes(file).await else {
+                panic!("it is a file")
+            };
+            let piece = layout.pieces(0..span).next().expect("the file has a chunk");
+            let group = groups.iter().find(|group| group.id == piece.group).expect("the chunk has a group");
+            let seats = [layout::Seat(0), layout::Seat(1)];
+            let victim =
+                cluster.daemons().into_iter().find(|it| it.address() == group.member(seats[0]).address);
+            let victim = [victim.expect("every member runs").node.clone()];
+            let mut others = [servers(cluster), vec![machine.clone()]].concat();
+            others.retain(|node| *node != victim[0]);
+            let cut_off = || set_paths(cluster, false, &victim, &others);
+            after_intent(cluster, &machine, worker.write(0, span), cut_off).await.expect("one can be spared");
+            sleep(SECOND * 4).await;
+            let read = || inspection::staged_fragment(cluster, group, seats, file, &piece);
+            let fragment = read().await.expect("it has been staged");
+            make_unreadable(&victim[0], &fragment, fragment.len() / 2);
+            assert!(read().await.is_err());
+            set_paths(cluster, true, &victim, &others);
+            sleep(SECOND * 5).await;
+            assert_eq!(read().await, Ok(fragment));
+            Ok(())
+        });
     }
 
     /// A member that had merely restarted would count as a witness, and could deny a write that it has acknowledged.

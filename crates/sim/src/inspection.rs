@@ -126,6 +126,19 @@ pub(crate) async fn first_fragment(
     member.verify(&held[0]).await.expect("the fragment is sound")
 }
 
+/// The same from a member that may only have staged it, so that the header must come from the seat `holder`.
+#[cfg(test)]
+pub(crate) async fn staged_fragment(
+    cluster: &Cluster,
+    group: &Group,
+    [seat, holder]: [Seat; 2],
+    file: FileId,
+    piece: &Piece,
+) -> Result<bytes::Bytes, String> {
+    let held = Member::new(cluster, group, holder).inspect_piece(file, piece).await?;
+    Member::new(cluster, group, seat).verify(&held[0]).await
+}
+
 /// The standing that a member gives in its answer to a lookup.
 #[cfg(test)]
 pub(crate) async fn standing(
