@@ -37,7 +37,7 @@ We did not use read leases, which refuse the write. A fault cannot do without on
 | A program that is run from a mount which is cut off loses its pages, and would die of `SIGBUS` at the deadline. | A page that was evicted for that reason is waited for without limit. |
 | An eviction makes the kernel drop the short read that tells it of a truncate. Our first build so gave zeros in 8 of 224 first splices beside a truncate, where there had been none. | A splice takes no watch unless the file is mapped (0 of 511). Before it answers a short read under a watch, the mount lowers the kernel's size by a `stat` of its own, or reads again if the file has grown. A pause of 0.3 s in its place had left unseen callers with zeros in 4 splices of 699. |
 | An eviction makes the kernel drop the reply to a `stat`. Beside another node's overwrites, 148 touches of 225 below the size that `fstat` had just given got `SIGBUS`, and 6 checks of 134 went by the old mode. | When the size, mode or owners of a mapped file have changed, the mount first has the kernel take them by a `stat` of its own, and holds evictions back for up to 0.8 s meanwhile. |
-| The mount gave up that `stat` after 8 tries or 5 s, and answered all the same. Across three stalls of 6.5 s, 11 touches below the size that `fstat` had given then failed. | It goes on until the kernel's size is large enough, and fails with `EIO` at the deadline. No touch of 646 then failed. That was run by hand: a draft of a test often missed the moment, so none covers it yet. |
+| The mount gave up that `stat` after 8 tries or 5 s, and answered all the same. Across three stalls of 6.5 s, 11 touches below the size that `fstat` had given then failed. | It goes on until the kernel's size is large enough, and fails with `EIO` at the deadline. No touch of 646 then failed. `the_kernel_keeps_the_size_…` in `mounted/mappings.rs` stalls the servers at that very step. |
 | An open waits in the kernel, unkillably, for the pages that are being read, and some reads now have no deadline. | The open waits for those in the mount, until the deadline. |
 
 ## What is left

@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use harness::{Cluster, Node, Plan, wait_until};
 use protocol::read_lease::SERVER_TERM;
@@ -17,6 +17,7 @@ use protocol::watch::WATCHER_TERM;
 use rustix::fs::{Access, AtFlags, StatxFlags};
 
 use super::odd_mounts::OddMount;
+use super::stalls::is_in_own_stat;
 use super::trouble::{freeze, servers, thaw};
 use super::{HEALTHY, launch, on_both, open, syscalls};
 
@@ -213,6 +214,46 @@ fn a_mapping_reaches_as_far_as_a_stat_has_said_though_an_eviction_came_between()
     writer.write_all_at(b"far", FAR).unwrap();
     let size = across_an_eviction(&cluster, (&mapper, &there), || reader.metadata().unwrap().len());
     assert_eq!((size, mapper.look(FAR)), (FAR + 3, "far".into()));
+}
+
+#[test]
+fn the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_at_the_mounts_own_stat() {
+    let (cluster, done) = (launch(&["--deadline", "1h"]), AtomicBool::new(false));
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, reader) = (with_old_bytes(&there), File::open(&here).unwrap());
+    writer.set_len(FAR).unwrap();
+    let mut mapper = Mapper::start(&here, libc::MAP_PRIVATE);
+    thread::scope(|scope| {
+        let stats = scope.spawn(|| {
+            for size in (FAR + 1..).take_while(|_| !done.load(Relaxed)) {
+                assert_eq!(mapper.look(0), "old");
+                writer.write_all_at(b"x", size - 1).unwrap();
+                assert_eq!((reader.metadata().unwrap().len(), kept_size(&reader)), (size, size));
+            }
+        });
+        let is_caught = || {
+            thread::sleep(Duration::from_micros(50));
+            cluster.pause(Node::Mount(0)).unwrap();
+            let is_caught = is_in_own_stat(&cluster);
+            if is_caught {
+                freeze(&cluster);
+            }
+            cluster.resume(Node::Mount(0));
+            if is_caught {
+                // Longer than the mount waits for one `stat`. The page is evicted meanwhile.
+                thread::sleep(Duration::from_secs(6));
+                thaw(&cluster);
+            }
+            is_caught
+        };
+        // The servers may already have answered the `stat` that is caught, so three are.
+        let stall = || {
+            wait_until("a pause at that step", || Ok((0..500).any(|_| is_caught()) || stats.is_finished()))
+        };
+        let caught = (0..3).try_for_each(|_| stall());
+        done.store(true, Relaxed);
+        caught.unwrap();
+    });
 }
 
 fn kept_size(file: &File) -> u64 {

@@ -106,7 +106,7 @@ fn known_bug_d17_an_appender_that_waits_behind_another_cannot_be_killed() {
 }
 
 /// Whether a thread of the mount is waiting for the mount itself to answer a `stat`.
-fn is_in_own_stat(cluster: &Cluster) -> bool {
+pub(super) fn is_in_own_stat(cluster: &Cluster) -> bool {
     let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(Node::Mount(0)).unwrap())).unwrap();
     threads.flatten().any(|thread| {
         let [doing, place] =
