@@ -58,6 +58,9 @@ When the mode or the owners of an open file have changed, the mount now has the 
 that file's writes, for up to 2 s each, and tries again. It goes on until the kernel has them, and fails with `EIO` at the deadline. A mount that is detached or covered has no path for that `stat`, as above.
 The test is `a_permission_is_checked_…` in `mounted/mappings.rs`. It costs one more `stat` after each such change by another node.
 
+That fix at first tried again even if the file had been deleted since it was measured, so the call waited for the deadline. With the mount paused for 3 s among 40 calls of `stat` while another node deleted their files,
+27 had not returned 4 s later. The call now ends as if it had come after the deletion, and none of 40 waited. That was run by hand, and no test covers it.
+
 ### A refresh that fails
 
 On an overloaded machine, one `stat` beside a `fallocate` missed a write that had returned. If the mount could not refresh the kernel's size within 5 s, or could not look at the resizer, it let the `stat` through unless

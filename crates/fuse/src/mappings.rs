@@ -238,10 +238,18 @@ impl Volume {
                     None => stat.await,
                 };
                 tries += 1;
-                let Some(Ok(taken)) = taken else {
-                    (tries, lull) = (TRIES, None);
-                    sleep(PATIENCE).await;
-                    continue;
+                let taken = match taken {
+                    Some(Ok(taken)) => taken,
+                    // The file has been deleted since it was measured, so no later `stat` would succeed.
+                    Some(Err(error)) if error.raw_os_error() == Some(libc::ESTALE) => {
+                        self.publications.note_retry_spent(caller);
+                        return Err(fuser::Errno::ESTALE.into());
+                    }
+                    _ => {
+                        (tries, lull) = (TRIES, None);
+                        sleep(PATIENCE).await;
+                        continue;
+                    }
                 };
                 if taken.rights {
                     self.rights.note_taken(node, rights);
