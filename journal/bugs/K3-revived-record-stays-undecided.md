@@ -1,6 +1,6 @@
 # K3. A revived record may stay undecided for ever
 
-Status: fixed
+Status: partly fixed. With two old disks in one group, a revived record can still be filled in.
 
 ## How it showed
 
@@ -18,8 +18,15 @@ The first fix let such a member vouch as a blank one, once it had read its forme
 The doubt came from copying a fragment apart from its mark. Now a former hands over both in one answer, and only once it has left its seat. If it has the mark, its successor marks the record.
 So an entrusted member has a fragment that a holder left unmarked for good, and it vouches just as that holder would have. Nothing more is kept on disk, and it does not matter when the former is let go.
 
-A second old disk can still make a revived record complete before it has been dropped again. That is two unhealed losses in one group, which no promise covers.
 The wait of 61 s in an early audit (`docs/AUDIT.md`) left no logs, and was not looked into.
+
+## What is left
+
+At 2+2, a killed holder's record is on A and B. A is cut off, and B, C and D settle its epoch, so the lock passes on. B and C then go back in time, and D falls silent. A, B and C are a witness set in which
+two hold the record and none knows that it is settled, so they fill it in. The bytes change under the lock's next holder, which breaks P14 and P50.
+
+Those three look just as they do after two restarts beside a lost member, when the write may have returned and must be filled in. So no rule of the members alone can tell.
+A fix is left to try: the metadata service could keep the settled epochs too, and hand them to a member that registers. It would have to keep them for as long as any old disk may return.
 
 ## Test
 
@@ -27,6 +34,7 @@ The wait of 61 s in an early audit (`docs/AUDIT.md`) left no logs, and was not l
 are random walks that begin once the lock has passed on. They fail S4 with the first fix, and S1 if the mark is not handed over. None of them needs the rule that the former has left.
 
 In `store/src/chores/decide.rs`, `a_revived_record_is_dropped_…` judge given votes, and `a_formers_mark_comes_…` in `store/src/book/tests.rs` has what a successor stores. The sequence has not been staged on simulated machines.
+`known_bug_k3_…` in `sim/src/late_calls.rs` shows what is left.
 
 ## Cost
 

@@ -38,6 +38,7 @@ The first attempt has since gone, and its two rules with it: every write begins 
 
 Two things are impossible. A job that nobody has seen die cannot be told from a live one. And a dead write may appear late where nobody has written
 since: to prevent that, every read would have to fence it. [SEMANTICS.md](../../docs/SEMANTICS.md#writes-that-failed) says both.
+Neither breaks a promise. The first job's call has not returned and its process has not been reaped, so it is concurrent with its successor's (P5), and P9 does not apply. The second undoes no later write.
 
 ## Test
 

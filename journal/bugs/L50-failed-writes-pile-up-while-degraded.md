@@ -24,3 +24,6 @@ If a page of leftovers has 256 or more of one user's, from earlier epochs, they 
 
 No answer depends on a staged fragment. But if a silent member does hold one of those records, and returns just as another server is lost and a third restarts, that write can be in doubt.
 Up to 255 leftovers of each user in a page still wait for the group to be whole.
+
+Neither case has been staged. The first would break P11 as [L4](L4-one-loss-blocks-saved-bytes.md) does, and the README mentions it there. Keeping the fragments would prevent it, but would bring this bug back.
+The second can keep a user at the limit only if other users' leftovers spread that user's over more than 64 pages. The README mentions it under E4. A fix is left to try: count a user's leftovers in the group, and not in the page.

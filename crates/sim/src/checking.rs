@@ -1,5 +1,6 @@
 //! Staged like the [`crate::regressions`]: `fsck` must name what cannot be read, and nothing else.
 
+use client::namespace::{OpenOptions, Striping};
 use fsck::Problem;
 use protocol::cluster::{FetchGroups, NewEpoch};
 use simhost::{Dice, Latency};
@@ -57,6 +58,34 @@ fn fsck_names_an_acknowledged_write_that_cannot_be_read() {
             Ok(())
         });
     }
+}
+
+/// No record shows the file's unit, so it is linked with the usual one, which puts its last byte in another chunk.
+#[test]
+#[should_panic(expected = "M8: fsck finds fault with a file that it has linked itself")]
+fn known_bug_m8_fsck_finds_no_problem_in_a_fallocated_file_in_lost_and_found() {
+    const SIZE: u64 = 60 << 20;
+    let plan = |dice: &Dice| Plan { unit: 16 << 10, chunk: 32 << 10, ..plan("2+2", 6)(dice) };
+    passes(1, plan, async |cluster, workload| {
+        let writer = workload.worker(cluster).await;
+        sleep(SECOND * 30).await;
+        let copies = Vec::from_iter(cluster.daemons().into_iter().map(|it| (it.node.snapshot(), it)));
+        let striping = Striping { unit: Some(12 << 10), ..Default::default() };
+        let file = writer.client.create_path("f", OpenOptions { striping, ..Default::default() }).await;
+        file.expect("all is well").extend(SIZE).await.expect("all is well");
+        writer.client.shutdown().await;
+        let voter = format!("{}/voter", crate::cluster::DIR);
+        copies.iter().for_each(|(image, daemon)| daemon.node.restore_directory(image, &voter));
+        sleep(SECOND * 60).await;
+
+        let checker = workload.worker(cluster).await;
+        let report = fsck::check(&checker.client, "/", |_| {}).await.expect("the service is up");
+        assert_eq!(report.linked.len(), 1, "{report:?}");
+        let problems = problems(&checker).await;
+        assert!(problems.iter().all(|it| matches!(it, Problem::Misplaced { .. })), "{problems:?}");
+        assert!(problems.is_empty(), "M8: fsck finds fault with a file that it has linked itself");
+        Ok(())
+    });
 }
 
 /// A checker on so slow a link that it takes minutes over a file of many chunks.

@@ -254,6 +254,45 @@ mod tests {
         }
     }
 
+    /// The killed holder's record is on two members of four. One of them is cut off while the other three settle its epoch.
+    /// Two of those then go back in time, and the third falls silent.
+    #[test]
+    #[should_panic(expected = "K3: two old disks revive a dropped write under the next holder")]
+    fn known_bug_k3_a_dropped_write_stays_dropped_beside_two_old_disks() {
+        let trouble = async |cluster: &Cluster, workload: &Workload| {
+            let mut scene = Scene::set(cluster, workload, LockFamily::Range).await;
+            let all = members_then_spares(cluster, &scene.holder);
+            let outsiders = [scene.leader(), vec![cluster.world.node("admin")]].concat();
+            let connect = |nth: usize, is_open| {
+                let others = [&all[..nth], &all[nth + 1..], &outsiders].concat();
+                set_paths(cluster, is_open, &all[nth..=nth], &others);
+            };
+            scene.kill_in_overwrite(&all[2..4]).await;
+            scene.machine.reset_connections(1.0);
+            let images = [1, 2].map(|nth| (&all[nth], all[nth].snapshot()));
+            connect(0, false);
+            scene.holder.open = None;
+            let revive = async {
+                assert_ne!(cluster.world.count_rare("settled by dropping"), 0);
+                images.into_iter().for_each(|(node, image)| node.restore(image));
+                all[0].reset_connections(1.0);
+                connect(0, true);
+                set_paths(cluster, false, &all[3..4], &all[..3]);
+                sleep(SECOND * 60).await;
+                connect(3, true);
+                let_go(cluster, &scene.machine, &all).await;
+            };
+            watch(&scene.next, LockFamily::Range, revive).await;
+            Ok(())
+        };
+        let plan = |dice: &Dice| plan_with_code(dice, "2+2");
+        let outcome = crate::scenario::stage(0, simhost::Tracing::Off, plan, trouble).outcome;
+        let is_revived =
+            outcome.as_ref().is_err_and(|it| it.to_string().contains("changed under the holder"));
+        assert!(!is_revived, "K3: two old disks revive a dropped write under the next holder");
+        outcome.expect("nothing else goes wrong");
+    }
+
     #[test]
     fn a_killed_holders_truncate_does_not_land_under_the_next_holder() {
         passes(4, plan, truncate_after_unlock);

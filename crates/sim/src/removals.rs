@@ -602,6 +602,33 @@ fn at_three_copies_a_death_just_before_seats_move_needs_no_operator() {
     });
 }
 
+/// A member is drained. Its successor restarts before it has caught up, with the other spares, and another member is destroyed.
+#[test]
+#[should_panic(expected = "O4: a death beside a move and a restart waits for an operator")]
+fn known_bug_o4_three_copies_can_be_read_after_a_death_beside_a_move_and_a_successors_restart() {
+    passes(1, plan("1+2", 6), async |cluster, workload| {
+        let (worker, all) = write_a_file(cluster, workload).await;
+        let id = worker.open.as_ref().expect("it is open").file().layout().first_group();
+        let group = async || cluster.service().call(FetchGroups(vec![id])).await.expect("it is up").remove(0);
+        let leaver = row(cluster, &all[1]).await.id;
+        set_paths(cluster, false, &all[3..], &all[..2]);
+        assert_eq!(retire(cluster, leaver, Retirement::Drain).await, Ok(()));
+        let handover = async {
+            while !group().await.has_former(leaver) {
+                sleep(SECOND / 10).await;
+            }
+        };
+        timeout(SECOND * 60, handover).await.expect("its seat moves");
+        cluster.scrap(&daemon(cluster, &all[0]));
+        all[3..].iter().for_each(Node::power_off);
+        set_paths(cluster, true, &all[3..], &all[..2]);
+        sleep(SECOND * 120).await;
+        let read = worker.read(0, cluster.plan.span).await;
+        assert!(read.is_some(), "O4: a death beside a move and a restart waits for an operator");
+        Ok(())
+    });
+}
+
 /// A seat goes to the only spare, which is cut off before it hears of that, and the seat's former comes back. If the
 /// former were let go, the loss of one more member would leave the successor fenced for good.
 #[test]

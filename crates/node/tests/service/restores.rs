@@ -562,60 +562,77 @@ async fn read(client: &Client, path: &str) -> Option<Vec<u8>> {
 }
 
 /// A group is A, B, C and D in the copies. Two others then replace C and D, and take an overwrite. After the restore C and
-/// D are back, A has forgotten, and all who know better are late.
+/// D are back, A has forgotten (and B too, with two `losses`), and all who know better are late. Returns the file's path, and
+/// the late nodes.
+async fn restore_stale_members(site: &mut Site, losses: usize, is_empty: bool) -> (String, Vec<String>) {
+    site.start("m0 s0 s1 s2 s3 s4 s5 s6 s7 s8 s9 s10 s11").await;
+    let link = site.link("m0");
+    link.format(12, Some("2+2".parse().unwrap()), |_| {}).await.unwrap();
+    let (all, seated, writer) = (everyone(site), voters(&link).await, site.client("writer").await);
+    let options =
+        OpenOptions { striping: Striping { count: Some(1), ..Default::default() }, ..Default::default() };
+    let mut paths = (0..).map(|number| format!("file{number}"));
+    let (path, file, original) = loop {
+        let path = paths.next().unwrap();
+        let file = writer.create_path(&path, options).await.unwrap();
+        let mut original = members(&link, file.layout().first_group()).await;
+        original.sort_by_key(|name| seated.contains(name));
+        if !seated.contains(&original[1]) {
+            break (path, file, original);
+        }
+    };
+    let [_, _, c, d] = &original[..] else { panic!("{original:?}") };
+    let forgetful = &original[..losses];
+    file.write(0, b"old").await.unwrap();
+    sleep(seconds(5)).await;
+    let (copies, old_disks) = (cold_copies(site, &seated), cold_copies(site, forgetful));
+
+    site.start(&all.join(" ")).await;
+    await_health(&link).await;
+    site.power_off(&format!("{c} {d}"));
+    let mut informed = original.clone();
+    while informed.contains(c) || informed.contains(d) {
+        sleep(seconds(10)).await;
+        informed = members(&link, file.layout().first_group()).await;
+    }
+    await_health(&link).await;
+    file.write(0, b"new").await.unwrap();
+    sleep(seconds(5)).await;
+
+    site.power_off(&format!("writer {}", all.join(" ")));
+    for (name, old_disk) in old_disks {
+        site.world.node(&name).restore(if is_empty { Default::default() } else { old_disk });
+    }
+    for name in all.iter().filter(|name| !forgetful.contains(name)) {
+        let copy = copies.iter().find(|(copied, _)| copied == name).map(|(_, image)| image.clone());
+        site.world.node(name).restore_directory(&copy.unwrap_or_default(), "/node/voter");
+    }
+    let (late, early): (Vec<_>, Vec<_>) =
+        all.iter().cloned().partition(|it| informed.contains(it) && !forgetful.contains(it));
+    site.start(&early.join(" ")).await;
+    sleep(seconds(200)).await;
+    (path, late)
+}
+
 #[test]
 fn one_old_or_empty_disk_does_not_bring_back_a_groups_stale_members() {
     for is_empty in [false, true] {
         scenario(async |site| {
-            site.start("m0 s0 s1 s2 s3 s4 s5 s6 s7 s8 s9 s10 s11").await;
-            let link = site.link("m0");
-            link.format(12, Some("2+2".parse().unwrap()), |_| {}).await.unwrap();
-            let (all, seated, writer) = (everyone(site), voters(&link).await, site.client("writer").await);
-            let options = OpenOptions {
-                striping: Striping { count: Some(1), ..Default::default() },
-                ..Default::default()
-            };
-            let mut paths = (0..).map(|number| format!("file{number}"));
-            let (path, file, original) = loop {
-                let path = paths.next().unwrap();
-                let file = writer.create_path(&path, options).await.unwrap();
-                let mut original = members(&link, file.layout().first_group()).await;
-                original.sort_by_key(|name| seated.contains(name));
-                if !seated.contains(&original[1]) {
-                    break (path, file, original);
-                }
-            };
-            let [a, _, c, d] = &original[..] else { panic!("{original:?}") };
-            file.write(0, b"old").await.unwrap();
-            sleep(seconds(5)).await;
-            let (copies, old_disk) = (cold_copies(site, &seated), site.world.node(a).snapshot());
-
-            site.start(&all.join(" ")).await;
-            await_health(&link).await;
-            site.power_off(&format!("{c} {d}"));
-            let mut informed = original.clone();
-            while informed.contains(c) || informed.contains(d) {
-                sleep(seconds(10)).await;
-                informed = members(&link, file.layout().first_group()).await;
-            }
-            await_health(&link).await;
-            file.write(0, b"new").await.unwrap();
-            sleep(seconds(5)).await;
-
-            site.power_off(&format!("writer {}", all.join(" ")));
-            site.world.node(a).restore(if is_empty { Default::default() } else { old_disk });
-            for name in all.iter().filter(|name| *name != a) {
-                let copy = copies.iter().find(|(copied, _)| copied == name).map(|(_, image)| image.clone());
-                site.world.node(name).restore_directory(&copy.unwrap_or_default(), "/node/voter");
-            }
-            let (late, early): (Vec<_>, Vec<_>) =
-                all.iter().cloned().partition(|it| informed.contains(it) && it != a);
-            site.start(&early.join(" ")).await;
-            sleep(seconds(200)).await;
+            let (path, late) = restore_stale_members(site, 1, is_empty).await;
             let reader = site.client("reader").await;
             assert_eq!(read(&reader, &path).await, None);
             site.start(&late.join(" ")).await;
             assert_eq!(read(&reader, &path).await.unwrap(), b"new");
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "M2: two old disks bring back a group's stale members")]
+fn known_bug_m2_two_old_disks_hide_a_change_of_members_from_a_restored_service() {
+    scenario(async |site| {
+        let (path, _) = restore_stale_members(site, 2, false).await;
+        let is_stale = read(&site.client("reader").await, &path).await.is_some_and(|bytes| bytes == b"old");
+        assert!(!is_stale, "M2: two old disks bring back a group's stale members");
+    });
 }

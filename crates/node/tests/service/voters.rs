@@ -215,6 +215,28 @@ fn a_voter_whose_copy_still_exists_is_not_given_up_without_force() {
 }
 
 #[test]
+#[should_panic(expected = "M50: names are lost with a voter whose disk was only unmounted")]
+fn known_bug_m50_a_voter_on_a_bare_mount_point_is_given_up_without_force() {
+    scenario(async |site| {
+        let link = leave_the_only_copy_on_s0(site).await;
+        let disk = site.world.node("s0").snapshot();
+        site.wipe("s0");
+        site.start_knowing("s0", "m0 s1").await;
+        site.start("m0").await;
+        sleep(seconds(60)).await;
+        // A refusal would be right.
+        let _ = link.give_up_voters(&["s0:1".into()]).await;
+        sleep(seconds(60)).await;
+
+        site.power_off("s0");
+        site.world.node("s0").restore(disk);
+        site.start("s0").await;
+        let names = timeout(seconds(120), count(&link)).await.expect("every disk is back");
+        assert_eq!(names, 20, "M50: names are lost with a voter whose disk was only unmounted");
+    });
+}
+
+#[test]
 fn a_voter_that_answers_after_it_was_given_up_is_waited_for_again() {
     scenario(async |site| {
         let link = leave_the_only_copy_on_s0(site).await;
