@@ -863,3 +863,70 @@ fn two_forced_out_members_are_replaced_though_formers_of_their_seats_live() {
         Ok(())
     });
 }
+
+/// Four servers have seats when all restart, so a leader is sure of its opens only once it has heard from all four.
+#[test]
+#[should_panic(expected = "Q1: an open waits for a lost server after an election")]
+fn known_bug_q1_a_new_leader_opens_files_at_once_after_a_loss_has_healed() {
+    for is_lost in [false, true] {
+        let plan = |dice: &Dice| Plan { deadline: SECOND * 2, ..plan("2+2", 4)(dice) };
+        passes(1, plan, async |cluster, workload| {
+            let (_, all) = write_a_file(cluster, workload).await;
+            if is_lost {
+                cluster.scrap(&daemon(cluster, &all[0]));
+            }
+            cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
+            sleep(SECOND * 60).await;
+            if is_lost {
+                // It was one of four voters too.
+                let _ = cluster.service().give_up_voters(&[format!("{}:1", all[0].name())]).await;
+            }
+            sleep(SECOND * 60).await;
+            // With five servers the metadata node leads, so an election silences none of them.
+            (0..2).for_each(|_| cluster.add(Role::Store));
+            sleep(SECOND * 60).await;
+            inspection::await_health(cluster).await?;
+            workload.worker(cluster).await.create("b", false).await.expect("the cluster has healed");
+
+            let election = async {
+                cluster.service().call(FetchGroups(Vec::new())).await.expect("another voter takes over");
+                let created = workload.worker(cluster).await.create("c", false).await;
+                assert!(created.is_some() || is_lost, "an election alone holds up no open");
+                assert!(created.is_some(), "Q1: an open waits for a lost server after an election");
+            };
+            let service = cluster.service();
+            service.call(FetchGroups(Vec::new())).await.expect("the service is up");
+            let mut nodes = cluster.with_role(Role::Meta).into_iter();
+            let leader = nodes.find(|it| Some(it.address()) == service.leader()).expect("it leads");
+            leader.node.power_off();
+            cluster.hold_down_while(&leader, election).await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "Q2: the only spare is drained while a lost server's seats need it")]
+fn known_bug_q2_the_only_spare_is_not_drained_while_a_member_is_lost() {
+    let plan = |dice: &Dice| Plan { grace: SECOND * 60, ..plan("2+3", 5)(dice) };
+    passes(1, plan, async |cluster, workload| {
+        let (_, all) = write_a_file(cluster, workload).await;
+        let members = Vec::from_iter(status(cluster).await.servers.iter().map(|it| it.id));
+        cluster.scrap(&daemon(cluster, &all[0]));
+        sleep(SECOND * 20).await;
+        cluster.add(Role::Store);
+        let spare = loop {
+            match status(cluster).await.servers.iter().find(|it| !members.contains(&it.id)) {
+                Some(spare) if retire(cluster, spare.id, Retirement::Drain).await != Err(Objection::Down) => {
+                    break spare.id;
+                }
+                _ => sleep(SECOND / 100).await,
+            }
+        };
+        let has_healed = inspection::await_health(cluster).await.is_ok();
+        assert_eq!(retire(cluster, spare, Retirement::Cancel).await, Ok(()));
+        inspection::await_health(cluster).await?;
+        assert!(has_healed, "Q2: the only spare is drained while a lost server's seats need it");
+        Ok(())
+    });
+}
