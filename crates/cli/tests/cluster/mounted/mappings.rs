@@ -309,11 +309,19 @@ fn an_open_ends_at_the_deadline_beside_a_fault_that_outwaits_it() {
     let path = cluster.mount_points()[0].join("file");
     let file = open(&path);
     file.write_all_at(&vec![b'x'; 2 * FAR as usize], 0).unwrap();
-    let mut mapper = Mapper::start(&path, libc::MAP_PRIVATE);
-    assert_eq!(mapper.look(FAR), "xxx");
     let (voters, mut servers) =
         (cluster.status().unwrap()["voters"].to_string(), Vec::from_iter(servers(&cluster)));
     servers.sort_by_key(|&server| !voters.contains(&cluster.address(server)));
+    // A write returns before every member knows that it is complete. Until then, three of them cannot give the size.
+    wait_until("three servers to know the size", || {
+        servers[3..].iter().for_each(|&server| cluster.pause(server).unwrap());
+        let is_known = file.metadata().is_ok();
+        servers[3..].iter().for_each(|&server| cluster.resume(server));
+        Ok(is_known)
+    })
+    .unwrap();
+    let mut mapper = Mapper::start(&path, libc::MAP_PRIVATE);
+    assert_eq!(mapper.look(FAR), "xxx");
     freeze(&cluster);
     wait_until("the page to be evicted", || Ok(!mapper.has_pages_of(&path))).unwrap();
     mapper.ask(FAR);
